@@ -1,0 +1,28 @@
+export CGO_ENABLED ?= 0
+
+.PHONY: build test race lint generate clean
+
+build:
+	go build -trimpath -o bin/ ./cmd/...
+
+test:
+	go test ./...
+
+race:
+	CGO_ENABLED=1 go test -race ./...
+
+lint:
+	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }
+	go vet ./...
+	go tool staticcheck ./...
+
+# Needs protoc. Its output is committed, so building does not.
+generate:
+	protoc -I api \
+		--plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" --go_out=api --go_opt=paths=source_relative \
+		--plugin=protoc-gen-connect-go="$$(go tool -n protoc-gen-connect-go)" --connect-go_out=api \
+		--connect-go_opt=paths=source_relative,simple \
+		api/*.proto
+
+clean:
+	rm -rf bin out

@@ -1,0 +1,38 @@
+// Package clock is the only place where Fleetwave reads the machine's clocks for anything but a timeout.
+package clock
+
+import (
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Boot returns the time since the machine started. Every process on a machine sees the same value, nobody can set it,
+// and it runs on while a process is frozen or the machine is suspended. Permits are counted on it.
+func Boot() time.Duration {
+	var ts unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &ts); err != nil {
+		panic("clock: this kernel has no CLOCK_BOOTTIME: " + err.Error())
+	}
+	return time.Duration(ts.Nano())
+}
+
+// OffsetFileEnv names a file that holds a duration, such as "-3h", to add to the wall clock. Linux cannot give one
+// process a wall clock of its own, so this is how a wrong clock is rehearsed on a shared machine.
+const OffsetFileEnv = "FLEETWAVE_CLOCK_OFFSET_FILE"
+
+var offsetFile = os.Getenv(OffsetFileEnv)
+
+// Wall returns the time of day, which may be hours wrong. It is for certificates, tokens and people.
+func Wall() time.Time {
+	now := time.Now().Round(0)
+	if offsetFile == "" {
+		return now
+	}
+	// A missing or half-written file means no offset.
+	text, _ := os.ReadFile(offsetFile)
+	offset, _ := time.ParseDuration(strings.TrimSpace(string(text)))
+	return now.Add(offset)
+}

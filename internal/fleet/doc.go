@@ -1,0 +1,35 @@
+// Package fleet gives the API's messages their meaning: which hosts a service selects, what a goal assigns to a host,
+// when a permit is good, and what a proof of health is. Controllers, relays and agents all use these same functions, so
+// they cannot disagree. Nothing here touches a socket, a disk or a clock.
+package fleet
+
+import "time"
+
+// How often the standing connections speak, and how long silence may last.
+const (
+	// ReportEvery is the longest gap between a host's reports.
+	ReportEvery = 2 * time.Second
+	// ReportLife is how long a report counts as fresh.
+	ReportLife = 6 * time.Second
+	// BeatEvery is the longest gap between messages to or from the leader.
+	BeatEvery = 500 * time.Millisecond
+	// LinkTimeout is how long the leader, a relay or a store puts up with the other's silence.
+	LinkTimeout = 4 * time.Second
+)
+
+// The largest message, in bytes, that each connection accepts.
+const (
+	MaxHostToRelayBytes = 256 << 10
+	MaxRelayToHostBytes = 8 << 20
+	MaxLeaderLinkBytes  = 64 << 20
+	MaxRequestBytes     = 4 << 20
+)
+
+// MaxTroubleBytes bounds a host's account of what is wrong with it.
+const MaxTroubleBytes = 300
+
+// Millis converts one of the API's _ms fields.
+func Millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+// Short abbreviates a hash for people.
+func Short(id string) string { return id[:min(len(id), 12)] }

@@ -1,0 +1,99 @@
+package fleet
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+const (
+	// PermitLife is how long a permit lasts, on the host's boot clock, from the moment before the host asked. The leader
+	// grants after that moment, so it knows that the permit is dead PermitLife after granting, however late it arrives.
+	PermitLife = 2 * time.Second
+	// PermitDrain is how long the leader waits for that. The excess covers clocks whose rates differ by up to 2%.
+	PermitDrain = PermitLife + PermitLife/50
+
+	// NonceBytes is the length of the nonce in an ask or a challenge.
+	NonceBytes = 16
+
+	maxPathLength = 24
+)
+
+// A NonceTree lets one signature answer thousands of hosts, each of which can see that the answer is to its own ask.
+type NonceTree struct {
+	levels [][][]byte // leaves first
+}
+
+// NewNonceTree builds the Merkle tree of at least one nonce.
+func NewNonceTree(nonces [][]byte) *NonceTree {
+	level := make([][]byte, len(nonces))
+	for i, nonce := range nonces {
+		level[i] = leafHash(nonce)
+	}
+	t := &NonceTree{levels: [][][]byte{level}}
+	for len(level) > 1 {
+		next := make([][]byte, 0, (len(level)+1)/2)
+		for i := 0; i+1 < len(level); i += 2 {
+			next = append(next, pairHash(level[i], level[i+1]))
+		}
+		if len(level)%2 == 1 {
+			next = append(next, level[len(level)-1])
+		}
+		t.levels = append(t.levels, next)
+		level = next
+	}
+	return t
+}
+
+// Root is what the leader signs.
+func (t *NonceTree) Root() []byte { return t.levels[len(t.levels)-1][0] }
+
+// Path returns the hashes that lead from the i-th nonce to the root.
+func (t *NonceTree) Path(i int) [][]byte {
+	var path [][]byte
+	for _, level := range t.levels {
+		if sibling := i ^ 1; sibling < len(level) {
+			path = append(path, level[sibling])
+		}
+		i /= 2
+	}
+	return path
+}
+
+// Answers reports whether the grant was made after, and in answer to, the ask with this nonce.
+func Answers(g *api.Grant, nonce []byte, path [][]byte) bool {
+	if len(path) > maxPathLength {
+		return false
+	}
+	hash := leafHash(nonce)
+	for _, sibling := range path {
+		hash = pairHash(hash, sibling)
+	}
+	return bytes.Equal(hash, g.GetRoot())
+}
+
+// Allows reports whether the grant lets hosts activate the release where this very goal assigns it to them.
+func Allows(g *api.Grant, goal *api.Goal, release string) bool {
+	for _, a := range g.GetAllowed() {
+		if a.Service == goal.GetService() && a.Epoch == goal.GetEpoch() && a.Release == release {
+			return true
+		}
+	}
+	return false
+}
+
+func leafHash(nonce []byte) []byte {
+	sum := sha256.Sum256(append([]byte{0}, nonce...))
+	return sum[:]
+}
+
+// pairHash orders its arguments, so that a path need not say which side each sibling is on.
+func pairHash(a, b []byte) []byte {
+	if bytes.Compare(a, b) > 0 {
+		a, b = b, a
+	}
+	sum := sha256.Sum256(append(append([]byte{1}, a...), b...))
+	return sum[:]
+}

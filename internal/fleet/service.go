@@ -1,0 +1,129 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// The promised bounds. A service may set shorter ones.
+const (
+	MaxDeadline         = 45 * time.Minute
+	MaxRollbackDeadline = 10 * time.Minute
+
+	minDeadline = 10 * time.Second
+	maxWaves    = 20
+)
+
+var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._@-]{0,127}$`)
+
+// CheckName accepts names that are safe in a path, a URL and a terminal.
+func CheckName(what, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s %q must be 1 to 128 letters, digits and . _ @ -, starting with a letter or digit", what, name)
+	}
+	return nil
+}
+
+// TimeAllowed is how long a rollout may run before the leader gives up. The rest of the deadline is slack, for permits
+// to run out and for an election or two.
+func TimeAllowed(p *api.Policy) time.Duration {
+	deadline := Millis(p.GetDeadlineMs())
+	return deadline - min(max(deadline/10, 5*time.Second), time.Minute)
+}
+
+// FillDefaults completes a service in place.
+func FillDefaults(s *api.Service) {
+	if src := s.Source; src != nil {
+		orDefault(&src.Branch, "main")
+		orDefault(&src.BuildTimeoutMs, (20 * time.Minute).Milliseconds())
+		orDefault(&src.PollMs, 1000)
+	}
+
+	orDefault(&s.Run, &api.Run{})
+	orDefault(&s.Run.DrainMs, 30_000)
+	orDefault(&s.Run.StopSignal, "SIGTERM")
+	orDefault(&s.Run.Health, &api.Health{})
+	switch {
+	case s.Run.Listen == "":
+		orDefault(&s.Run.Front, api.Run_FRONT_NONE)
+	case s.Run.Health.HttpPath != "":
+		orDefault(&s.Run.Front, api.Run_FRONT_HTTP)
+	default:
+		orDefault(&s.Run.Front, api.Run_FRONT_TCP)
+	}
+	orDefault(&s.Run.Health.IntervalMs, 500)
+	orDefault(&s.Run.Health.TimeoutMs, 2000)
+	orDefault(&s.Run.Health.Failures, 3)
+	orDefault(&s.Run.Health.StartTimeoutMs, 60_000)
+
+	orDefault(&s.Hosts, &api.Selector{})
+	orDefault(&s.Policy, &api.Policy{})
+	if len(s.Policy.WavesPercent) == 0 {
+		s.Policy.WavesPercent = []float64{100}
+	}
+	orDefault(&s.Policy.DeadlineMs, MaxDeadline.Milliseconds())
+	orDefault(&s.Policy.RollbackDeadlineMs, MaxRollbackDeadline.Milliseconds())
+}
+
+func orDefault[T comparable](field *T, value T) {
+	var zero T
+	if *field == zero {
+		*field = value
+	}
+}
+
+// CheckService returns everything that is wrong with a service whose defaults are filled in. It names fields as the
+// service file does.
+func CheckService(s *api.Service) error {
+	problems := []error{CheckName("name", s.GetName())}
+	need := func(ok bool, format string, args ...any) {
+		if !ok {
+			problems = append(problems, fmt.Errorf(format, args...))
+		}
+	}
+
+	if src := s.GetSource(); src != nil {
+		need(src.Repository != "" && !strings.HasPrefix(src.Repository, "-"), "source.repository must be a URL or path that git can fetch")
+		need(!strings.HasPrefix(src.Branch, "-"), "source.branch %q is not a branch name", src.Branch)
+		need(src.BuildCommand != "", "source.build is missing: give the command that builds the program")
+		need(filepath.IsLocal(src.Output), "source.output %q must be a path inside the checkout", src.Output)
+		need(src.BuildTimeoutMs > 0 && src.PollMs > 0, "source.timeout and source.poll must be positive")
+	}
+
+	run, health := s.GetRun(), s.GetRun().GetHealth()
+	need(len(run.GetCommand()) > 0, "run.command is missing: give the command that starts the program")
+	if run.GetFront() == api.Run_FRONT_NONE {
+		need(run.GetListen() == "" && health.GetHttpPath() == "", "run.front is none, so run.listen and run.health.http have no use")
+	} else {
+		_, _, err := net.SplitHostPort(run.GetListen())
+		need(err == nil, "run.listen %q must be an address such as \":8080\"", run.GetListen())
+	}
+	need(health.GetHttpPath() == "" || strings.HasPrefix(health.GetHttpPath(), "/"), "run.health.http %q must start with /", health.GetHttpPath())
+	need(health.GetHttpPath() == "" || len(health.GetCommand()) == 0, "run.health has both http and command: keep one")
+	need(min(run.GetDrainMs(), health.GetIntervalMs(), health.GetTimeoutMs(), health.GetStartTimeoutMs()) > 0, "the times under run must be positive")
+
+	p := s.GetPolicy()
+	last := 0.0
+	for _, percent := range p.GetWavesPercent() {
+		need(percent > last, "rollout.waves are cumulative and must rise, but %g follows %g", percent, last)
+		last = percent
+	}
+	need(last == 100, "rollout.waves must end in 100")
+	need(len(p.GetWavesPercent()) <= maxWaves, "rollout.waves may have %d entries at most", maxWaves)
+	need(p.GetDeadlineMs() >= minDeadline.Milliseconds() && p.GetDeadlineMs() <= MaxDeadline.Milliseconds(),
+		"rollout.deadline must be between %v and %v", minDeadline, MaxDeadline)
+	need(p.GetRollbackDeadlineMs() > 0 && p.GetRollbackDeadlineMs() <= MaxRollbackDeadline.Milliseconds(),
+		"rollout.rollback_deadline must be positive and at most %v", MaxRollbackDeadline)
+	need(p.GetBakeMs() >= 0 && p.GetBakeMs() <= MaxDeadline.Milliseconds(), "rollout.bake must be between 0 and %v", MaxDeadline)
+	bakes := Millis(p.GetBakeMs()) * time.Duration(len(p.GetWavesPercent()))
+	need(bakes < TimeAllowed(p), "the bakes take %v, but a rollout is given up after %v: shorten rollout.bake or raise rollout.deadline", bakes, TimeAllowed(p))
+
+	return errors.Join(problems...)
+}
