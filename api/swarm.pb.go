@@ -25,8 +25,10 @@ const (
 
 // One node's place in one service's swarm. Relays work it out and pass it on unread.
 type Neighbourhood struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// Each has only its name, role, region, rack and address.
+	Neighbours    []*Node `protobuf:"bytes,2,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,13 +70,23 @@ func (x *Neighbourhood) GetService() string {
 	return ""
 }
 
+func (x *Neighbourhood) GetNeighbours() []*Node {
+	if x != nil {
+		return x.Neighbours
+	}
+	return nil
+}
+
 var File_swarm_proto protoreflect.FileDescriptor
 
 const file_swarm_proto_rawDesc = "" +
 	"\n" +
-	"\vswarm.proto\x12\ffleetwave.v1\")\n" +
+	"\vswarm.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"]\n" +
 	"\rNeighbourhood\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aserviceB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\aservice\x18\x01 \x01(\tR\aservice\x122\n" +
+	"\n" +
+	"neighbours\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\n" +
+	"neighboursB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_swarm_proto_rawDescOnce sync.Once
@@ -91,13 +103,15 @@ func file_swarm_proto_rawDescGZIP() []byte {
 var file_swarm_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_swarm_proto_goTypes = []any{
 	(*Neighbourhood)(nil), // 0: fleetwave.v1.Neighbourhood
+	(*Node)(nil),          // 1: fleetwave.v1.Node
 }
 var file_swarm_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: fleetwave.v1.Neighbourhood.neighbours:type_name -> fleetwave.v1.Node
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_swarm_proto_init() }
@@ -105,6 +119,7 @@ func file_swarm_proto_init() {
 	if File_swarm_proto != nil {
 		return
 	}
+	file_fleet_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
