@@ -1,0 +1,174 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	// Backdating is how far apart the issuer's clock and a verifier's may be.
+	Backdating = 7 * 24 * time.Hour
+	// CertificateLife is long because revocation, not expiry, is what shuts a stolen key out.
+	CertificateLife = 365 * 24 * time.Hour
+	// RenewBefore leaves a node that is switched off most of its certificate's life in which to return.
+	RenewBefore = CertificateLife * 3 / 4
+
+	rootLife    = 30 * CertificateLife
+	secretBytes = 32
+)
+
+// An Authority is the fleet's root key, which issues certificates and signs goals, and the fleet's secret, from which
+// proof keys derive. Only controllers hold it.
+type Authority struct {
+	key    ed25519.PrivateKey
+	root   *x509.Certificate
+	secret []byte
+}
+
+// NewAuthority founds a fleet, in memory.
+func NewAuthority() *Authority {
+	a := &Authority{key: NewKey(), secret: make([]byte, secretBytes)}
+	rand.Read(a.secret)
+	now := clock.Wall()
+	template := &x509.Certificate{
+		// Roots differ in name, so that other tools can tell which one issued a certificate.
+		Subject:               pkix.Name{CommonName: "Fleetwave fleet " + rand.Text()[:8]},
+		NotBefore:             now.Add(-CertificateLife),
+		NotAfter:              now.Add(rootLife),
+		KeyUsage:              x509.KeyUsageCertSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	}
+	a.root = must(x509.ParseCertificate(must(x509.CreateCertificate(nil, template, template, a.key.Public(), a.key))))
+	return a
+}
+
+// NewKey makes a node's private key.
+func NewKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil) // The system's source of randomness does not fail.
+	return key
+}
+
+// Secret is what fleet.ProofKey derives from.
+func (a *Authority) Secret() []byte { return a.secret }
+
+// Fingerprint names the fleet in its tokens.
+func (a *Authority) Fingerprint() []byte { return Fingerprint(a.root) }
+
+// Fingerprint is the SHA-256 of a root certificate.
+func Fingerprint(root *x509.Certificate) []byte {
+	sum := sha256.Sum256(root.Raw)
+	return sum[:]
+}
+
+// Issue returns a certificate, in DER, for the node and its public key.
+func (a *Authority) Issue(n *api.Node) ([]byte, error) { return a.IssueAt(n, clock.Wall()) }
+
+// IssueAt is Issue as of another time.
+func (a *Authority) IssueAt(n *api.Node, now time.Time) ([]byte, error) {
+	if err := CheckNode(n); err != nil {
+		return nil, err
+	}
+	if _, err := ParseRole(RoleName(n.Role)); err != nil {
+		return nil, err
+	}
+	if len(n.PublicKey) != ed25519.PublicKeySize {
+		return nil, fmt.Errorf("the public key of %s is not an Ed25519 key", n.Name)
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: n.Name, OrganizationalUnit: []string{RoleName(n.Role)}},
+		URIs:        []*url.URL{describe(n)},
+		NotBefore:   now.Add(-Backdating),
+		NotAfter:    now.Add(CertificateLife),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
+	}
+	// curl and browsers know nothing of roles and go by the address. A host chooses its own, so it gets none that they
+	// would accept.
+	if host, _, err := net.SplitHostPort(n.Address); err == nil && n.Role != api.Role_ROLE_HOST {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = []net.IP{ip}
+		} else {
+			template.DNSNames = []string{host}
+		}
+	}
+	return x509.CreateCertificate(nil, template, a.root, ed25519.PublicKey(n.PublicKey), a.key)
+}
+
+// Credentials is the answer to a node that enrols or renews.
+func (a *Authority) Credentials(n *api.Node, roster *api.Signed) (*api.Credentials, error) {
+	der, err := a.Issue(n)
+	if err != nil {
+		return nil, err
+	}
+	c := &api.Credentials{Certificate: der, Roster: roster}
+	if n.Role == api.Role_ROLE_HOST {
+		c.ProofKey = fleet.ProofKey(a.secret, n)
+	}
+	return c, nil
+}
+
+// NewIdentity makes a key and credentials for the node, and keeps them in memory only. The roster may be nil.
+func (a *Authority) NewIdentity(n *api.Node, roster *api.Signed) (*Identity, error) {
+	key := NewKey()
+	n = proto.CloneOf(n)
+	n.PublicKey = key.Public().(ed25519.PublicKey)
+	credentials, err := a.Credentials(n, roster)
+	if err != nil {
+		return nil, err
+	}
+	id, err := New(key, []*x509.Certificate{a.root}, credentials)
+	if err == nil && n.Role == api.Role_ROLE_CONTROLLER {
+		id.authority = a
+	}
+	return id, err
+}
+
+// Sign puts the fleet's signature on a message.
+func (a *Authority) Sign(m proto.Message) *api.Signed {
+	body := must(proto.MarshalOptions{Deterministic: true}.Marshal(m))
+	return &api.Signed{Body: body, Signature: ed25519.Sign(a.key, signedText(m, body))}
+}
+
+// ErrForged means that a message does not bear this fleet's signature.
+var ErrForged = errors.New("not signed by this fleet")
+
+// Open checks the fleet's signature on a message of into's type, and parses it.
+func (id *Identity) Open(s *api.Signed, into proto.Message) error {
+	text := signedText(into, s.GetBody())
+	for _, root := range id.roots {
+		if key, ok := root.PublicKey.(ed25519.PublicKey); ok && ed25519.Verify(key, text, s.GetSignature()) {
+			return proto.Unmarshal(s.GetBody(), into)
+		}
+	}
+	return fmt.Errorf("%s: %w", proto.MessageName(into).Name(), ErrForged)
+}
+
+// signedText starts with the type's name, so that a signature on one kind of message is none on another, nor on a
+// certificate.
+func signedText(m proto.Message, body []byte) []byte {
+	return append([]byte(proto.MessageName(m)+"\x00"), body...)
+}
+
+// must is for encoding values that this package has just made.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic("identity: " + err.Error())
+	}
+	return value
+}

@@ -1,0 +1,97 @@
+package identity
+
+import (
+	"errors"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// ErrRevoked means that the roster lists a peer's key.
+var ErrRevoked = errors.New("revoked")
+
+type roster struct {
+	*api.Roster
+	signed   *api.Signed
+	revoked  map[string]bool
+	replaced chan struct{}
+}
+
+type watch struct {
+	key     string
+	revoked func()
+}
+
+// Roster is the newest that this node has seen.
+func (id *Identity) Roster() *api.Roster { return id.roster.Load().Roster }
+
+// SignedRoster is the same, fit to pass on.
+func (id *Identity) SignedRoster() *api.Signed { return id.roster.Load().signed }
+
+// RosterChanged is closed when the present roster is replaced. Call it before reading the roster.
+func (id *Identity) RosterChanged() <-chan struct{} { return id.roster.Load().replaced }
+
+// Servers returns the roster's nodes of one role, in a new slice.
+func (id *Identity) Servers(role api.Role) []*api.Node {
+	var nodes []*api.Node
+	for _, n := range id.Roster().Servers {
+		if n.Role == role {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// Revoked reports whether the roster lists a public key.
+func (id *Identity) Revoked(key []byte) bool { return id.roster.Load().revoked[string(key)] }
+
+// AdoptRoster verifies a roster and, if it is the newest so far, keeps it and hangs up on the peers that it revokes.
+// It takes effect even if it cannot be saved, because a full disk must not keep a stolen key alive.
+func (id *Identity) AdoptRoster(signed *api.Signed) error {
+	next := &roster{Roster: &api.Roster{}, signed: signed, revoked: map[string]bool{}, replaced: make(chan struct{})}
+	if err := id.Open(signed, next.Roster); err != nil {
+		return err
+	}
+	for _, key := range next.RevokedKeys {
+		next.revoked[string(key)] = true
+	}
+
+	id.saving.Lock()
+	defer id.saving.Unlock()
+	last := id.roster.Load()
+	if last.signed != nil && next.Version <= last.Version {
+		return nil
+	}
+	id.roster.Store(next)
+	close(last.replaced)
+
+	id.mu.Lock()
+	for w := range id.watches {
+		if next.revoked[w.key] {
+			delete(id.watches, w)
+			go w.revoked()
+		}
+	}
+	id.mu.Unlock()
+	return id.saveRoster(signed)
+}
+
+// AfterRevoked calls f in a goroutine of its own once the key is revoked, or at once if it already is, unless stop is
+// called first.
+func (id *Identity) AfterRevoked(key []byte, f func()) (stop func()) {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	if id.Revoked(key) {
+		go f()
+		return func() {}
+	}
+	if id.watches == nil {
+		id.watches = map[*watch]struct{}{}
+	}
+	w := &watch{key: string(key), revoked: f}
+	id.watches[w] = struct{}{}
+	return func() {
+		id.mu.Lock()
+		defer id.mu.Unlock()
+		delete(id.watches, w)
+	}
+}

@@ -1,0 +1,66 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"errors"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A Token is all that a node needs to join: where the controllers are, how to know them, and what to tell them.
+type Token struct {
+	Secret      []byte
+	Fingerprint []byte
+	// Controllers are addresses.
+	Controllers []string
+}
+
+const (
+	tokenPrefix   = "fw1"
+	checksumBytes = 3
+)
+
+var tokenEncoding = base64.RawURLEncoding
+
+// String is one word, safe in a shell. It ends in a checksum, so that a bad paste is not taken for a wrong fleet.
+func (t Token) String() string {
+	text := tokenPrefix
+	for _, field := range [][]byte{t.Secret, t.Fingerprint, []byte(strings.Join(t.Controllers, ","))} {
+		text += "." + tokenEncoding.EncodeToString(field)
+	}
+	sum := sha256.Sum256([]byte(text))
+	return text + "." + tokenEncoding.EncodeToString(sum[:checksumBytes])
+}
+
+// ParseToken is the inverse of String.
+func ParseToken(text string) (Token, error) {
+	text = strings.TrimSpace(text)
+	if fields := strings.Split(text, "."); len(fields) == 5 {
+		// Whatever does not decode fails the comparison below.
+		decode := func(i int) []byte { b, _ := tokenEncoding.DecodeString(fields[i]); return b }
+		t := Token{Secret: decode(1), Fingerprint: decode(2), Controllers: strings.Split(string(decode(3)), ",")}
+		if t.String() == text {
+			return t, nil
+		}
+	}
+	return Token{}, errors.New("the token is cut short or mistyped: copy the whole line that `fleetwave token create` printed")
+}
+
+// VerifyController checks that a chain is that of a controller of the token's fleet, and returns the fleet's root.
+func (t Token) VerifyController(chain []*x509.Certificate) (root *x509.Certificate, err error) {
+	if len(chain) != 2 || !bytes.Equal(Fingerprint(chain[1]), t.Fingerprint) {
+		return nil, ErrStranger
+	}
+	node, root, err := issuedBy(chain[1:], chain[0])
+	if err != nil {
+		return nil, err
+	}
+	if node.Role != api.Role_ROLE_CONTROLLER {
+		return nil, errors.New(node.Name + " is not a controller")
+	}
+	return root, inDate(chain[0])
+}

@@ -1,0 +1,133 @@
+package wire
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+const (
+	// A frame is a big-endian length, and then that many bytes.
+	headerBytes = 4
+	recordBytes = 16 << 10
+)
+
+// ErrTooLarge means that the peer announced a message above the reader's limit. The connection is of no further use.
+var ErrTooLarge = errors.New("message too large")
+
+// A Conn is a stream to a verified peer. Any number of goroutines may write or send at once, and each call's bytes stay
+// together. One at a time may read or receive. It has no timeouts but the deadlines that its user sets, and after a
+// write has failed or timed out, all later ones fail.
+type Conn struct {
+	net.Conn
+	socket *socket
+
+	writing  sync.Mutex
+	writeErr error
+
+	header [headerBytes]byte
+}
+
+func newConn(conn *tls.Conn) *Conn { return &Conn{Conn: conn, socket: socketOf(conn)} }
+
+// Peer is who is at the other end, from its certificate.
+func (c *Conn) Peer() *api.Node { return c.socket.peer }
+
+// Close never blocks. It skips TLS's farewell, which would wait for a frozen peer; frames show truncation anyway.
+func (c *Conn) Close() error { return c.socket.Close() }
+
+func (c *Conn) Write(p []byte) (int, error) {
+	if err := c.WriteAll(p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// WriteAll writes the parts one after another, with a system call for every 256 KiB. A header and its payload need not
+// be copied together first.
+func (c *Conn) WriteAll(parts ...[]byte) error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.writeErr == nil && len(parts) == 1 && len(parts[0]) <= recordBytes {
+		_, c.writeErr = c.Conn.Write(parts[0])
+		return c.writeErr
+	}
+	var rest []byte
+	more := func() bool {
+		for len(rest) == 0 && len(parts) > 0 {
+			rest, parts = parts[0], parts[1:]
+		}
+		return len(rest) > 0
+	}
+	for c.writeErr == nil && more() {
+		c.writeErr = c.socket.inOneWrite(func() error {
+			for room := batchBytes; room > 0 && more(); {
+				n, err := c.Conn.Write(rest[:min(room, len(rest))])
+				if err != nil {
+					return err
+				}
+				rest, room = rest[n:], room-n
+			}
+			return nil
+		})
+	}
+	return c.writeErr
+}
+
+// Frame encodes a message as Send does, for writing the same one to many connections.
+func Frame(m proto.Message) ([]byte, error) {
+	frame := make([]byte, headerBytes, headerBytes+proto.Size(m))
+	frame, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(frame, m)
+	if err != nil {
+		return nil, err
+	}
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerBytes))
+	return frame, nil
+}
+
+// Send writes one message.
+func (c *Conn) Send(m proto.Message) error {
+	frame, err := Frame(m)
+	if err != nil {
+		return err
+	}
+	return c.WriteAll(frame)
+}
+
+// Receive reads one message of at most maxBytes into m. It returns io.EOF if the peer hung up between messages.
+func (c *Conn) Receive(m proto.Message, maxBytes int) error {
+	return readFrame(c.Conn, &c.header, m, maxBytes)
+}
+
+func readFrame(r io.Reader, header *[headerBytes]byte, m proto.Message, maxBytes int) error {
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return err
+	}
+	announced := binary.BigEndian.Uint32(header[:])
+	if int64(announced) > int64(maxBytes) {
+		return fmt.Errorf("%w: a %s of %d bytes, where the limit is %d", ErrTooLarge, proto.MessageName(m).Name(), announced, maxBytes)
+	}
+	// The buffer grows with what arrives, so that announcing a large message costs the reader little.
+	var body []byte
+	for size := int(announced); len(body) < size; {
+		have := len(body)
+		step := min(size-have, max(have, recordBytes))
+		body = slices.Grow(body, step)[:have+step]
+		if _, err := io.ReadFull(r, body[have:]); err != nil {
+			if err == io.EOF {
+				err = io.ErrUnexpectedEOF
+			}
+			return fmt.Errorf("a %s of %d bytes was cut short: %w", proto.MessageName(m).Name(), size, err)
+		}
+	}
+	return proto.Unmarshal(body, m)
+}
