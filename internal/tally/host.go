@@ -1,0 +1,168 @@
+package tally
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A Host is one connection from a host.
+type Host struct {
+	node  *api.Node // from its certificate
+	gone  bool
+	woken bool
+
+	report     *api.Report // nil once it has expired
+	reportedAt time.Duration
+	number     uint64 // of its last report
+	parts      []*part
+
+	unanswered bool // a report is
+	sentRoster *api.Signed
+	asks       int // waiting, in a batch, or in permits
+	permits    []*api.Permit
+}
+
+// A part is a host's part in a service that selects it, or that it has reported on.
+type part struct {
+	service *service
+	member  bool
+	said    *api.ServiceReport // as it stands in the service's sum
+
+	sentEpoch     uint64
+	sentChallenge *challenge
+	place         placeID            // of the newest neighbourhood, sent or not
+	unsentPlace   *api.Neighbourhood // nil once sent
+}
+
+// Node returns who the host is.
+func (h *Host) Node() *api.Node { return h.node }
+
+func (h *Host) part(s *service) *part {
+	if i := slices.IndexFunc(h.parts, func(p *part) bool { return p.service == s }); i >= 0 {
+		return h.parts[i]
+	}
+	return nil
+}
+
+func (h *Host) takePart(s *service) *part {
+	p := h.part(s)
+	if p == nil {
+		p = &part{service: s}
+		h.parts = append(h.parts, p)
+	}
+	return p
+}
+
+// enlist notes whether the service's goal selects the host.
+func (r *Relay) enlist(h *Host, s *service) {
+	if fleet.Member(s.goal, h.node) {
+		h.takePart(s).member = true
+	} else if p := h.part(s); p != nil {
+		p.member, p.place, p.unsentPlace = false, placeID{}, nil
+	}
+}
+
+// Join adds a connection from the host that the certificate names. If that host had one already, it has left, and is
+// returned for the driver to close.
+func (r *Relay) Join(node *api.Node) (h, replaced *Host) {
+	if replaced = r.hosts[node.Number]; replaced != nil {
+		r.Leave(replaced)
+	}
+	h = &Host{node: node}
+	r.hosts[node.Number] = h
+	r.connected.Add(node.Number)
+	for _, s := range r.services {
+		r.enlist(h, s)
+	}
+	r.fleet.unplanned = true
+	r.wake(h)
+	return h, replaced
+}
+
+// Leave ends a connection, and with it the host's report: a host that moves to another relay leaves no health behind.
+func (r *Relay) Leave(h *Host) {
+	if h.gone {
+		return
+	}
+	r.count(h, nil)
+	h.gone = true
+	delete(r.hosts, h.node.Number)
+	r.connected.Remove(h.node.Number)
+}
+
+// FromHost takes a host's message. After an error the driver hangs up.
+func (r *Relay) FromHost(now time.Duration, h *Host, m *api.HostToRelay) error {
+	if h.gone {
+		return nil
+	}
+	if report := m.Report; report != nil {
+		if err := tidy(report); err != nil {
+			return err
+		}
+		if report.Number > h.number || h.number == 0 {
+			h.number, h.reportedAt = report.Number, now
+			r.count(h, report)
+		}
+		h.unanswered = true
+		r.wake(h)
+	}
+	if m.Ask != nil {
+		if err := r.takeAsk(now, h, m.Ask); err != nil {
+			return err
+		}
+	}
+	if m.Proof != nil {
+		return r.takeProof(h, m.Proof)
+	}
+	return nil
+}
+
+func (r *Relay) wake(h *Host) {
+	if !h.woken {
+		h.woken = true
+		r.woken = append(r.woken, h)
+	}
+}
+
+// Woken returns the hosts for which ToHost may have something new. A host is not returned again until ToHost has
+// returned nil for it.
+func (r *Relay) Woken() []*Host {
+	woken := r.woken
+	r.woken = nil
+	return woken
+}
+
+// ToHost returns the next message for a host, or nil if it has been told everything.
+func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
+	if h.gone {
+		return nil
+	}
+	m := &api.RelayToHost{}
+	if h.sentRoster != r.roster {
+		m.Roster, h.sentRoster = r.roster, r.roster
+	}
+	for _, p := range h.parts {
+		// A host that a goal leaves out needs it too, if it still goes by an older one.
+		epoch := p.service.goal.Epoch
+		if p.sentEpoch < epoch && (p.member || p.said != nil && p.said.Epoch < epoch) {
+			m.Goals, p.sentEpoch = append(m.Goals, p.service.signed), epoch
+		}
+		if p.unsentPlace != nil {
+			m.Neighbourhoods, p.unsentPlace = append(m.Neighbourhoods, p.unsentPlace), nil
+		}
+	}
+	news := m.Roster != nil || len(m.Goals) > 0 || len(m.Neighbourhoods) > 0
+	if !news { // so that a goal arrives before any permit or challenge that depends on it
+		m.Permit, m.Challenge = h.nextPermit(), h.nextChallenge(now)
+	}
+	if !news && m.Permit == nil && m.Challenge == nil && !h.unanswered {
+		h.woken = false
+		return nil
+	}
+	m.Leaderless = h.unanswered && !r.hearsLeader(now)
+	h.unanswered = false
+	return m
+}

@@ -1,0 +1,143 @@
+package tally
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// maxAsks bounds one host's unanswered asks. Further ones are dropped, and the host asks again.
+const maxAsks = 256
+
+type ask struct {
+	host  *Host
+	at    time.Duration
+	nonce []byte
+	want  *api.Activation // nil if no goal here could allow it
+}
+
+// A batch is the asks that one grant will answer.
+type batch struct {
+	asks   []ask
+	tree   *fleet.NonceTree
+	leader *Leader
+
+	grant  *api.Grant // nil until it comes
+	signed *api.Signed
+}
+
+func (r *Relay) takeAsk(now time.Duration, h *Host, m *api.Ask) error {
+	if len(m.Nonce) != fleet.NonceBytes {
+		return fmt.Errorf("its ask has a nonce of %d bytes, not %d", len(m.Nonce), fleet.NonceBytes)
+	}
+	if h.asks >= maxAsks {
+		return nil
+	}
+	a := ask{host: h, at: now, nonce: m.Nonce}
+	// Passing on only what a goal names keeps a hostile host from swelling the batch that it shares with others.
+	if s := r.serviceNamed[m.Activation.GetService()]; s != nil && names(s.goal, m.Activation.GetRelease()) {
+		a.want = &api.Activation{Service: s.goal.Service, Release: m.Activation.Release}
+	}
+	h.asks++
+	r.waiting = append(r.waiting, a)
+	return nil
+}
+
+func names(g *api.Goal, release string) bool {
+	return release != "" && (release == g.Candidate.GetId() || release == g.Stable.GetId() || release == g.Fallback.GetId())
+}
+
+func (r *Relay) batchAsks(l *Leader) *api.AskBatch {
+	if len(r.waiting) == 0 {
+		return nil
+	}
+	m := &api.AskBatch{}
+	nonces := make([][]byte, len(r.waiting))
+	for i, a := range r.waiting {
+		nonces[i] = a.nonce
+		same := func(w *api.Activation) bool { return w.Service == a.want.Service && w.Release == a.want.Release }
+		if a.want != nil && !slices.ContainsFunc(m.Wanted, same) {
+			m.Wanted = append(m.Wanted, a.want)
+		}
+	}
+	b := &batch{asks: r.waiting, tree: fleet.NewNonceTree(nonces), leader: l}
+	r.batches, r.waiting = append(r.batches, b), nil
+	m.Root = b.tree.Root()
+	return m
+}
+
+// recallAsks takes unanswered asks back from any session but the newest. Asking twice is safe, because a permit's life
+// is counted from the host's ask, whoever answers it and whenever.
+func (r *Relay) recallAsks() {
+	newest := r.newest()
+	r.batches = slices.DeleteFunc(r.batches, func(b *batch) bool {
+		stranded := b.grant == nil && b.leader != newest
+		if stranded {
+			r.waiting = append(r.waiting, b.asks...)
+		}
+		return stranded
+	})
+}
+
+// expireAsks drops the asks whose permits would be dead on arrival.
+func (r *Relay) expireAsks(now time.Duration) {
+	dead := func(a ask) bool { return now-a.at > fleet.PermitLife }
+	r.batches = slices.DeleteFunc(r.batches, func(b *batch) bool {
+		if slices.ContainsFunc(b.asks, func(a ask) bool { return !dead(a) }) {
+			return false
+		}
+		r.waiting = append(r.waiting, b.asks...)
+		return true
+	})
+	r.waiting = slices.DeleteFunc(r.waiting, func(a ask) bool {
+		if dead(a) {
+			a.host.asks--
+		}
+		return dead(a)
+	})
+}
+
+func (r *Relay) takeGrant(reply *api.GrantReply) error {
+	i := slices.IndexFunc(r.batches, func(b *batch) bool { return b.grant == nil && bytes.Equal(b.tree.Root(), reply.Root) })
+	if i < 0 || reply.Grant == nil {
+		return nil
+	}
+	grant := &api.Grant{}
+	if err := r.open(reply.Grant, grant); err != nil {
+		return fmt.Errorf("grant: %w", err)
+	}
+	r.batches[i].grant, r.batches[i].signed = grant, reply.Grant
+	return nil
+}
+
+// issuePermits hands out each grant, once the goals that it speaks of are here to go ahead of it.
+func (r *Relay) issuePermits() {
+	unheardOf := func(a *api.Activation) bool {
+		s := r.serviceNamed[a.Service]
+		return s == nil || s.goal.Epoch < a.Epoch
+	}
+	r.batches = slices.DeleteFunc(r.batches, func(b *batch) bool {
+		if b.grant == nil || slices.ContainsFunc(b.grant.Allowed, unheardOf) {
+			return false
+		}
+		for i, a := range b.asks {
+			a.host.permits = append(a.host.permits, &api.Permit{Grant: b.signed, Nonce: a.nonce, Path: b.tree.Path(i)})
+			r.wake(a.host)
+		}
+		return true
+	})
+}
+
+func (h *Host) nextPermit() *api.Permit {
+	if len(h.permits) == 0 {
+		return nil
+	}
+	permit := h.permits[0]
+	h.permits = slices.Delete(h.permits, 0, 1)
+	h.asks--
+	return permit
+}
