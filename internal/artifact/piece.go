@@ -1,0 +1,110 @@
+package artifact
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// A piece is a chunk as it travels. One that is as long as its chunk is the chunk itself, so the commonest piece is
+// never copied. Any other is shorter, and its first byte names its encoding.
+const (
+	codecZstd = 1
+)
+
+// MaxPieceBytes bounds a piece of any build.
+const MaxPieceBytes = MaxChunkBytes
+
+// ErrBadPiece means that a piece does not decode to its chunk, and that the sender is to blame.
+var ErrBadPiece = errors.New("the piece does not match the manifest")
+
+// maxDecoders bounds the memory that decompression takes in one process.
+const maxDecoders = 4
+
+var decoder = sync.OnceValue(func() *zstd.Decoder {
+	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(maxDecoders), zstd.WithDecodeAllCapLimit(true),
+		zstd.WithDecoderMaxMemory(4*MaxChunkBytes)))
+})
+
+// Encoders are large, so they are made only when needed and dropped when idle.
+var encoders = sync.Pool{New: func() any {
+	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+		zstd.WithWindowSize(MaxChunkBytes), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true)))
+}}
+
+// must is for constructors that can fail only on a wrong option.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func compress(dst, src []byte) []byte {
+	e := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(e)
+	return e.EncodeAll(src, dst)
+}
+
+// Encode returns a piece that needs no base: plain itself, or its compressed form in buf if that is worth decoding.
+func Encode(plain, buf []byte) []byte {
+	if looksRandom(plain) {
+		return plain
+	}
+	piece := compress(append(buf[:0], codecZstd), plain)
+	if len(piece) >= len(plain)-len(plain)/32 {
+		return plain
+	}
+	return piece
+}
+
+// looksRandom says, from a sample, whether all byte values are about equally common in b. It takes a few
+// microseconds, and spares the compressor data that is already compressed or encrypted.
+func looksRandom(b []byte) bool {
+	const runs, runBytes = 32, 64
+	const n = runs * runBytes
+	if len(b) < n {
+		return false
+	}
+	var counts [256]int
+	for run := range runs {
+		for _, v := range b[run*(len(b)/runs):][:runBytes] {
+			counts[v]++
+		}
+	}
+	squares := 0
+	for _, c := range counts {
+		squares += c * c
+	}
+	// For random bytes the sum is n*n/256 + n, give or take n/11.
+	return squares < n*n/256+n+n/2
+}
+
+// Decode returns chunk i, checked against its hash: piece itself if it is plain, or else decoded into buf. Whatever
+// the piece claims, it is never expanded beyond the chunk's length.
+func (m *Manifest) Decode(i int, piece, buf []byte) ([]byte, error) {
+	plain, err := expand(piece, buf, m.ChunkLen(i))
+	if err == nil && !m.Matches(i, plain) {
+		err = errors.New("its hash is wrong")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("chunk %d of build %.12s: %w: %v", i, m.id, ErrBadPiece, err)
+	}
+	return plain, nil
+}
+
+func expand(piece, buf []byte, n int) ([]byte, error) {
+	switch {
+	case len(piece) == n:
+		return piece, nil
+	case len(piece) == 0 || len(piece) > n:
+		return nil, fmt.Errorf("it has %d bytes for a chunk of %d", len(piece), n)
+	case piece[0] == codecZstd:
+		return decoder().DecodeAll(piece[1:], slices.Grow(buf[:0], n)[:0:n])
+	default:
+		return nil, fmt.Errorf("its encoding, %d, is unknown", piece[0])
+	}
+}

@@ -1,0 +1,166 @@
+package artifact
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Source is a build as its maker left it on disk. It holds no file open, and is safe for concurrent use.
+type Source struct {
+	Manifest *Manifest
+	root     string
+	sums     []Checksum
+}
+
+// Cut hashes the file or the tree at path, on all cores. A single file keeps its name inside the build's folder.
+func Cut(path string) (*Source, error) {
+	s, err := cut(path, chunkBytesFor)
+	if err != nil {
+		return nil, fmt.Errorf("cannot make a build of %s: %w", path, err)
+	}
+	return s, nil
+}
+
+func cut(path string, chunkBytesFor func(size int64) int) (*Source, error) {
+	root, files, err := list(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkTree(files); err != nil {
+		return nil, err
+	}
+	var size int64
+	for _, f := range files {
+		size += f.Size
+	}
+	l, ok := newLayout(files, chunkBytesFor(size), MaxManifestBytes/sha256.Size)
+	if !ok {
+		return nil, fmt.Errorf("its manifest would be over the limit of %d bytes", MaxManifestBytes)
+	}
+	s := &Source{Manifest: &Manifest{Files: files, layout: l}, root: root, sums: make([]Checksum, l.NumChunks())}
+	hashes := make([]byte, l.NumChunks()*sha256.Size)
+	err = s.Manifest.EachChunk(runtime.GOMAXPROCS(0), func(i int, buf []byte) error {
+		if _, err := s.ReadAt(buf, l.ChunkOffset(i)); err != nil {
+			return err
+		}
+		hash := sha256.Sum256(buf)
+		copy(hashes[i*sha256.Size:], hash[:])
+		s.sums[i] = Sum(buf)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.Manifest, err = parseManifest(append(appendHeader(nil, files, l.chunkBytes), hashes...))
+	return s, err
+}
+
+// list gives the entries of the build at path, and the folder that their paths start from.
+func list(path string) (root string, files []File, err error) {
+	if path, err = filepath.Abs(path); err != nil {
+		return "", nil, err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", nil, err
+	}
+	if !info.IsDir() {
+		f, err := describe(filepath.Dir(path), filepath.Base(path), info)
+		return filepath.Dir(path), []File{f}, err
+	}
+	err = fs.WalkDir(os.DirFS(path), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || name == "." {
+			return err
+		}
+		if len(files) == MaxFiles {
+			return fmt.Errorf("it has over %d files; pack some into an archive", MaxFiles)
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		f, err := describe(path, name, info)
+		files = append(files, f)
+		return err
+	})
+	slices.SortFunc(files, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
+	return path, files, err
+}
+
+func describe(root, name string, info fs.FileInfo) (File, error) {
+	switch mode := info.Mode(); {
+	case len(name) > MaxPathBytes:
+		return File{}, fmt.Errorf("path %q is over the limit of %d bytes", name, MaxPathBytes)
+	case mode.IsDir():
+		return File{Path: name, Kind: Folder}, nil
+	case mode.IsRegular() && mode&0o111 != 0:
+		return File{Path: name, Kind: Executable, Size: info.Size()}, nil
+	case mode.IsRegular():
+		return File{Path: name, Kind: Regular, Size: info.Size()}, nil
+	case mode&fs.ModeSymlink != 0:
+		target, err := os.Readlink(filepath.Join(root, name))
+		return File{Path: name, Kind: Symlink, Target: target}, err
+	default:
+		return File{}, fmt.Errorf("%s is not a file, a folder or a symlink; leave it out of the build", name)
+	}
+}
+
+// ReadChunk returns chunk i, in buf if that has the capacity. It fails if the file has changed since it was cut.
+// A plain chunk is a valid piece.
+func (s *Source) ReadChunk(i int, buf []byte) ([]byte, error) {
+	m := s.Manifest
+	buf = slices.Grow(buf[:0], m.ChunkLen(i))[:m.ChunkLen(i)]
+	if _, err := s.ReadAt(buf, m.ChunkOffset(i)); err != nil {
+		return nil, err
+	}
+	if Sum(buf) != s.sums[i] {
+		name := filepath.Join(s.root, m.Files[holding(m.fileStarts, m.ChunkOffset(i))].Path)
+		return nil, fmt.Errorf("%s changed after it was hashed; ship it again once it is finished", name)
+	}
+	return buf, nil
+}
+
+// ReadAt reads from the stream of all the build's files, unchecked. All of p must lie inside it.
+func (s *Source) ReadAt(p []byte, offset int64) (int, error) {
+	for extent, part := range s.Manifest.Extents(p, offset) {
+		f, err := os.Open(filepath.Join(s.root, s.Manifest.Files[extent.File].Path))
+		if err != nil {
+			return 0, err
+		}
+		_, err = f.ReadAt(part, extent.Offset)
+		f.Close()
+		if err != nil {
+			return 0, fmt.Errorf("reading %s: %w", f.Name(), err)
+		}
+	}
+	return len(p), nil
+}
+
+// EachChunk calls do for every chunk, roughly in order, on up to workers goroutines, with scratch space of that
+// chunk's length. It stops at the first error.
+func (l *layout) EachChunk(workers int, do func(i int, buf []byte) error) error {
+	var group errgroup.Group
+	var next atomic.Int64
+	for range min(workers, l.NumChunks()) {
+		group.Go(func() error {
+			buf := make([]byte, l.chunkBytes)
+			for i := int(next.Add(1) - 1); i < l.NumChunks(); i = int(next.Add(1) - 1) {
+				if err := do(i, buf[:l.ChunkLen(i)]); err != nil {
+					next.Store(int64(l.NumChunks()))
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,189 @@
+// Package depot keeps builds on a local disk, for hosts and stores alike. It takes pieces from anyone, and gives out
+// only what it has verified.
+//
+// The invariants, from which the order of every write follows:
+//
+//  1. A chunk is held only if this process has seen its bytes match the manifest. Nothing on disk says which chunks
+//     are there, so nothing on disk can be wrong about it: after a restart they are hashed again.
+//  2. A copy is whole only when every chunk is held, every file and folder is synced, and no file is open for
+//     writing, so that it can be run.
+//  3. Every read is checked. A chunk that has changed on disk is no longer held, and is fetched again.
+//
+// A build lives in DIR/<build>/: "record" has its seal and manifest, "tree" its files, and "pieces" a cache.
+package depot
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/artifact"
+)
+
+var (
+	// ErrBadPiece is the sender's fault: ask someone else.
+	ErrBadPiece = artifact.ErrBadPiece
+	// ErrNoBase is nobody's fault: the piece is a delta, and the part of the base that it needs is missing or
+	// damaged here. Ask again; BaseFor now names no base for that chunk.
+	ErrNoBase = errors.New("the base of the delta is missing or damaged here")
+	// ErrMissing means that a chunk has not arrived yet, or was found damaged and dropped.
+	ErrMissing = errors.New("missing or damaged")
+	// ErrNoSpace means that the disk is full, or would be. Nothing is lost: try again when there is room.
+	ErrNoSpace = errors.New("not enough disk space")
+	// ErrCollected means that Keep has removed the build.
+	ErrCollected = errors.New("the build was removed from this disk")
+)
+
+const (
+	// spareBytes is left free for everything else on the disk, such as the goal that an agent must be able to save.
+	spareBytes = 16 << 20
+	// guestWorkers bounds the cores, and the buffers, that one job of hashing or encoding takes on a host.
+	guestWorkers = 4
+)
+
+// Options are the ways in which one depot differs from another. The zero value suits a host.
+type Options struct {
+	// Seed is for a store: it works on all cores, and spends memory on encoding deltas. A host only forwards them.
+	Seed bool
+	// BeforeStep, if set, is called before each step on the disk, and fails that step by returning an error.
+	BeforeStep func(step Step, path string) error
+}
+
+// Depot is the builds in one folder, which it owns. It is safe for concurrent use, and holds no file open.
+type Depot struct {
+	dir      string
+	disk     disk
+	seed     bool
+	workers  int
+	encoding chan struct{} // a semaphore
+
+	admitting sync.Mutex // held while a build's folder is added or removed
+	mu        sync.Mutex
+	copies    map[string]*Copy
+	recent    []string // the builds last begun, newest first
+}
+
+// Open opens a host's depot in dir, creating it if need be. It reads only the manifests.
+func Open(dir string) (*Depot, error) { return OpenWith(dir, Options{}) }
+
+// OpenWith is Open with options.
+func OpenWith(dir string, o Options) (*Depot, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	d := &Depot{dir: dir, disk: disk{o.BeforeStep}, seed: o.Seed, copies: map[string]*Copy{}}
+	if d.workers = runtime.GOMAXPROCS(0); !o.Seed {
+		d.workers = min(d.workers, guestWorkers)
+	}
+	d.encoding = make(chan struct{}, d.workers)
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, fmt.Errorf("opening the folder of builds: %w", err)
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, fmt.Errorf("opening the folder of builds: %w", err)
+	}
+	for _, e := range entries {
+		// A folder with a bad record is left alone: a program may be running from it, and Begin can use its chunks.
+		if m, seal, err := readRecord(filepath.Join(dir, e.Name(), recordName)); err == nil && m.ID() == e.Name() {
+			d.copies[m.ID()] = newCopy(d, m, seal)
+		}
+	}
+	return d, nil
+}
+
+// Begin returns the copy of a build, ready for pieces. It makes one if there is room, keeps what an earlier attempt
+// left, and copies in every chunk that base or another recent build has, so it can take as long as copying the
+// build. It may be called again, to retry or to name another base. The caller has checked the seal.
+func (d *Depot) Begin(m *artifact.Manifest, seal *api.Signed, base string) (*Copy, error) {
+	c, err := d.admit(m, seal)
+	if err == nil {
+		err = c.begin(base)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("storing build %.12s in %s: %w", m.ID(), d.dir, err)
+	}
+	return c, nil
+}
+
+// admit finds the copy of m, or adds an empty one if it fits beside all that other copies have yet to write.
+func (d *Depot) admit(m *artifact.Manifest, seal *api.Signed) (*Copy, error) {
+	d.admitting.Lock()
+	defer d.admitting.Unlock()
+	if c := d.peek(m.ID()); c != nil {
+		return c, nil
+	}
+	c := newCopy(d, m, seal)
+	free, err := d.disk.free(d.dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range d.List() {
+		free -= d.peek(id).unwrittenBytes()
+	}
+	if need := c.unallocatedBytes(); need > 0 && need+spareBytes > free {
+		return nil, fmt.Errorf("%w: it needs %d MB and %d MB are free; make room, and it will be tried again",
+			ErrNoSpace, (need+spareBytes)/1e6+1, max(free, 0)/1e6)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.copies[m.ID()] = c
+	d.recent = slices.Insert(d.recent[:min(len(d.recent), maxDonors)], 0, m.ID())
+	return c, nil
+}
+
+// Get returns the copy of a build, whole or not. The first call for a build that an earlier process left hashes all
+// of it, and takes as long as that does.
+func (d *Depot) Get(id string) (*Copy, bool) {
+	c := d.peek(id)
+	if c == nil {
+		return nil, false
+	}
+	c.resume()
+	return c, true
+}
+
+func (d *Depot) peek(id string) *Copy {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.copies[id]
+}
+
+// List names the builds that Get would find, in order.
+func (d *Depot) List() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Sorted(maps.Keys(d.copies))
+}
+
+// Keep removes every build but these, and anything else in the depot's folder.
+func (d *Depot) Keep(ids []string) error {
+	d.admitting.Lock()
+	defer d.admitting.Unlock()
+	for _, id := range d.List() {
+		if !slices.Contains(ids, id) {
+			d.peek(id).retire()
+			d.mu.Lock()
+			delete(d.copies, id)
+			d.mu.Unlock()
+		}
+	}
+	// Removal needs no order: what a crash leaves of a build is a damaged copy, and is treated as one.
+	entries, err := os.ReadDir(d.dir)
+	for _, e := range entries {
+		if !slices.Contains(ids, e.Name()) {
+			err = errors.Join(err, d.disk.remove(filepath.Join(d.dir, e.Name())))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("removing old builds: %w", err)
+	}
+	return nil
+}

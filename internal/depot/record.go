@@ -1,0 +1,55 @@
+package depot
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"os"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/artifact"
+)
+
+// A record is the seal's length and CRC, the seal, and the manifest, which the folder's name vouches for.
+const (
+	recordHeaderBytes = 8
+	maxRecordBytes    = artifact.MaxManifestBytes + 1<<16
+)
+
+var errBadRecord = errors.New("the record is damaged")
+
+func encodeRecord(m *artifact.Manifest, seal *api.Signed) ([]byte, error) {
+	sealed, err := proto.Marshal(seal)
+	b := binary.BigEndian.AppendUint32(nil, uint32(len(sealed)))
+	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(sealed))
+	return append(append(b, sealed...), m.Bytes()...), err
+}
+
+func parseRecord(b []byte) (*artifact.Manifest, *api.Signed, error) {
+	if len(b) < recordHeaderBytes {
+		return nil, nil, errBadRecord
+	}
+	n, crc, rest := int64(binary.BigEndian.Uint32(b)), binary.BigEndian.Uint32(b[4:]), b[recordHeaderBytes:]
+	seal := new(api.Signed)
+	if n > int64(len(rest)) || crc32.ChecksumIEEE(rest[:n]) != crc || proto.Unmarshal(rest[:n], seal) != nil {
+		return nil, nil, errBadRecord
+	}
+	m, err := artifact.ParseManifest(rest[n:])
+	return m, seal, err
+}
+
+func readRecord(path string) (*artifact.Manifest, *api.Signed, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer f.Close()
+	b, err := io.ReadAll(io.LimitReader(f, maxRecordBytes))
+	if err != nil {
+		return nil, nil, err
+	}
+	return parseRecord(b)
+}
