@@ -26,8 +26,8 @@ const (
 
 const (
 	// A silent HTTP/2 peer is pinged, and then given up.
-	pingAfter   = 3 * time.Second
-	pingTimeout = 5 * time.Second
+	pingAfter   = time.Second
+	pingTimeout = 3 * time.Second
 	idleTimeout = 2 * time.Minute
 
 	maxHeaderBytes = 32 << 10

@@ -22,6 +22,7 @@ const (
 	Swarm      = "fleetwave-swarm/1"
 	Raft       = "fleetwave-raft/1"
 	Guard      = "fleetwave-guard/1"
+	Upload     = "fleetwave-upload/1"
 )
 
 // HandshakeTimeout bounds connecting and the handshake together, at both ends.

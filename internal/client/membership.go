@@ -1,0 +1,133 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wire"
+)
+
+const (
+	// checkExpiryEvery is also about how long a failed renewal waits for the next.
+	checkExpiryEvery = 10 * time.Minute
+	// rosterEvery is for builders, which have no standing connection to bring them the roster.
+	rosterEvery = 5 * time.Second
+)
+
+// Enrol joins the fleet that made the token, and keeps the credentials in dir, or in memory only if dir is empty. It
+// waits for as long as there is no majority, and is safe to repeat: it asks again for the same key.
+func Enrol(ctx context.Context, dir, token string, node *api.Node) (*identity.Identity, error) {
+	t, err := identity.ParseToken(token)
+	if err != nil {
+		return nil, err
+	}
+	if err := identity.CheckNode(node); err != nil {
+		return nil, err
+	}
+	key := identity.NewKey()
+	if dir != "" {
+		if key, err = identity.KeepKey(dir); err != nil {
+			return nil, err
+		}
+	}
+	node = proto.CloneOf(node)
+	node.PublicKey = key.Public().(ed25519.PublicKey)
+
+	var (
+		root        atomic.Pointer[x509.Certificate]
+		controllers []*api.Node
+	)
+	for _, address := range t.Controllers {
+		controllers = append(controllers, &api.Node{Address: address})
+	}
+	c := newClient(wire.EnrolmentClient(t, root.Store), func() []*api.Node { return controllers })
+	c.Patience = DefaultPatience
+	defer c.Close()
+
+	for {
+		credentials, err := c.Enrol(ctx, &api.EnrolRequest{TokenSecret: t.Secret, Node: node})
+		switch {
+		case err == nil:
+			id, err := identity.New(key, []*x509.Certificate{root.Load()}, credentials)
+			if err == nil && dir != "" {
+				err = id.SaveTo(dir)
+			}
+			return id, err
+		case errors.Is(err, identity.ErrStranger) && root.Load() == nil:
+			return nil, fmt.Errorf("the controllers at %v are not of the fleet that made this token: create a new token", t.Controllers)
+		case connect.CodeOf(err) != connect.CodeUnavailable || ctx.Err() != nil:
+			return nil, fmt.Errorf("enrolling %s: %w", node.Name, err)
+		}
+		slog.Warn("waiting to enrol", "name", node.Name, "because", Message(err))
+	}
+}
+
+// RefreshRoster asks the controllers for the roster, and adopts it.
+func (c *Client) RefreshRoster(ctx context.Context) error {
+	roster, err := c.GetRoster(ctx, &api.GetRosterRequest{})
+	if err != nil {
+		return err
+	}
+	return c.id.AdoptRoster(roster)
+}
+
+// RenewNow gets and adopts a new certificate for the same key. An empty address means the present one.
+func (c *Client) RenewNow(ctx context.Context, address string) error {
+	credentials, err := c.Renew(ctx, &api.RenewRequest{Address: address})
+	if err != nil {
+		return err
+	}
+	return c.id.AdoptCredentials(credentials)
+}
+
+// RenewalDue reports whether enough of a certificate's life has passed.
+func RenewalDue(id *identity.Identity) bool {
+	return id.Expires().Sub(clock.Wall()) < identity.RenewBefore
+}
+
+// KeepRenewed renews the certificate whenever that is due, until the context ends. It also keeps a builder's roster
+// current. A controller needs nobody's help, so its certificate cannot lapse for want of a majority.
+func KeepRenewed(ctx context.Context, id *identity.Identity) {
+	c := New(id)
+	defer c.Close()
+	isBuilder, every := id.Node().Role == api.Role_ROLE_BUILDER, checkExpiryEvery
+	if isBuilder {
+		every = rosterEvery
+	}
+	for running := true; running; running = pause(ctx, every) {
+		if isBuilder {
+			c.RefreshRoster(ctx) // The builder's own calls report an outage.
+		}
+		if !RenewalDue(id) {
+			continue
+		}
+		if err := c.renew(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("could not renew the certificate", "expires", id.Expires(), "error", err)
+		}
+		c.Close()
+	}
+}
+
+func (c *Client) renew(ctx context.Context) error {
+	authority := c.id.Authority()
+	if authority == nil {
+		return c.RenewNow(ctx, "")
+	}
+	credentials, err := authority.Credentials(c.id.Node(), nil)
+	if err != nil {
+		return err
+	}
+	return c.id.AdoptCredentials(credentials)
+}
