@@ -1,0 +1,201 @@
+// Package history is the record of a run, taken from outside the product: history.jsonl, one event a line. It holds all
+// that a checker needs.
+//
+// Every time is in nanoseconds on the machine's boot clock, which the lab and the programs share and no fault touches.
+// Lines are written as the lab learns of things, so only Read puts them in order.
+package history
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+// An Event has a time and exactly one other field.
+type Event struct {
+	At time.Duration `json:"t"`
+
+	Begin   *Begin         `json:"begin,omitempty"`
+	Node    *scenario.Node `json:"node,omitempty"` // A machine was started for the first time.
+	Phase   Phase          `json:"phase,omitempty"`
+	Step    *Step          `json:"step,omitempty"`
+	Program *Program       `json:"program,omitempty"`
+	Merge   *Merge         `json:"merge,omitempty"`
+	Call    *Call          `json:"call,omitempty"`
+	Reading *Reading       `json:"reading,omitempty"`
+	Fault   *Fault         `json:"fault,omitempty"`
+	Process *Process       `json:"process,omitempty"`
+	Probe   *Probe         `json:"probe,omitempty"`
+	Exit    *Exit          `json:"exit,omitempty"`
+}
+
+// Begin is the first event.
+type Begin struct {
+	Scenario *scenario.Scenario `json:"scenario"`
+	// Mode is "real" or "simulated".
+	Mode   string `json:"mode"`
+	Shaped bool   `json:"shaped"`
+	// WallUnixMs is the true time of day at this event, against which the product's stamps can be read.
+	WallUnixMs int64 `json:"wall_unix_ms"`
+}
+
+// A Phase is the start of a part of the run.
+type Phase string
+
+const (
+	// ClockStarted: every service is healthy on its first build, and the links are as the scenario says.
+	ClockStarted Phase = "clock_started"
+	// Healed: the steps have ended and every fault is undone.
+	Healed Phase = "healed"
+	// Finished: every host is on its goal, or the lab has given up waiting. Nothing later counts.
+	Finished Phase = "finished"
+)
+
+// A Step is recorded when it starts, and again when it ends.
+type Step struct {
+	Number  int    `json:"number"`
+	Ended   bool   `json:"ended,omitempty"`
+	Outcome string `json:"outcome,omitempty"`
+}
+
+// A Program is something that the lab made, to ship or to merge. Its ID is in its own files, and is what it answers
+// with; the product never chooses it. Programs with one ID have the same bytes.
+type Program struct {
+	ID      string `json:"id"`
+	Service string `json:"service"`
+	// Step is 0 for a service's first build.
+	Step int `json:"step"`
+	// Build is the product's name for it, if it was shipped by hand. That of a commit is in the API's answers.
+	Build     string             `json:"build,omitempty"`
+	Behaviour scenario.Behaviour `json:"behaviour"`
+	// Hosts are those that Behaviour.HostsPercent picked.
+	Hosts []string `json:"hosts,omitempty"`
+}
+
+// A Merge is a commit that became the head of its service's branch, between Began and the event's time.
+type Merge struct {
+	Began   time.Duration `json:"began"`
+	Service string        `json:"service"`
+	Step    int           `json:"step"`
+	// Position counts from 1 within the step.
+	Position int    `json:"position"`
+	Commit   string `json:"commit"`
+	Program  string `json:"program"`
+	Sound    bool   `json:"sound"`
+}
+
+// A Fate is what a caller can know after a call.
+type Fate string
+
+const (
+	OK Fate = "ok"
+	// Refused: it was not carried out, and never will be.
+	Refused Fate = "refused"
+	// Unknown: it may have been carried out, or may yet be.
+	Unknown Fate = "unknown"
+)
+
+// A Call is one attempt at one server. It returned at the event's time. A retry is another Call with the same key.
+type Call struct {
+	Invoked time.Duration `json:"invoked"`
+	Client  string        `json:"client"`
+	Server  string        `json:"server"`
+	// Method is a name such as "StartRollout". Request and Response are its messages, as protojson.
+	Method   string          `json:"method"`
+	Request  json.RawMessage `json:"request"`
+	Response json.RawMessage `json:"response,omitempty"`
+	Fate     Fate            `json:"fate"`
+	Error    string          `json:"error,omitempty"`
+}
+
+// A Reading is what a watcher of the Status API saw of one service. It is recorded when anything but Invoked and AgeMs
+// differs from that watcher's last.
+type Reading struct {
+	// Invoked is when the call, or the stream, began.
+	Invoked time.Duration `json:"invoked"`
+	Client  string        `json:"client"`
+	Server  string        `json:"server"`
+	AgeMs   int64         `json:"age_ms,omitempty"`
+	Error   string        `json:"error,omitempty"`
+
+	Service     string `json:"service,omitempty"`
+	Epoch       uint64 `json:"epoch,omitempty"`
+	StableBuild string `json:"stable_build,omitempty"`
+	Rollout     string `json:"rollout,omitempty"`
+	// Outcome is empty while the rollout runs, and then scenario.Succeeded or scenario.RolledBack.
+	Outcome   string `json:"outcome,omitempty"`
+	Withdrawn bool   `json:"withdrawn,omitempty"`
+	// Build is what the counts are about. Only the lab's own watchers record them.
+	Build   string `json:"build,omitempty"`
+	Hosts   int    `json:"hosts,omitempty"`
+	Holding int    `json:"holding,omitempty"`
+	Serving int    `json:"serving,omitempty"`
+	Healthy int    `json:"healthy,omitempty"`
+}
+
+// A Fault is recorded once it is in place, and again, with the same ID, once it is undone. Either change took from
+// Began until the event's time.
+type Fault struct {
+	ID     int           `json:"id"`
+	Began  time.Duration `json:"began"`
+	Undone bool          `json:"undone,omitempty"`
+	// Spec is what was asked for. If its target's role is "agent", a kill or pause spared keepers and programs.
+	Spec scenario.Fault `json:"spec"`
+	// Nodes are those that were struck, or that joined. A partition has none.
+	Nodes []string `json:"nodes,omitempty"`
+	// Files are those that corrupt changed, as node/path.
+	Files []string `json:"files,omitempty"`
+	// Note says where the lab fell short of the real thing.
+	Note string `json:"note,omitempty"`
+}
+
+// What a program logs about itself.
+const (
+	Started    = "started"
+	Ready      = "ready"
+	Unhealthy  = "unhealthy"
+	Crashed    = "crashed"
+	Terminated = "terminated" // It got SIGTERM.
+	// BadPayload: its payload is not what it was built with. It is logged right after Started, or when the lab asks for
+	// a whole check at the end of the run.
+	BadPayload = "bad_payload"
+)
+
+// A Process is a line from a program's own log, which no fault on its host can touch.
+type Process struct {
+	What    string `json:"what"`
+	Host    string `json:"host"`
+	Service string `json:"service"`
+	// Program comes from its own files, and Build from $FLEETWAVE_BUILD.
+	Program string `json:"program"`
+	Build   string `json:"build"`
+	PID     int    `json:"pid"`
+	// Forked is when the kernel made the process, rounded down to 10 ms. Its exec came between that and Started. A
+	// process that is frozen after its exec logs Started late.
+	Forked time.Duration `json:"forked"`
+	Detail string        `json:"detail,omitempty"`
+}
+
+// A Probe is a request by the client on one host, answered or failed at the event's time. The client sends one at a
+// time. Every failure is recorded, and every answer that differs from the one before. Nothing is recorded before a
+// host's first answer.
+type Probe struct {
+	Sent    time.Duration `json:"sent"`
+	Host    string        `json:"host"`
+	Service string        `json:"service"`
+	// Program, Build and PID are those of the process that answered, if one did, even with an error.
+	Program string `json:"program,omitempty"`
+	Build   string `json:"build,omitempty"`
+	PID     int    `json:"pid,omitempty"`
+	Error   string `json:"error,omitempty"`
+	// PreviousSent is when the request before this one was sent. That one got the last recorded result.
+	PreviousSent time.Duration `json:"previous_sent,omitempty"`
+}
+
+// An Exit is the end of a node's main process that the lab did not cause. The lab starts it again, as an init system
+// would.
+type Exit struct {
+	Node   string `json:"node"`
+	Status string `json:"status"`
+}

@@ -1,0 +1,358 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Bounds on what a file may ask for, so that a slip of the finger is an error and not a hang.
+const (
+	maxRegions = 64
+	maxHosts   = 2_000_000
+	maxServers = 1000
+	maxCommits = 1_000_000
+	maxSpots   = 100_000
+	maxNumber  = 1e9
+)
+
+var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,63}$`)
+
+// Complete fills in the defaults, and returns everything that is wrong. Parse calls it; so must whoever makes a
+// scenario in code.
+func (s *Scenario) Complete() error {
+	c := &completion{Scenario: s}
+	c.fleet()
+	if len(c.problems) > 0 {
+		return errors.Join(c.problems...)
+	}
+	c.need(len(s.Services) > 0, "services is empty: name at least one")
+	for i := range s.Services {
+		c.where = fmt.Sprintf("service %q: ", s.Services[i].Name)
+		c.service(&s.Services[i])
+	}
+	for i, step := range s.Steps {
+		c.where = fmt.Sprintf("step %d: ", i+1)
+		c.step(step)
+	}
+	for i := range s.Faults {
+		c.where = fmt.Sprintf("fault %d: ", i+1)
+		c.when(&s.Faults[i])
+		c.fault(&s.Faults[i])
+	}
+	c.where = "readers: "
+	if s.Readers.Count != 0 {
+		orDefault(&s.Readers.PerS, 1)
+		c.positive("count", float64(s.Readers.Count))
+		c.positive("per_s", s.Readers.PerS)
+	}
+	return errors.Join(c.problems...)
+}
+
+type completion struct {
+	*Scenario
+	where    string
+	problems []error
+}
+
+func (c *completion) need(ok bool, format string, args ...any) {
+	if !ok {
+		c.problems = append(c.problems, errors.New(c.where+fmt.Sprintf(format, args...)))
+	}
+}
+
+func (c *completion) positive(key string, v float64) {
+	c.need(v > 0 && v <= maxNumber, "%s must be a positive number", key)
+}
+
+func (c *completion) within(key string, v, most float64) {
+	c.need(v >= 0 && v <= most, "%s must be between 0 and %.0f", key, most)
+}
+
+func (c *completion) time(key string, v *Seconds) {
+	if v != nil {
+		c.within(key, float64(*v), maxNumber)
+	}
+}
+
+func (c *completion) oneOf(key, v string, allowed ...string) {
+	c.need(slices.Contains(allowed, v), "%s is %q, but must be one of %s", key, v, strings.Join(allowed, ", "))
+}
+
+func (c *completion) regions(key string, names ...string) {
+	for _, name := range names {
+		c.need(c.Fleet.Region(name) != nil, "%s names the region %q, which the fleet does not have", key, name)
+	}
+}
+
+func orDefault[T comparable](field *T, value T) {
+	var zero T
+	if *field == zero {
+		*field = value
+	}
+}
+
+func count(conditions ...bool) (n int) {
+	for _, holds := range conditions {
+		if holds {
+			n++
+		}
+	}
+	return n
+}
+
+func (c *completion) fleet() {
+	f := &c.Fleet
+	c.where = "fleet: "
+	c.need(len(f.Regions) > 0 && len(f.Regions) <= maxRegions, "regions must have 1 to %d entries", maxRegions)
+	c.need(len(f.Controllers) > 0, "controllers is empty: give the region of each")
+	c.need(len(f.Stores) > 0, "stores is empty: give the region of each")
+	c.regions("controllers", f.Controllers...)
+	c.regions("stores", f.Stores...)
+	c.positive("host_mbit", f.HostMbit)
+	c.positive("store_mbit", f.StoreMbit)
+	orDefault(&f.Builders, new(3))
+	c.within("builders", float64(*f.Builders), maxServers)
+	c.within("relays_per_region", float64(f.RelaysPerRegion), maxServers)
+	c.within("disk_mb_s", f.DiskMBPerS, maxNumber)
+	for _, o := range f.WANOverrides {
+		c.need(len(o.Between) == 2 && o.Between[0] != o.Between[1], "wan_overrides: between must name two regions")
+		c.regions("wan_overrides", o.Between...)
+	}
+	hosts := 0.0
+	for i := range f.Regions[:min(len(f.Regions), maxRegions)] {
+		r := &f.Regions[i]
+		c.where = fmt.Sprintf("region %q: ", r.Name)
+		c.need(namePattern.MatchString(r.Name), "a name is made of letters, digits and . _ -")
+		c.need(f.Region(r.Name) == r, "it is listed twice")
+		orDefault(&r.HostMbit, f.HostMbit)
+		orDefault(&r.RackUplinkMbit, f.RackUplinkMbit)
+		c.positive("host_mbit", r.HostMbit)
+		c.positive("rack_uplink_mbit", r.RackUplinkMbit)
+		c.within("racks", float64(r.Racks), maxHosts)
+		c.within("hosts_per_rack", float64(r.HostsPerRack), maxHosts)
+		hosts += float64(r.Racks) * float64(r.HostsPerRack)
+		for _, other := range f.Regions[:i] {
+			link := f.Link(r.Name, other.Name)
+			c.positive("mbit of the wan link to "+other.Name, link.Mbit)
+			c.within("rtt_ms of the wan link to "+other.Name, link.RTTMs, 60_000)
+			c.within("loss_percent of the wan link to "+other.Name, link.LossPercent, 100)
+		}
+	}
+	c.where = "fleet: "
+	c.need(hosts <= maxHosts, "it may have %d hosts at most", maxHosts)
+}
+
+func (c *completion) service(s *Service) {
+	c.need(namePattern.MatchString(s.Name), "a name is made of letters, digits and . _ -")
+	c.need(c.Service(s.Name) == s, "it is listed twice")
+	if len(s.Regions) == 0 {
+		for _, r := range c.Fleet.Regions {
+			s.Regions = append(s.Regions, r.Name)
+		}
+	}
+	c.regions("regions", s.Regions...)
+	c.need(slices.ContainsFunc(c.Fleet.Regions, func(r Region) bool {
+		return r.Racks*r.HostsPerRack > 0 && slices.Contains(s.Regions, r.Name)
+	}), "its regions have no hosts")
+	c.positive("size_mb", s.SizeMB)
+	if len(s.WavesPercent) == 0 {
+		s.WavesPercent = []float64{100}
+	}
+	last := 0.0
+	for _, percent := range s.WavesPercent {
+		c.need(percent > last, "waves_percent is cumulative and must rise, but %g follows %g", percent, last)
+		last = percent
+	}
+	c.need(last == 100, "waves_percent must end in 100")
+	orDefault(&s.Deadline, 45*60)
+	orDefault(&s.RollbackDeadline, 10*60)
+	orDefault(&s.Front, "http")
+	c.time("build_s", &s.Build)
+	c.time("bake_s", &s.Bake)
+	c.time("deadline_s", &s.Deadline)
+	c.time("rollback_deadline_s", &s.RollbackDeadline)
+	c.oneOf("front", s.Front, "http", "tcp", "inherit")
+}
+
+func (c *completion) step(s Step) {
+	if count(s.Ship != nil, s.Commits != nil, s.Rollback != nil, s.Wait != nil) != 1 {
+		c.need(false, "give exactly one of ship, commits, rollback and wait")
+		return
+	}
+	kind, service, at := s.Head()
+	c.time("at_s", at)
+	c.need(kind == "wait" || c.Service(service) != nil, "there is no service %q", service)
+	switch {
+	case s.Ship != nil:
+		c.content(&s.Ship.Content)
+		if s.Ship.Content.Kind == Same && s.Ship.Behaviour.Kind == "" {
+			s.Ship.Behaviour = c.behaviourBefore(s)
+		}
+		c.behaviour(&s.Ship.Behaviour)
+		c.need(s.Ship.Behaviour.Kind != BuildFails, "build_fails is for commits only")
+		if s.Ship.Behaviour.Sound() {
+			orDefault(&s.Ship.Expect, Succeeded)
+		}
+		orDefault(&s.Ship.Expect, Either)
+		c.oneOf("expect", s.Ship.Expect, Succeeded, RolledBack, Either, Refused)
+	case s.Commits != nil:
+		c.commits(s.Commits)
+	case s.Rollback != nil:
+		orDefault(&s.Rollback.Expect, RolledBack)
+		c.oneOf("expect", s.Rollback.Expect, RolledBack, Refused)
+	case s.Wait != nil:
+		c.time("s", &s.Wait.S)
+	}
+}
+
+// behaviourBefore is that of the service's build before a ship, so that `same` alone gives the very same build.
+func (c *completion) behaviourBefore(ship Step) (b Behaviour) {
+	for _, s := range c.Steps[:slices.Index(c.Steps, ship)] {
+		switch {
+		case s.Ship != nil && s.Ship.Service == ship.Ship.Service:
+			b = s.Ship.Behaviour
+		case s.Commits != nil && s.Commits.Service == ship.Ship.Service:
+			b = s.Commits.Behaviour
+		}
+	}
+	return b
+}
+
+func (c *completion) commits(s *Commits) {
+	orDefault(&s.Count, len(s.Gaps))
+	orDefault(&s.FixedAfter, 1)
+	c.need(s.Count > 0 && s.Count <= maxCommits, "count must be between 1 and %d", maxCommits)
+	c.need(s.Gaps == nil || len(s.Gaps) == s.Count, "gaps_s has %d entries, but count is %d", len(s.Gaps), s.Count)
+	c.need(*c.Fleet.Builders > 0, "commits need a builder, but fleet.builders is 0")
+	c.positive("fixed_after", float64(s.FixedAfter))
+	c.time("mean_gap_s", &s.MeanGap)
+	for _, gap := range s.Gaps {
+		c.time("gaps_s", &gap)
+	}
+	c.content(&s.Content)
+	c.behaviour(&s.Behaviour)
+	for _, position := range slices.Sorted(maps.Keys(s.Bad)) {
+		c.need(position >= 1 && position <= s.Count, "bad names position %d, but there are %d commits", position, s.Count)
+		bad := s.Bad[position]
+		c.behaviour(&bad)
+		s.Bad[position] = bad
+	}
+}
+
+func (c *completion) content(v *Content) {
+	orDefault(&v.Kind, Fresh)
+	c.oneOf("content.kind", v.Kind, Fresh, Edit, Relink, Same, File)
+	c.need((v.Kind == File) == (v.Path != ""), "content.path goes with the kind file, and with no other")
+	if v.Kind == Relink {
+		v.Shifts = true
+		orDefault(&v.EveryBytes, 256)
+		c.need(v.EveryBytes >= 4 && v.EveryBytes <= 1<<24, "content.every_bytes must be between 4 and %d", 1<<24)
+	}
+	if v.Kind == Edit || v.Kind == Relink {
+		if v.Percent == 0 && v.Spots == 0 {
+			v.Percent = 1
+		}
+		orDefault(&v.Spots, 10)
+		c.within("content.percent", v.Percent, 100)
+		c.within("content.spots", float64(v.Spots), maxSpots)
+	}
+}
+
+func (c *completion) behaviour(b *Behaviour) {
+	orDefault(&b.Kind, Healthy)
+	c.oneOf("behaviour.kind", b.Kind,
+		Healthy, CrashOnStart, NeverReady, UnhealthyAfter, CrashAfter, IgnoresSigterm, BuildFails)
+	c.time("behaviour.start_s", &b.Start)
+	c.time("behaviour.s", &b.S)
+	c.within("behaviour.hosts_percent", b.HostsPercent, 100)
+	c.regions("behaviour.regions", b.Regions...)
+}
+
+func (c *completion) when(f *Fault) {
+	w := &f.When
+	orDefault(&w.Every, f.Every)
+	orDefault(&w.Times, f.Times)
+	f.Every, f.Times = 0, 0
+	c.need(w.Every == 0 || w.Times > 0, "every_s needs times")
+	orDefault(&w.Times, 1)
+	c.need(w.Times == 1 || w.Every > 0, "times needs every_s")
+	c.positive("times", float64(w.Times))
+
+	moments := count(w.Before, w.After != nil, w.HostsWithBuildPercent != nil, w.HostsSwitchedPercent != nil, w.On != "")
+	if w.Step == 0 && w.At == nil && w.Every > 0 {
+		w.At = new(w.Every)
+	}
+	c.time("at_s", w.At)
+	c.time("after_s", w.After)
+	c.time("every_s", &w.Every)
+	if w.At != nil {
+		c.need(w.Step == 0 && moments == 0, "when has at_s, so it cannot wait for a step too")
+		return
+	}
+	if w.Step < 1 || w.Step > len(c.Steps) {
+		c.need(false, "when needs at_s, or a step between 1 and %d", len(c.Steps))
+		return
+	}
+	c.need(moments <= 1, "when takes one of before, after_s, hosts_with_build_percent, hosts_switched_percent and on")
+	if moments == 0 {
+		w.After = new(Seconds(0))
+	}
+	if w.On != "" {
+		c.oneOf("on", w.On, OnBuildReady, OnRollbackCommitted, OnTerminal)
+	}
+	for _, percent := range []*float64{w.HostsWithBuildPercent, w.HostsSwitchedPercent} {
+		if percent != nil {
+			c.within("a percentage of hosts", *percent, 100)
+		}
+	}
+}
+
+func (c *completion) fault(f *Fault) {
+	t := &f.Target
+	c.oneOf("do", f.Do, Kill, Pause, PowerLoss, Wipe, OldDisk, Isolate, Partition, Slow, SlowDisk, DiskFull, Corrupt,
+		Lie, ClockSkew, Join)
+	c.time("for_s", f.For)
+	switch f.Do {
+	case OldDisk:
+		c.positive("age_s", float64(f.Age))
+	case Slow:
+		c.positive("mbit", f.Mbit)
+	case SlowDisk:
+		c.positive("mb_s", f.MBPerS)
+	case ClockSkew:
+		c.positive("s, or its negative,", math.Abs(float64(f.S)))
+	case Lie:
+		c.oneOf("target.role of a lie", string(t.Role), string(Host), string(Agent), string(Store))
+	case Partition:
+		all := slices.Concat(f.Sides...)
+		c.regions("sides", all...)
+		c.need(len(f.Sides) >= 2, "sides must have two or more lists of regions")
+		slices.Sort(all)
+		c.need(len(slices.Compact(slices.Clone(all))) == len(all), "sides names a region twice")
+		return
+	case Join:
+		orDefault(&f.Region, t.Region)
+		orDefault(&f.Count, max(t.Count, 1))
+		c.regions("region", f.Region)
+		c.need(f.Count > 0 && f.Count <= maxHosts, "count must be between 1 and %d", maxHosts)
+		return
+	}
+	c.need(f.Count == 0 && f.Region == "", "count and region belong under target")
+	if t.Leader != nil {
+		orDefault(&t.Role, Controller)
+		c.need(t.Role == Controller, "only a controller can be the leader")
+	}
+	c.oneOf("target.role", string(t.Role),
+		string(Host), string(Agent), string(Controller), string(Store), string(Builder), string(Relay))
+	c.need(t.Count == 0 || t.Percent == 0, "target has both count and percent: keep one")
+	c.within("target.count", float64(t.Count), maxHosts)
+	c.within("target.percent", t.Percent, 100)
+	if t.Region != "" {
+		c.regions("target.region", t.Region)
+	}
+}

@@ -1,0 +1,135 @@
+package scenario
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// The kinds of fault.
+const (
+	Kill      = "kill"
+	Pause     = "pause"
+	PowerLoss = "power_loss"
+	Wipe      = "wipe"
+	OldDisk   = "old_disk"
+	Isolate   = "isolate"
+	Partition = "partition"
+	Slow      = "slow"
+	SlowDisk  = "slow_disk"
+	DiskFull  = "disk_full"
+	Corrupt   = "corrupt"
+	Lie       = "lie"
+	ClockSkew = "clock_skew"
+	Join      = "join"
+)
+
+// The moments of a step that a fault can wait for.
+const (
+	OnBuildReady        = "build_ready"
+	OnRollbackCommitted = "rollback_committed"
+	OnTerminal          = "terminal"
+)
+
+// A Fault is something that goes wrong.
+type Fault struct {
+	When   When   `json:"when"`
+	Do     string `json:"do"`
+	Target Target `json:"target,omitzero"`
+	// For is how long until it is undone. Nil means until the steps end.
+	For *Seconds `json:"for_s,omitempty"`
+
+	Age    Seconds    `json:"age_s,omitempty"`
+	Sides  [][]string `json:"sides,omitempty"`
+	OneWay bool       `json:"one_way,omitempty"`
+	Mbit   float64    `json:"mbit,omitempty"`
+	MBPerS float64    `json:"mb_s,omitempty"`
+	S      Seconds    `json:"s,omitempty"`
+	Count  int        `json:"count,omitempty"`
+	Region string     `json:"region,omitempty"`
+
+	// These belong under when, and are moved there.
+	Every Seconds `json:"every_s,omitempty"`
+	Times int     `json:"times,omitempty"`
+}
+
+// When says what sets a fault off.
+type When struct {
+	At                    *Seconds `json:"at_s,omitempty"`
+	Step                  int      `json:"step,omitempty"`
+	Before                bool     `json:"before,omitempty"`
+	After                 *Seconds `json:"after_s,omitempty"`
+	HostsWithBuildPercent *float64 `json:"hosts_with_build_percent,omitempty"`
+	HostsSwitchedPercent  *float64 `json:"hosts_switched_percent,omitempty"`
+	On                    string   `json:"on,omitempty"`
+	Every                 Seconds  `json:"every_s,omitempty"`
+	Times                 int      `json:"times,omitempty"`
+}
+
+// A Target says which nodes a fault strikes.
+type Target struct {
+	Role    Role    `json:"role,omitempty"`
+	Region  string  `json:"region,omitempty"`
+	Rack    *int    `json:"rack,omitempty"`
+	Count   int     `json:"count,omitempty"`
+	Percent float64 `json:"percent,omitempty"`
+	Leader  *bool   `json:"leader,omitempty"`
+	Busiest bool    `json:"busiest,omitempty"`
+}
+
+// Matches reports whether the node has the target's role and place.
+func (t Target) Matches(n Node) bool {
+	role := t.Role
+	if role == Agent {
+		role = Host
+	}
+	return (role == "" || role == n.Role) &&
+		(t.Region == "" || t.Region == n.Region) &&
+		(t.Rack == nil || n.Role == Host && *t.Rack == n.Rack)
+}
+
+// A Situation is what a draw depends on beyond the file.
+type Situation struct {
+	Leader string
+	// SentBytes is needed for busiest only.
+	SentBytes func(name string) int64
+	// Struck, if set, tells the nodes that are under a fault already. They are drawn last, since killing the dead
+	// tests nothing.
+	Struck func(name string) bool
+}
+
+// Draw picks the nodes that a fault strikes.
+func (t Target) Draw(nodes []Node, now Situation, rng *rand.Rand) []Node {
+	var found []Node
+	for _, n := range nodes {
+		if t.Matches(n) && (t.Leader == nil || *t.Leader == (n.Name == now.Leader)) {
+			found = append(found, n)
+		}
+	}
+	count := len(found)
+	switch {
+	case t.Count > 0:
+		count = min(count, t.Count)
+	case t.Percent > 0:
+		count = Share(count, t.Percent)
+	}
+	rng.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
+	if t.Busiest {
+		slices.SortStableFunc(found, func(a, b Node) int { return cmp.Compare(now.SentBytes(b.Name), now.SentBytes(a.Name)) })
+	}
+	var spared, struck []Node
+	for _, n := range found {
+		if now.Struck != nil && now.Struck(n.Name) {
+			struck = append(struck, n)
+		} else {
+			spared = append(spared, n)
+		}
+	}
+	return append(spared, struck...)[:count]
+}
+
+// Share returns a percentage of a count, rounded up.
+func Share(count int, percent float64) int {
+	return min(count, int(math.Ceil(float64(count)*percent/100-1e-9)))
+}

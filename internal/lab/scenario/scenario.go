@@ -1,0 +1,289 @@
+// Package scenario reads the files that say what a fleet looks like, what gets shipped and what goes wrong. It knows
+// nothing of how Fleetwave works, so real runs and the simulator share it. docs/SCENARIOS.md describes the format.
+package scenario
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/goccy/go-yaml"
+)
+
+// Seconds is a time as scenario files give it.
+type Seconds float64
+
+// Duration converts.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// A Scenario is one file, with its defaults filled in.
+type Scenario struct {
+	Name     string    `json:"name"`
+	Seed     uint64    `json:"seed"`
+	Fleet    Fleet     `json:"fleet"`
+	Services []Service `json:"services"`
+	Steps    []Step    `json:"steps"`
+	Faults   []Fault   `json:"faults,omitempty"`
+	Readers  Readers   `json:"readers,omitzero"`
+}
+
+// A Fleet is the machines and the links between them. Rates are Mbit/s each way.
+type Fleet struct {
+	Regions         []Region   `json:"regions"`
+	HostMbit        float64    `json:"host_mbit"`
+	RackUplinkMbit  float64    `json:"rack_uplink_mbit"`
+	WAN             Link       `json:"wan"`
+	WANOverrides    []Override `json:"wan_overrides,omitempty"`
+	Controllers     []string   `json:"controllers"`
+	Stores          []string   `json:"stores"`
+	StoreMbit       float64    `json:"store_mbit"`
+	Builders        *int       `json:"builders,omitempty"`
+	RelaysPerRegion int        `json:"relays_per_region,omitempty"`
+	DiskMBPerS      float64    `json:"disk_mb_s,omitempty"`
+}
+
+// A Region is racks of like hosts.
+type Region struct {
+	Name           string  `json:"name"`
+	Racks          int     `json:"racks"`
+	HostsPerRack   int     `json:"hosts_per_rack"`
+	HostMbit       float64 `json:"host_mbit,omitempty"`
+	RackUplinkMbit float64 `json:"rack_uplink_mbit,omitempty"`
+}
+
+// A Link joins two regions.
+type Link struct {
+	Mbit        float64 `json:"mbit"`
+	RTTMs       float64 `json:"rtt_ms"`
+	LossPercent float64 `json:"loss_percent,omitempty"`
+}
+
+// An Override changes the link between one pair of regions. What it leaves out is as on the other links.
+type Override struct {
+	Between     []string `json:"between"`
+	Mbit        *float64 `json:"mbit,omitempty"`
+	RTTMs       *float64 `json:"rtt_ms,omitempty"`
+	LossPercent *float64 `json:"loss_percent,omitempty"`
+}
+
+// A Service is a program that some regions run.
+type Service struct {
+	Name             string    `json:"name"`
+	Regions          []string  `json:"regions,omitempty"`
+	SizeMB           float64   `json:"size_mb"`
+	Build            Seconds   `json:"build_s,omitempty"`
+	WavesPercent     []float64 `json:"waves_percent,omitempty"`
+	Bake             Seconds   `json:"bake_s,omitempty"`
+	Deadline         Seconds   `json:"deadline_s,omitempty"`
+	RollbackDeadline Seconds   `json:"rollback_deadline_s,omitempty"`
+	// Front is "http" (the default) or "tcp" for a program on $PORT, and "inherit" for one that inherits its socket.
+	Front string `json:"front,omitempty"`
+}
+
+// SizeBytes is the size of a fresh payload.
+func (s *Service) SizeBytes() int64 { return int64(s.SizeMB*1e6 + 0.5) }
+
+// A Step has exactly one of its fields set.
+type Step struct {
+	Ship     *Ship     `json:"ship,omitempty"`
+	Commits  *Commits  `json:"commits,omitempty"`
+	Rollback *Rollback `json:"rollback,omitempty"`
+	Wait     *Wait     `json:"wait,omitempty"`
+}
+
+// Head returns what all kinds of step have. A wait has no service, and at is nil for a step that waits its turn.
+func (s Step) Head() (kind, service string, at *Seconds) {
+	switch {
+	case s.Ship != nil:
+		return "ship", s.Ship.Service, s.Ship.At
+	case s.Commits != nil:
+		return "commits", s.Commits.Service, s.Commits.At
+	case s.Rollback != nil:
+		return "rollback", s.Rollback.Service, s.Rollback.At
+	case s.Wait != nil:
+		return "wait", "", s.Wait.At
+	}
+	return "", "", nil
+}
+
+// How a step ends, and what it may be expected to do.
+const (
+	Succeeded  = "succeeded"
+	RolledBack = "rolled_back"
+	Refused    = "refused"
+	Either     = "either"
+)
+
+// Meets reports whether an outcome is the expected one.
+func Meets(outcome, expect string) bool {
+	return outcome == expect || expect == Either && (outcome == Succeeded || outcome == RolledBack)
+}
+
+// Ship hands over a finished program and rolls it out.
+type Ship struct {
+	At        *Seconds  `json:"at_s,omitempty"`
+	Service   string    `json:"service"`
+	Content   Content   `json:"content"`
+	Behaviour Behaviour `json:"behaviour"`
+	Expect    string    `json:"expect"`
+}
+
+// Commits merges commits into the service's repository.
+type Commits struct {
+	At      *Seconds  `json:"at_s,omitempty"`
+	Service string    `json:"service"`
+	Count   int       `json:"count"`
+	MeanGap Seconds   `json:"mean_gap_s,omitempty"`
+	Gaps    []Seconds `json:"gaps_s,omitempty"`
+	Content Content   `json:"content"`
+	// Behaviour is that of the commits that carry no fault.
+	Behaviour  Behaviour         `json:"behaviour"`
+	Bad        map[int]Behaviour `json:"bad,omitempty"`
+	FixedAfter int               `json:"fixed_after"`
+}
+
+// BehaviourAt returns what the tree does at a position, from 1. Where two faults overlap, one that fails the build
+// hides the other; otherwise the later one shows.
+func (c *Commits) BehaviourAt(position int) Behaviour {
+	shown := c.Behaviour
+	for p := max(1, position-c.FixedAfter+1); p <= position; p++ {
+		if bad, ok := c.Bad[p]; ok && shown.Kind != BuildFails {
+			shown = bad
+		}
+	}
+	return shown
+}
+
+// Rollback is an operator's order.
+type Rollback struct {
+	At      *Seconds `json:"at_s,omitempty"`
+	Service string   `json:"service"`
+	Expect  string   `json:"expect"`
+}
+
+// Wait lets time pass.
+type Wait struct {
+	At *Seconds `json:"at_s,omitempty"`
+	S  Seconds  `json:"s"`
+}
+
+// The kinds of content.
+const (
+	Fresh  = "fresh"
+	Edit   = "edit"
+	Relink = "relink"
+	Same   = "same"
+	File   = "file"
+)
+
+// Content says how a build's payload follows from the one before.
+type Content struct {
+	Kind       string  `json:"kind"`
+	Percent    float64 `json:"percent,omitempty"`
+	Spots      int     `json:"spots,omitempty"`
+	Shifts     bool    `json:"shifts,omitempty"`
+	EveryBytes int     `json:"every_bytes,omitempty"`
+	Path       string  `json:"path,omitempty"`
+}
+
+// The kinds of behaviour.
+const (
+	Healthy        = "healthy"
+	CrashOnStart   = "crash_on_start"
+	NeverReady     = "never_ready"
+	UnhealthyAfter = "unhealthy_after"
+	CrashAfter     = "crash_after"
+	IgnoresSigterm = "ignores_sigterm"
+	BuildFails     = "build_fails"
+)
+
+// A Behaviour is what a build does once started. On the hosts that it is not confined to, the build is healthy.
+type Behaviour struct {
+	Kind         string   `json:"kind"`
+	Start        Seconds  `json:"start_s,omitempty"`
+	S            Seconds  `json:"s,omitempty"`
+	Regions      []string `json:"regions,omitempty"`
+	HostsPercent float64  `json:"hosts_percent,omitempty"`
+}
+
+// Sound reports whether a program with this behaviour builds and runs.
+func (b Behaviour) Sound() bool { return b.Kind == Healthy || b.Kind == IgnoresSigterm }
+
+// Readers are people who watch the status.
+type Readers struct {
+	Count int     `json:"count"`
+	PerS  float64 `json:"per_s"`
+}
+
+// Service returns the service of that name, or nil.
+func (s *Scenario) Service(name string) *Service {
+	if i := slices.IndexFunc(s.Services, func(v Service) bool { return v.Name == name }); i >= 0 {
+		return &s.Services[i]
+	}
+	return nil
+}
+
+// Load reads a file. A payload's relative path is looked for beside the file, then in the working directory.
+func Load(path string) (*Scenario, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	orDefault(&s.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	for i, step := range s.Steps {
+		c := step.content()
+		if c == nil || c.Kind != File {
+			continue
+		}
+		if beside := filepath.Join(filepath.Dir(path), c.Path); !filepath.IsAbs(c.Path) && isFile(beside) {
+			c.Path = beside
+		}
+		if !isFile(c.Path) {
+			return nil, fmt.Errorf("%s: step %d: content.path %q is not a file", path, i+1, c.Path)
+		}
+		if c.Path, err = filepath.Abs(c.Path); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+func isFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
+}
+
+func (s Step) content() *Content {
+	switch {
+	case s.Ship != nil:
+		return &s.Ship.Content
+	case s.Commits != nil:
+		return &s.Commits.Content
+	}
+	return nil
+}
+
+// Parse reads a scenario, and refuses an unknown key by name.
+func Parse(text []byte) (s *Scenario, err error) {
+	defer func() {
+		// The library panics on some malformed tags.
+		if p := recover(); p != nil {
+			s, err = nil, fmt.Errorf("malformed YAML: %v", p)
+		}
+	}()
+	s = new(Scenario)
+	if err := yaml.UnmarshalWithOptions(text, s, yaml.Strict()); err != nil {
+		return nil, err
+	}
+	if err := s.Complete(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
