@@ -1,0 +1,30 @@
+# A Fleetwave service. Send it to the fleet with `fleetwave apply FILE`. Settings that are commented out show an example.
+name: "NAME"
+
+# With a source, every commit to the branch is built and rolled out. Without one, use `fleetwave ship PATH`.
+# source:
+#   repository: https://git.example.com/NAME.git
+#   branch: main
+#   build: go build -o out/NAME .    # run by sh, in the checkout
+#   output: out                      # the file or folder that the command leaves
+
+run:
+  # Started in the build's folder. The program listens on 127.0.0.1:$PORT, and Fleetwave passes it the clients.
+  command: ./NAME
+  listen: ":8080"      # where clients connect
+  health:
+    http: /healthz     # or `command: ./check`; with neither, it is healthy while it accepts connections
+    # start_timeout: 60s
+  # env: {LOG_LEVEL: info}
+  # user: nobody
+  # drain: 30s         # how long the old program has to finish its requests
+
+# Which hosts run it: all, unless narrowed by labels. name, region and rack count as labels.
+# hosts:
+#   tier: web
+#   region: [us-east, eu-west]
+
+rollout:
+  waves: [10, 100]     # cumulative percentages of the hosts
+  bake: 10s            # how long each wave must stay healthy
+  # deadline: 45m      # a rollout that has not succeeded by then is rolled back

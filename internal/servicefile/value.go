@@ -1,0 +1,220 @@
+package servicefile
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/parser"
+)
+
+type problem struct {
+	line    int
+	message string
+}
+
+// A reader gathers a file's problems, and remembers the line of each key.
+type reader struct {
+	lines    map[string]int
+	problems []problem
+}
+
+func (r *reader) parse(text []byte) (root value, ok bool) {
+	fail := func(line int, format string, args ...any) {
+		r.problems = append(r.problems, problem{line, fmt.Sprintf(format, args...)})
+	}
+	if !utf8.Valid(text) {
+		fail(1, "this is not a text file")
+		return value{}, false
+	}
+	file, err := parser.ParseBytes(text, 0)
+	if syntax, isSyntax := errors.AsType[yaml.Error](err); isSyntax && syntax.GetToken() != nil {
+		fail(syntax.GetToken().Position.Line, "this is not YAML: %s", syntax.GetMessage())
+	} else if err != nil {
+		fail(1, "this is not YAML: %v", err)
+	} else if docs := slices.DeleteFunc(file.Docs, func(d *ast.DocumentNode) bool { return d.Body == nil }); len(docs) != 1 {
+		fail(1, "the file must describe one service: `fleetwave init` writes one to start from")
+	} else {
+		return value{reader: r, node: docs[0].Body, line: 1}, true
+	}
+	return value{}, false
+}
+
+var keyPattern = regexp.MustCompile(`^name\b|\b(source|run|rollout)(\.[a-z_]+)+`)
+
+// lineOfSubject finds the first key that a message names or, if that is missing, the section that should have it.
+func (r *reader) lineOfSubject(message string) int {
+	for path := keyPattern.FindString(message); path != ""; path = path[:max(0, strings.LastIndexByte(path, '.'))] {
+		if line, ok := r.lines[path]; ok {
+			return line
+		}
+	}
+	return 1
+}
+
+// A value is one place in the file. Asked for something that it is not, it notes a problem and gives a zero.
+type value struct {
+	*reader
+	node ast.Node
+	path string
+	line int
+}
+
+func (v value) complain(format string, args ...any) {
+	// The first complaint about a value is the cause of any other.
+	subject := v.path + " "
+	if v.path == "" {
+		subject = "the file "
+	}
+	if n := len(v.problems); n == 0 || !strings.HasPrefix(v.problems[n-1].message, subject) {
+		v.problems = append(v.problems, problem{v.line, subject + fmt.Sprintf(format, args...)})
+	}
+}
+
+func (v value) mismatch(want string) {
+	switch v.node.(type) {
+	case *ast.AnchorNode, *ast.AliasNode, *ast.TagNode:
+		v.complain("uses a YAML anchor, alias or tag: write the value out, in quotes if it starts with & * or !")
+	default:
+		v.complain("must be %s", want)
+	}
+}
+
+func (v value) entries() iter.Seq2[string, value] {
+	return func(yield func(string, value) bool) {
+		switch node := v.node.(type) {
+		case *ast.NullNode:
+		case *ast.MappingNode:
+			for _, pair := range node.Values {
+				key := pair.Key.GetToken()
+				entry := value{v.reader, pair.Value, strings.TrimPrefix(v.path+"."+key.Value, "."), key.Position.Line}
+				v.lines[entry.path] = entry.line
+				if !yield(key.Value, entry) {
+					return
+				}
+			}
+		default:
+			v.mismatch("a section, with a `key: value` on each line")
+		}
+	}
+}
+
+// fields says what to do with each key of a section.
+type fields map[string]func(value)
+
+func (v value) fields(known fields) {
+	names := slices.Sorted(maps.Keys(known))
+	for key, entry := range v.entries() {
+		if read := known[key]; read != nil {
+			read(entry)
+		} else if i := slices.IndexFunc(names, func(name string) bool { return editDistance(name, key) <= 2 }); i >= 0 {
+			entry.complain("is not a known key: did you mean %s?", names[i])
+		} else {
+			entry.complain("is not a known key: the keys here are %s", strings.Join(names, ", "))
+		}
+	}
+}
+
+func (v value) isList() bool { return v.node != nil && v.node.Type() == ast.SequenceType }
+
+// items takes a single value for a list of one.
+func (v value) items() []value {
+	list, ok := v.node.(*ast.SequenceNode)
+	if !ok {
+		return []value{v}
+	}
+	if len(list.Values) == 0 {
+		v.complain("is an empty list: give it a value, or leave it out")
+	}
+	var items []value
+	for _, node := range list.Values {
+		items = append(items, value{v.reader, node, v.path, node.GetToken().Position.Line})
+	}
+	return items
+}
+
+// text is a scalar as it was written, so that 1.10 and 007 do not become numbers on the way.
+func (v value) text() string {
+	switch node := v.node.(type) {
+	case *ast.StringNode:
+		return node.Value
+	case *ast.LiteralNode:
+		return node.Value.Value
+	case *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode, *ast.InfinityNode, *ast.NanNode:
+		return node.GetToken().Value
+	case *ast.NullNode:
+		v.complain("has no value: give it one, or leave it out")
+	default:
+		v.mismatch("a single value")
+	}
+	return ""
+}
+
+func (v value) texts() (texts []string) {
+	for _, item := range v.items() {
+		texts = append(texts, item.text())
+	}
+	return texts
+}
+
+func (v value) oneOf(choices ...string) string {
+	text := v.text()
+	if !slices.Contains(choices, text) {
+		v.complain("is %q, and must be one of %s", text, strings.Join(choices, ", "))
+	}
+	return text
+}
+
+func (v value) millis(least int64) int64 {
+	d, err := time.ParseDuration(v.text())
+	if err != nil {
+		v.complain("is %q, and must be a duration such as 500ms, 5s or 2m", v.text())
+	} else if d.Milliseconds() < least {
+		v.complain("must be at least %dms", least)
+	}
+	return d.Milliseconds()
+}
+
+func (v value) count() uint32 {
+	n, err := strconv.ParseUint(v.text(), 10, 32)
+	if err != nil || n == 0 {
+		v.complain("is %q, and must be a whole number from 1 up", v.text())
+	}
+	return uint32(n)
+}
+
+func (v value) percent() float64 {
+	p, err := strconv.ParseFloat(strings.TrimSuffix(v.text(), "%"), 64)
+	if err != nil || !(p > 0 && p <= 100) {
+		v.complain("has %q, and must have percentages above 0 and up to 100", v.text())
+	}
+	return p
+}
+
+// editDistance is Levenshtein's.
+func editDistance(a, b string) int {
+	row := make([]int, len(b)+1)
+	for j := range row {
+		row[j] = j
+	}
+	for i := range len(a) {
+		diagonal := row[0]
+		row[0]++
+		for j := range len(b) {
+			if a[i] != b[j] {
+				diagonal++
+			}
+			diagonal, row[j+1] = row[j+1], min(diagonal, row[j]+1, row[j+1]+1)
+		}
+	}
+	return row[len(b)]
+}
