@@ -773,7 +773,9 @@ type StartRolloutRequest struct {
 	Build  string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	Commit string `protobuf:"bytes,4,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Refuse, rather than overtake a rollout that is running.
-	IfIdle        bool `protobuf:"varint,5,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
+	IfIdle bool `protobuf:"varint,5,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
+	// Ship even though the service is frozen. It stays frozen.
+	DespiteFreeze bool `protobuf:"varint,6,opt,name=despite_freeze,json=despiteFreeze,proto3" json:"despite_freeze,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +841,13 @@ func (x *StartRolloutRequest) GetCommit() string {
 func (x *StartRolloutRequest) GetIfIdle() bool {
 	if x != nil {
 		return x.IfIdle
+	}
+	return false
+}
+
+func (x *StartRolloutRequest) GetDespiteFreeze() bool {
+	if x != nil {
+		return x.DespiteFreeze
 	}
 	return false
 }
@@ -3444,13 +3453,14 @@ const file_control_proto_rawDesc = "" +
 	"\x04Seal\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"'\n" +
 	"\x0fGetBuildRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"\x88\x01\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"\xaf\x01\n" +
 	"\x13StartRolloutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\tR\x06commit\x12\x17\n" +
-	"\aif_idle\x18\x05 \x01(\bR\x06ifIdle\"F\n" +
+	"\aif_idle\x18\x05 \x01(\bR\x06ifIdle\x12%\n" +
+	"\x0edespite_freeze\x18\x06 \x01(\bR\rdespiteFreeze\"F\n" +
 	"\x11GetRolloutRequest\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\"E\n" +

@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// ReadyRegions is how many regions must have a build in a store before it may run.
+const ReadyRegions = 2
+
+type barKey struct{ build, onlyRelease string }
+
+// Build returns one of the service's builds, or nil.
+func (svc *Service) Build(id string) *api.Build {
+	for _, b := range slices.Backward(svc.Builds) {
+		if b.Id == id {
+			return b
+		}
+	}
+	return nil
+}
+
+// FindBuild returns the build whose id starts with prefix.
+func (s *State) FindBuild(prefix string) (*api.Build, error) {
+	return findBuild(prefix, s.Services()...)
+}
+
+func findBuild(prefix string, services ...*Service) (*api.Build, error) {
+	search := search[*api.Build]{what: "build", prefix: prefix}
+	for _, svc := range services {
+		for _, b := range svc.Builds {
+			search.consider(b.Id, b)
+		}
+	}
+	return search.result()
+}
+
+// Barred returns the reason why a build may not be rolled out as the service now runs it, or nil.
+func (svc *Service) Barred(build string) *api.Bar {
+	if bar := svc.bars[barKey{build: build}]; bar != nil || build != svc.Stable().GetBuild() {
+		return bar
+	}
+	return svc.bars[barKey{build, fleet.ReleaseID(build, svc.Spec.Run)}]
+}
+
+// bar rejects a release for good. Its build goes with it, unless those are the very bytes that the fleet returns to.
+func (svc *Service) bar(release *api.Release, cause api.Cause, reason string) {
+	bar := &api.Bar{Build: release.Build, Cause: cause, Reason: reason}
+	switch stable := svc.Stable(); {
+	case stable.GetId() == release.Id:
+		return
+	case stable.GetBuild() == release.Build:
+		bar.OnlyRelease = release.Id
+	case cause == api.Cause_CAUSE_OPERATOR || slices.ContainsFunc(svc.Good, withBuild(release.Build)):
+		// Hosts may remember it as a good build to start when they are cut off.
+		svc.Withdrawn = newest(append(svc.Withdrawn, release.Build), keptWithdrawals)
+		svc.Good = slices.DeleteFunc(svc.Good, withBuild(release.Build))
+	}
+	svc.Bars = append(svc.Bars, bar)
+	svc.bars[barKey{bar.Build, bar.OnlyRelease}] = bar
+}
+
+func withBuild(build string) func(*api.Release) bool {
+	return func(r *api.Release) bool { return r.Build == build }
+}
+
+func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildRequest) error {
+	if id, err := hex.DecodeString(req.Build); err != nil || len(id) != sha256.Size || hex.EncodeToString(id) != req.Build {
+		return reject(Invalid, "%q is not a build's id, which is the SHA-256 of its manifest in lower-case hex", req.Build)
+	}
+	if req.SizeBytes < 0 {
+		return reject(Invalid, "a build's size cannot be negative")
+	}
+
+	// Registering again makes a build young again, so that it is not collected during the upload.
+	b := svc.Build(req.Build)
+	if b == nil {
+		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: svc.Name()}
+	}
+	b.Registered, b.RegisteredBy = s.data.Now, by
+	svc.Builds = append(slices.DeleteFunc(svc.Builds, func(old *api.Build) bool { return old == b }), b)
+	return nil
+}
+
+func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
+	b := svc.Build(stored.Build)
+	if b == nil {
+		return reject(NotFound, "build %s is no longer kept", fleet.Short(stored.Build))
+	}
+	b.Stores = stored.Stores
+	switch ready := len(s.StoreRegions(b.Stores)) >= ReadyRegions; {
+	case !ready:
+		b.Ready = nil
+	case b.Ready == nil:
+		b.Ready = s.data.Now
+	}
+	return nil
+}
+
+// StoreRegions returns the regions that the named stores are in.
+func (s *State) StoreRegions(stores []string) []string {
+	var regions []string
+	for _, name := range stores {
+		if n := s.byName[name]; n.GetRole() == api.Role_ROLE_STORE && !n.Retired {
+			regions = append(regions, n.Region)
+		}
+	}
+	slices.Sort(regions)
+	return slices.Compact(regions)
+}
+
+// Base returns the build against which a new one is best sent: the newest that both stores and hosts hold.
+func (svc *Service) Base() string {
+	if r := svc.Running(); len(r.GetWaves()) > 0 {
+		return r.Release.Build
+	}
+	return svc.Stable().GetBuild()
+}
+
+// Catalogue lists the builds that stores must keep: first those that hosts need, then the rest from new to old.
+func (s *State) Catalogue() *api.Catalogue {
+	var needed, rest []*api.CatalogueEntry
+	for _, svc := range s.Services() {
+		staged := map[string]bool{}
+		for _, stage := range svc.Goal.Stage {
+			staged[stage.Build] = true
+			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: stage})
+		}
+		for _, b := range slices.Backward(svc.Builds) {
+			if !staged[b.Id] {
+				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: newStage(b.Id, b.SizeBytes, svc.Base())})
+			}
+		}
+	}
+	return &api.Catalogue{Version: s.data.Serial, Builds: append(needed, rest...)}
+}

@@ -1,0 +1,202 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	maxSubjectBytes  = 200
+	maxFailureBytes  = 2000
+	maxMergedCommits = 500
+)
+
+// Commit returns the commit with that number, or nil.
+func (svc *Service) Commit(seq uint64) *api.Commit {
+	if len(svc.Commits) == 0 || seq < svc.Commits[0].Seq {
+		return nil
+	}
+	return at(svc.Commits, int(seq-svc.Commits[0].Seq))
+}
+
+// CommitByID returns the newest record of a commit, or nil. A force push can take one off the branch and put it back.
+func (svc *Service) CommitByID(id string) *api.Commit {
+	for _, c := range slices.Backward(svc.Commits) {
+		if c.Id == id {
+			return c
+		}
+	}
+	return nil
+}
+
+// FindCommit returns the commit whose id starts with prefix, or the merge commit that brought it in.
+func (svc *Service) FindCommit(prefix string) (*api.Commit, error) {
+	search := search[*api.Commit]{what: "commit", prefix: prefix}
+	for _, c := range svc.Commits {
+		search.consider(c.Id, c)
+		for _, merged := range c.Merged {
+			search.consider(merged, c)
+		}
+	}
+	return search.result()
+}
+
+// Queue returns the commits after the last that shipped, oldest first, dropped ones included.
+func (svc *Service) Queue() []*api.Commit {
+	if len(svc.Commits) == 0 || svc.ShippedSeq < svc.Commits[0].Seq {
+		return svc.Commits
+	}
+	return svc.Commits[svc.ShippedSeq-svc.Commits[0].Seq+1:]
+}
+
+// neighbour returns the commit before (step -1) or after (step 1) this one on the branch, or nil.
+func (svc *Service) neighbour(c *api.Commit, step int) *api.Commit {
+	for {
+		if c = svc.Commit(c.Seq + uint64(step)); !c.GetDropped() {
+			return c
+		}
+	}
+}
+
+// Shippable reports whether the train may take a commit.
+func (svc *Service) Shippable(c *api.Commit) bool {
+	return c != nil && c.Seq > svc.ShippedSeq && !c.Dropped &&
+		svc.Build(c.Build).GetReady() != nil && svc.Barred(c.Build) == nil
+}
+
+// observeCommits appends to the queue only at the head that the builder saw, so however many builders report the same
+// push, each commit is queued once and none is skipped.
+func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) error {
+	switch {
+	case seen.After != svc.Head:
+		return reject(Conflict, "the newest commit of %s is %q, not %q", svc.Name(), svc.Head, seen.After)
+	case len(svc.Queue())+len(seen.Commits) > maxQueuedCommits:
+		return reject(Conflict, "%s has %d commits waiting: more are taken when some have shipped", svc.Name(), len(svc.Queue()))
+	case slices.ContainsFunc(seen.Commits, func(c *api.Commit) bool { return fleet.CheckName("", c.Id) != nil }):
+		return reject(Invalid, "a commit has no proper id")
+	}
+
+	if seen.Rewritten {
+		fork := svc.CommitByID(seen.Fork)
+		for _, c := range svc.Commits {
+			c.Dropped = c.Dropped || c.Seq > fork.GetSeq()
+		}
+		svc.Head, svc.Next = seen.Fork, nil
+	}
+	seq := at(svc.Commits, len(svc.Commits)-1).GetSeq()
+	for _, c := range seen.Commits {
+		seq++
+		svc.Commits = append(svc.Commits, &api.Commit{
+			Id: c.Id, Seq: seq, Seen: s.data.Now, Merged: c.Merged[:min(len(c.Merged), maxMergedCommits)],
+			Subject: clip(c.Subject, maxSubjectBytes), Author: clip(c.Author, maxSubjectBytes),
+		})
+		svc.Head = c.Id
+	}
+	return nil
+}
+
+func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommitRequest) error {
+	c := svc.CommitByID(done.Commit)
+	switch {
+	case c == nil:
+		return reject(NotFound, "%s has no commit %s", svc.Name(), fleet.Short(done.Commit))
+	case (done.Build == "") == (done.Failure == ""):
+		return reject(Invalid, "give either the build or the failure")
+	case done.Build != "" && svc.Build(done.Build) == nil:
+		return reject(NotFound, "build %s is not registered", fleet.Short(done.Build))
+	case !svc.NeedsBuilding(c) && (c.Build != "" || done.Build == ""):
+		// Another builder was first. Only a success overrules a failure.
+		return nil
+	}
+	c.Build, c.BuildFailure, c.CulpritBecause = done.Build, clip(done.Failure, maxFailureBytes), ""
+	c.Builder, c.BuildTookMs, c.Built = builder, done.TookMs, s.data.Now
+
+	// Builds finish in any order, so this may settle the question for the next commit too.
+	for _, suspect := range []*api.Commit{c, svc.neighbour(c, 1)} {
+		if suspect.GetBuildFailure() == "" {
+			continue
+		}
+		if parent := svc.neighbour(suspect, -1); parent == nil || parent.Build != "" {
+			suspect.CulpritBecause = "it broke the build"
+		}
+	}
+	return nil
+}
+
+// NeedsBuilding reports whether a commit has not been built, or is the branch's head and its build has been lost
+// before it was safe in two regions.
+func (svc *Service) NeedsBuilding(c *api.Commit) bool {
+	if c.Dropped {
+		return false
+	}
+	if c.Built == nil {
+		return true
+	}
+	return c.Id == svc.Head && c.Seq > svc.ShippedSeq && c.Build != "" && len(svc.Build(c.Build).GetStores()) == 0
+}
+
+// nameCulprit blames a commit whose build failed its verdict, once the commit just before it has shipped.
+func (svc *Service) nameCulprit() {
+	for _, c := range svc.Queue() {
+		if c.Dropped {
+			continue
+		}
+		if bar := svc.Barred(c.Build); bar.GetCause() == api.Cause_CAUSE_VERDICT {
+			c.CulpritBecause = cmp.Or(c.CulpritBecause, bar.Reason)
+		}
+		return
+	}
+}
+
+func (s *State) stageNext(svc *Service, pick *api.Pick) error {
+	if err := svc.checkPick(pick); err != nil {
+		return err
+	}
+	svc.Next = &api.Pick{Seq: pick.Seq, Because: pick.Because, At: s.data.Now}
+	return nil
+}
+
+func (s *State) depart(svc *Service, pick *api.Pick) (*api.Rollout, error) {
+	if err := svc.checkPick(pick); err != nil {
+		return nil, err
+	}
+	if r := svc.Running(); r != nil {
+		return nil, reject(Conflict, "rollout %s is running, and a train overtakes nothing", r.Id)
+	}
+	c := svc.Commit(pick.Seq)
+	r, err := s.newRollout(svc, "train", svc.Build(c.Build), c)
+	if err != nil {
+		return nil, err
+	}
+	r.ChosenBecause = pick.Because
+	svc.accept(r)
+	return r, nil
+}
+
+func (svc *Service) checkPick(pick *api.Pick) error {
+	if svc.FrozenBecause != "" {
+		return reject(Conflict, "%s is frozen (%s)", svc.Name(), svc.FrozenBecause)
+	}
+	if !svc.Shippable(svc.Commit(pick.Seq)) {
+		return reject(Conflict, "commit number %d of %s is shipped, dropped, barred or not ready", pick.Seq, svc.Name())
+	}
+	return nil
+}
+
+// markShipped records that a success carried every commit up to its own.
+func (svc *Service) markShipped(r *api.Rollout) {
+	for _, c := range svc.Queue() {
+		if c.Seq <= r.ToSeq && (!c.Dropped || c.Seq == r.ToSeq) {
+			c.ShippedIn, c.Shipped = r.Id, r.Ending.Ended
+		}
+	}
+	svc.ShippedSeq = max(svc.ShippedSeq, r.ToSeq)
+}
+
+func clip(text string, maxBytes int) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxBytes)], "")
+}

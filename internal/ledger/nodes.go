@@ -1,0 +1,284 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	// MaxTokenLife bounds how long a token can be used.
+	MaxTokenLife = 30 * 24 * time.Hour
+	maxTokens    = 10_000
+	// tokenWallGrace lets the wall clock expire a token that the fleet's clock, stopped by an outage, has not. It is
+	// longer than any clock is expected to be wrong.
+	tokenWallGrace = 24 * time.Hour
+
+	maxLabels = 32
+	// firstAdmin is the operator that a fleet is created with. The log hears of it only when it first gives an order.
+	firstAdmin = "admin"
+)
+
+// Enrolled is the answer to one enrolment.
+type Enrolled struct {
+	Node *api.Node
+	Err  error
+}
+
+// Roster returns what every node needs to know about the rest.
+func (s *State) Roster() *api.Roster { return s.data.Roster }
+
+// RoleName is a role as people write it.
+func RoleName(role api.Role) string {
+	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
+}
+
+func isServer(role api.Role) bool {
+	return role == api.Role_ROLE_CONTROLLER || role == api.Role_ROLE_RELAY || role == api.Role_ROLE_STORE
+}
+
+func (s *State) createToken(by string, t *api.Token) error {
+	if t.Role < api.Role_ROLE_RELAY || t.Role > api.Role_ROLE_ADMIN {
+		return reject(Invalid, "a token's role must be host, relay, store, builder, view, deploy or admin")
+	}
+	if t.TtlMs <= 0 || t.TtlMs > MaxTokenLife.Milliseconds() {
+		return reject(Invalid, "a token must expire, after %v at most", MaxTokenLife)
+	}
+	s.data.Tokens = slices.DeleteFunc(s.data.Tokens, s.expired)
+	if len(s.data.Tokens) >= maxTokens {
+		return reject(Conflict, "%d tokens are in force already: one token can enrol any number of hosts", maxTokens)
+	}
+	t = proto.CloneOf(t)
+	t.Created = s.data.Now
+	s.data.Tokens = append(s.data.Tokens, t)
+	s.record(by, "created a %s token good for %v%s", RoleName(t.Role), fleet.Millis(t.TtlMs), suffix(", for ", t.Name))
+	return nil
+}
+
+func (s *State) expired(t *api.Token) bool {
+	return s.data.Now.FleetMs-t.Created.FleetMs >= t.TtlMs ||
+		s.data.Now.WallUnixMs-t.Created.WallUnixMs >= t.TtlMs+tokenWallGrace.Milliseconds()
+}
+
+// Token returns the token with that hash, unless it is unknown or has expired.
+func (s *State) Token(hash []byte) (*api.Token, error) {
+	i := slices.IndexFunc(s.data.Tokens, func(t *api.Token) bool { return bytes.Equal(t.Hash, hash) })
+	if i < 0 || s.expired(s.data.Tokens[i]) {
+		return nil, reject(Denied, "the token is wrong or has expired: make a new one with `fleetwave token create`")
+	}
+	return s.data.Tokens[i], nil
+}
+
+func (s *State) enrolAll(enrolments []*api.Enrolment) []Enrolled {
+	results := make([]Enrolled, len(enrolments))
+	for i, e := range enrolments {
+		results[i].Node, results[i].Err = s.enrol(e.TokenHash, e.Node)
+	}
+	return results
+}
+
+// enrol gives a name one key and a host one number. A name that comes back keeps its number, so no host counts twice.
+func (s *State) enrol(tokenHash []byte, asked *api.Node) (*api.Node, error) {
+	token, err := s.Token(tokenHash)
+	if err != nil {
+		return nil, err
+	}
+	n := &api.Node{
+		Name: asked.GetName(), Role: token.Role, Region: asked.GetRegion(), Rack: asked.GetRack(),
+		Address: asked.GetAddress(), Labels: asked.GetLabels(), PublicKey: asked.GetPublicKey(),
+	}
+	if err := checkNode(n); err != nil {
+		return nil, reject(Invalid, "%v", err)
+	}
+
+	old := s.byName[n.Name]
+	switch {
+	case s.revoked(n.PublicKey):
+		return nil, reject(Denied, "this key has been revoked: empty the identity folder and enrol again")
+	case token.Name != "" && token.Name != n.Name:
+		return nil, reject(Denied, "the token is for %s, not for %s", token.Name, n.Name)
+	case old != nil && old.Role != n.Role:
+		return nil, reject(Conflict, "the name %s belongs to a %s: choose another", n.Name, RoleName(old.Role))
+	case old != nil && bytes.Equal(old.PublicKey, n.PublicKey):
+		return old, nil
+	case (old != nil || n.Name == firstAdmin) && token.Name == "":
+		return nil, reject(Conflict, "the name %[1]s is taken: to replace its key, use a token from `fleetwave token create --name %[1]s`", n.Name)
+	case old != nil:
+		s.revoke(old.PublicKey)
+		n.Number, n.ExcludedBecause = old.Number, old.ExcludedBecause
+		s.record(n.Name, "enrolled again with a new key")
+	case n.Role != api.Role_ROLE_HOST:
+		s.record(n.Name, "enrolled as %s", RoleName(n.Role))
+	case len(s.byNumber) > fleet.MaxHostNumber:
+		return nil, reject(Conflict, "the fleet has used all %d host numbers", fleet.MaxHostNumber)
+	default:
+		n.Number = uint32(len(s.byNumber))
+	}
+	s.putNode(n)
+	return n, nil
+}
+
+func checkNode(n *api.Node) error {
+	problems := []error{fleet.CheckName("the name", n.Name)}
+	if len(n.PublicKey) != ed25519.PublicKeySize {
+		problems = append(problems, errors.New("the public key is not an Ed25519 key"))
+	}
+	if n.Role == api.Role_ROLE_HOST || isServer(n.Role) {
+		problems = append(problems, fleet.CheckName("the region", n.Region), checkAddress(n.Address))
+	}
+	if n.Rack != "" {
+		problems = append(problems, fleet.CheckName("the rack", n.Rack))
+	}
+	if len(n.Labels) > maxLabels {
+		problems = append(problems, errors.New("there are too many labels"))
+	}
+	for key, value := range n.Labels {
+		if fleet.CheckName("", key) != nil || fleet.CheckName("", value) != nil {
+			problems = append(problems, errors.New("labels may hold only letters, digits and . _ @ -"))
+			break
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func checkAddress(address string) error {
+	if host, _, err := net.SplitHostPort(address); err != nil || host == "" || len(address) > 300 {
+		return errors.New("the advertised address must be HOST:PORT")
+	}
+	return nil
+}
+
+// introduce records a node whose certificate was issued when the fleet was created.
+func (s *State) introduce(n *api.Node) {
+	if s.byName[n.GetName()] == nil && n.GetRole() != api.Role_ROLE_HOST {
+		s.putNode(proto.CloneOf(n))
+	}
+}
+
+func (s *State) moveNode(moved *api.Node) error {
+	n := proto.CloneOf(s.byName[moved.GetName()])
+	if n == nil {
+		return reject(NotFound, "no node is called %s", moved.GetName())
+	}
+	if err := checkAddress(moved.Address); err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	n.Address = moved.Address
+	s.putNode(n)
+	return nil
+}
+
+func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
+	n := proto.CloneOf(s.byName[change.Name])
+	counting := change.Action == api.ChangeNodeRequest_ACTION_EXCLUDE || change.Action == api.ChangeNodeRequest_ACTION_INCLUDE
+	switch {
+	case n == nil:
+		return reject(NotFound, "no node is called %s: `fleetwave hosts` lists them", change.Name)
+	case n.Role == api.Role_ROLE_CONTROLLER:
+		return reject(Invalid, "%s is a controller: change those with `fleetwave controllers`", n.Name)
+	case counting && n.Role != api.Role_ROLE_HOST:
+		return reject(Invalid, "%s is a %s, and only hosts are counted", n.Name, RoleName(n.Role))
+	case n.Name == by:
+		return reject(Invalid, "this would lock you out: have another admin do it")
+	}
+
+	var did string
+	switch change.Action {
+	case api.ChangeNodeRequest_ACTION_EXCLUDE:
+		if change.Reason == "" {
+			return reject(Invalid, "taking a host out of the count needs a reason")
+		}
+		did, n.ExcludedBecause = "excluded", change.Reason
+	case api.ChangeNodeRequest_ACTION_INCLUDE:
+		did, n.ExcludedBecause = "included", ""
+	case api.ChangeNodeRequest_ACTION_RETIRE:
+		did, n.Retired = "retired", true
+		s.revoke(n.PublicKey)
+	case api.ChangeNodeRequest_ACTION_REVOKE:
+		did = "revoked the key of"
+		s.revoke(n.PublicKey)
+	default:
+		return reject(Invalid, "say what to do with %s: exclude, include, retire or revoke", n.Name)
+	}
+	s.putNode(n)
+	if n.Retired || n.ExcludedBecause != "" {
+		s.uncount(n.Number)
+	}
+	s.record(by, "%s %s%s", did, n.Name, suffix(": ", change.Reason))
+	return nil
+}
+
+// uncount takes a host out of the count of every running rollout.
+func (s *State) uncount(number uint32) {
+	for _, svc := range s.Services() {
+		if r := svc.Running(); r != nil {
+			counted := Hosts(r.CountedHosts)
+			if counted.CheckedRemove(number) {
+				r.CountedHosts, r.HostCount = fleet.EncodeHosts(counted), r.HostCount-1
+				s.settle(svc)
+			}
+		}
+	}
+}
+
+func (s *State) setLimits(by string, limits *api.Limits) error {
+	rates := []float64{limits.GetHostMbit(), limits.GetWanMbit()}
+	for _, link := range limits.GetWanOverrides() {
+		rates = append(rates, link.Mbit)
+	}
+	if !(slices.Min(rates) >= 0) {
+		return reject(Invalid, "a limit must be a rate in Mbit/s, or 0 for none")
+	}
+	s.reissueRoster(func(r *api.Roster) { r.Limits = limits })
+	s.record(by, "limited hosts to %g Mbit/s and WAN links to %g, with %d exceptions (0 is no limit)",
+		rates[0], rates[1], len(limits.GetWanOverrides()))
+	return nil
+}
+
+func (s *State) putNode(n *api.Node) {
+	s.data.Serial++
+	n.Version = s.data.Serial
+	s.put(n)
+	if isServer(n.Role) {
+		s.reissueRoster(func(r *api.Roster) {
+			r.Servers = slices.DeleteFunc(r.Servers, func(old *api.Node) bool { return old.Name == n.Name })
+			if !n.Retired {
+				r.Servers = append(r.Servers, n)
+			}
+		})
+	}
+}
+
+func (s *State) revoked(key []byte) bool {
+	return slices.ContainsFunc(s.data.Roster.RevokedKeys, func(k []byte) bool { return bytes.Equal(k, key) })
+}
+
+func (s *State) revoke(key []byte) {
+	if !s.revoked(key) {
+		s.reissueRoster(func(r *api.Roster) { r.RevokedKeys = append(r.RevokedKeys, key) })
+	}
+}
+
+func (s *State) reissueRoster(change func(*api.Roster)) {
+	roster := proto.CloneOf(s.data.Roster)
+	change(roster)
+	roster.Version = s.data.Serial
+	s.data.Roster = roster
+}
+
+// suffix returns text behind its lead-in, or nothing if there is no text.
+func suffix(leadIn, text string) string {
+	if text == "" {
+		return ""
+	}
+	return leadIn + text
+}
