@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,10 @@ const (
 	maxGap = time.Second
 	minGap = 50 * time.Millisecond
 )
+
+// Uncompressed is an option for the Status handler. Compressing each answer for each watcher would cost far more than
+// all the rest.
+var Uncompressed = connect.WithCompressMinBytes(math.MaxInt32)
 
 // A Board holds the latest status of every service. It is safe for concurrent use. It does not check who is asking.
 type Board struct {

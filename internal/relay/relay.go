@@ -1,0 +1,167 @@
+// Package relay stands between a region's hosts and the leader: goals and permits go down, and reports come up as sums.
+// It keeps nothing, so a host may use any relay, and one that restarts has lost nothing. What to say is decided in
+// package tally; here that is joined to sockets.
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/statusboard"
+	"github.com/fleetwave/fleetwave/internal/tally"
+	"github.com/fleetwave/fleetwave/internal/uplink"
+	"github.com/fleetwave/fleetwave/internal/wire"
+)
+
+// Config is what a relay needs.
+type Config struct {
+	Identity *identity.Identity
+	DataDir  string // unused: a relay keeps nothing
+	Listen   string
+	Log      *slog.Logger
+}
+
+// Neighbourhoods are planned at most every planGap, and for at most one part in planShare of the time.
+const (
+	planGap   = 50 * time.Millisecond
+	planShare = 5
+)
+
+type relay struct {
+	log     *slog.Logger
+	board   *statusboard.Board
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	core     *tally.Relay
+	hosts    map[*tally.Host]*wire.Conn
+	sessions map[*tally.Leader]*session
+}
+
+// Run listens, and serves until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	server, err := wire.Listen(cfg.Listen, cfg.Identity)
+	if err != nil {
+		return fmt.Errorf("relay: %w", err)
+	}
+	return Serve(ctx, cfg, server)
+}
+
+// Serve is Run on a server that is already listening. It closes the server.
+func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
+	r := &relay{
+		log:      cfg.Log,
+		board:    statusboard.New(),
+		core:     tally.New(cfg.Identity.Open),
+		hosts:    map[*tally.Host]*wire.Conn{},
+		sessions: map[*tally.Leader]*session{},
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer r.running.Wait()
+	defer cancel()
+	defer server.Close()
+	if roster := cfg.Identity.SignedRoster(); roster != nil {
+		if err := r.core.AdoptRoster(roster); err != nil {
+			return fmt.Errorf("relay: %w", err)
+		}
+	}
+
+	hosts := server.Stream(wire.HostLink, api.Role_ROLE_HOST)
+	server.HTTP(r.statusAPI())
+	r.running.Go(func() { r.accept(ctx, hosts) })
+	r.running.Go(func() { r.expire(ctx) })
+	r.running.Go(func() { r.plan(ctx) })
+	err := uplink.Run(ctx, uplink.Config{Identity: cfg.Identity, Log: r.log, DirectoryVersion: r.directoryVersion}, r.follow)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// update runs one event through the core, and then sets going whichever connections have something new to send.
+// Its clock runs on while the process is frozen, so that reports expire meanwhile.
+func (r *relay) update(event func(now time.Duration)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	event(clock.Boot())
+	for _, h := range r.core.Woken() {
+		if conn := r.hosts[h]; conn != nil {
+			r.running.Go(func() { r.tell(h, conn) })
+		}
+	}
+	for l, s := range r.sessions {
+		s.sendBy(r.core.Due(l))
+	}
+}
+
+func (r *relay) directoryVersion() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.DirectoryVersion()
+}
+
+func (r *relay) accept(ctx context.Context, hosts *wire.Listener) {
+	for {
+		conn, err := hosts.AcceptConn()
+		if err != nil {
+			return // the server has closed
+		}
+		r.running.Go(func() { r.serveHost(ctx, conn) })
+	}
+}
+
+func (r *relay) expire(ctx context.Context) {
+	for sleep(ctx, tally.ExpireEvery) {
+		r.update(r.core.Expire)
+	}
+}
+
+func (r *relay) plan(ctx context.Context) {
+	var planner tally.Planner
+	for gap := planGap; sleep(ctx, gap); {
+		began := time.Now()
+		var survey *tally.Survey
+		r.update(func(time.Duration) { survey = r.core.Survey() })
+		placements := planner.Plan(survey)
+		r.update(func(time.Duration) { r.core.Place(placements) })
+		gap = max(planGap, time.Since(began)*(planShare-1))
+	}
+}
+
+// statusAPI serves the board to operators.
+func (r *relay) statusAPI() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(apiconnect.NewStatusHandler(r.board, connect.WithReadMaxBytes(fleet.MaxRequestBytes), statusboard.Uncompressed))
+	refuse := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		switch wire.Caller(req.Context()).GetRole() {
+		case api.Role_ROLE_VIEW, api.Role_ROLE_DEPLOY, api.Role_ROLE_ADMIN:
+			mux.ServeHTTP(w, req)
+		default:
+			_ = refuse.Write(w, req, wire.Refusal(connect.CodePermissionDenied,
+				errors.New("status is for operators: use an identity with the role view, deploy or admin")))
+		}
+	})
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
