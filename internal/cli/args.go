@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// brief bounds a call that the command can do without.
+const brief = 2 * time.Second
+
+func (a *app) briefly(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, brief)
+	defer cancel()
+	return call(ctx)
+}
+
+// argumentsOf checks arguments against a use line, and names the one that is missing.
+func argumentsOf(use string) cobra.PositionalArgs {
+	names := strings.Fields(use)[1:]
+	return func(_ *cobra.Command, args []string) error {
+		if len(args) > len(names) {
+			return fmt.Errorf("did not expect %q", args[len(names)])
+		}
+		if len(args) < len(names) && !strings.HasPrefix(names[len(args)], "[") {
+			return fmt.Errorf("%s is missing", names[len(args)])
+		}
+		return nil
+	}
+}
+
+func optional(args []string) string {
+	if len(args) == 0 {
+		return ""
+	}
+	return args[0]
+}
+
+func required(c *cobra.Command, flags ...string) *cobra.Command {
+	for _, name := range flags {
+		c.MarkFlagRequired(name)
+	}
+	return c
+}
+
+// parseSelector reads flags such as "region=us-east,eu-west".
+func parseSelector(pairs []string) (*api.Selector, error) {
+	s := &api.Selector{Labels: map[string]*api.Values{}}
+	for _, pair := range pairs {
+		key, values, ok := strings.Cut(pair, "=")
+		if !ok {
+			return nil, usageError("--label %s must be KEY=VALUE", pair)
+		}
+		s.Labels[key] = &api.Values{AnyOf: append(s.Labels[key].GetAnyOf(), strings.Split(values, ",")...)}
+	}
+	return s, nil
+}
+
+func (a *app) completeServices(c *cobra.Command, args []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+	if a.connect() == nil {
+		a.briefly(c.Context(), func(ctx context.Context) error {
+			list, err := a.client.ListServices(ctx, &api.ListServicesRequest{})
+			for _, s := range list.GetServices() {
+				names = append(names, s.Service.GetName())
+			}
+			return err
+		})
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
+}
+
+// onService completes a command's argument with the fleet's services.
+func (a *app) onService(c *cobra.Command) *cobra.Command {
+	c.ValidArgsFunction = a.completeServices
+	return c
+}
+
+func (a *app) serviceFlag(c *cobra.Command, into *string, usage string) {
+	c.Flags().StringVarP(into, "service", "s", "", usage)
+	c.RegisterFlagCompletionFunc("service", a.completeServices)
+}

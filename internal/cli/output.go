@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// show prints an answer: the value itself with --json, and otherwise whatever forPeople says.
+func (a *app) show(value any, forPeople func()) error {
+	if a.json {
+		return a.printJSON(value)
+	}
+	forPeople()
+	return nil
+}
+
+// tell is show for an answer of one sentence.
+func (a *app) tell(value any, format string, args ...any) error {
+	return a.show(value, func() { a.say(format, args...) })
+}
+
+func (a *app) printJSON(value any) error {
+	if m, ok := value.(proto.Message); ok {
+		value = asJSON{m}
+	}
+	return json.NewEncoder(a.stdout).Encode(value)
+}
+
+// asJSON writes an API message with the field names of the .proto files.
+type asJSON struct{ proto.Message }
+
+func (m asJSON) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m.Message)
+}
+
+// say prints a line of the answer, and note a line beside it.
+func (a *app) say(format string, args ...any) {
+	fmt.Fprintln(a.stdout, printable(fmt.Sprintf(format, args...)))
+}
+func (a *app) note(format string, args ...any) {
+	fmt.Fprintln(a.stderr, printable(fmt.Sprintf(format, args...)))
+}
+
+// printable keeps text from hosts and commits from steering the operator's terminal.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r == '\n' || r == '\t' || unicode.IsGraphic(r) {
+			return r
+		}
+		return '?'
+	}, text)
+}
+
+// A table is rows of cells, to be lined up.
+type table [][]string
+
+func newTable(headings ...string) *table { return &table{headings} }
+
+func (t *table) add(cells ...any) {
+	row := make([]string, len(cells))
+	for i, cell := range cells {
+		row[i] = strings.NewReplacer("\n", " ", "\t", " ").Replace(fmt.Sprint(cell))
+	}
+	*t = append(*t, row)
+}
+
+func (t *table) lines() []string {
+	var text strings.Builder
+	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, row := range *t {
+		fmt.Fprintln(w, strings.Join(row, "\t"))
+	}
+	w.Flush()
+	var lines []string
+	for line := range strings.Lines(text.String()) {
+		lines = append(lines, strings.TrimRight(line, " \n"))
+	}
+	return lines
+}
+
+func (t *table) String() string { return strings.Join(t.lines(), "\n") }
+
+// size is in the decimal units that networks are sold in.
+func size(bytes int64) string {
+	value, unit := float64(bytes), "B"
+	for _, larger := range []string{"kB", "MB", "GB", "TB", "PB"} {
+		if value < 999.5 {
+			break
+		}
+		value, unit = value/1000, larger
+	}
+	return fmt.Sprintf("%.3g %s", value, unit)
+}
+
+func span(d time.Duration) string {
+	switch {
+	case d < time.Second:
+		return max(d, 0).Round(time.Millisecond).String()
+	case d < time.Minute:
+		return d.Round(100 * time.Millisecond).String()
+	default:
+		return d.Round(time.Second).String()
+	}
+}
+
+func between(from, to *api.Stamp) string {
+	return span(fleet.Millis(to.GetFleetMs() - from.GetFleetMs()))
+}
+
+func when(at *api.Stamp) string { return time.UnixMilli(at.GetWallUnixMs()).Format(time.DateTime) }
+
+func count[N int | uint32](n N, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", n, noun)
+}
+
+// short abbreviates a hash for a table, where nothing would look like a gap.
+func short(id string) string {
+	if id == "" {
+		return "-"
+	}
+	return fleet.Short(id)
+}

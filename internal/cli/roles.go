@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/relay"
+)
+
+// roleCommands joins each role's flags to its package.
+func (a *app) roleCommands() []*cobra.Command {
+	controllerCommand := a.nodeCommand("controller", api.Role_ROLE_CONTROLLER, "Decide, with the other controllers, what the fleet runs",
+		func(ctx context.Context, n node) error {
+			return errors.New("CONTROLLER is not in this build") // controller.Run(ctx, controller.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log})
+		})
+
+	relayCommand := a.nodeCommand("relay", api.Role_ROLE_RELAY, "Carry goals down to a region's hosts, and their reports up",
+		func(ctx context.Context, n node) error {
+			return relay.Run(ctx, relay.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log})
+		})
+
+	var bucket string
+	storeCommand := a.nodeCommand("store", api.Role_ROLE_STORE, "Keep a region's copy of the builds, and seed the swarm",
+		func(ctx context.Context, n node) error {
+			return errors.New("STORE is not in this build") // store.Run(ctx, store.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bucket: bucket, Log: n.log})
+		})
+	storeCommand.Flags().StringVar(&bucket, "bucket", "", "the `URL` of a bucket, such as s3://builds (default: a folder under --data)")
+
+	builderCommand := a.nodeCommand("builder", api.Role_ROLE_BUILDER, "Watch git, build each commit and publish it",
+		func(ctx context.Context, n node) error {
+			return errors.New("BUILDER is not in this build") // builder.Run(ctx, builder.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log})
+		})
+
+	var bind string
+	agentCommand := a.nodeCommand("agent", api.Role_ROLE_HOST, "Be a host: fetch builds, share them and run them",
+		func(ctx context.Context, n node) error {
+			return errors.New("AGENT is not in this build") // agent.Run(ctx, agent.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log})
+		})
+	agentCommand.Flags().StringVar(&bind, "bind", "", "the `IP` for services that listen on \":PORT\" (default: every interface)")
+
+	return []*cobra.Command{controllerCommand, relayCommand, storeCommand, builderCommand, agentCommand}
+}
