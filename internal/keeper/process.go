@@ -1,0 +1,158 @@
+package keeper
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/clock"
+)
+
+// selfPath is this very binary, even after an upgrade has replaced the file.
+const selfPath = "/proc/self/exe"
+
+// lastWordsWait bounds the wait for a dead process's output, which its children may be keeping open.
+const lastWordsWait = 20 * time.Millisecond
+
+// A process is a command, started through the launcher, that leads a process group of its own.
+type process struct {
+	pid    int
+	output tail
+	kill   func() // the whole group
+
+	exited context.Context // done once the leader has exited
+	err    error           // why; nil for status 0
+	gone   context.Context // done once, besides, nothing is left that could write to its output
+}
+
+func startProcess(s spec, socket *os.File, log io.Writer) (*process, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("was not started: %w", err)
+	}
+	control, theirControl := os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control")
+	defer theirControl.Close()
+	output, theirOutput, err := os.Pipe()
+	if err != nil {
+		control.Close()
+		return nil, fmt.Errorf("was not started: %w", err)
+	}
+	defer theirOutput.Close()
+
+	child, err := os.StartProcess(selfPath, []string{"fleetwave", "keeper", "launch"}, &os.ProcAttr{
+		Env:   []string{"GOMAXPROCS=1"},
+		Files: []*os.File{0: os.Stdin, 1: theirOutput, 2: theirOutput, listenFD: socket, controlFD: theirControl},
+		Sys:   &syscall.SysProcAttr{Setpgid: true},
+	})
+	if err != nil {
+		control.Close()
+		output.Close()
+		return nil, fmt.Errorf("was not started: %w", err)
+	}
+
+	p := &process{pid: child.Pid}
+	var markExited, markGone context.CancelFunc
+	p.exited, markExited = context.WithCancel(context.Background())
+	p.gone, markGone = context.WithCancel(context.Background())
+	go func() {
+		_, _ = io.Copy(io.MultiWriter(&p.output, log), output)
+		output.Close()
+		<-p.exited.Done()
+		markGone()
+	}()
+
+	// The launcher waits for its spec, so it starts nothing that is not tethered.
+	if p.kill, err = tether(child.Pid); err != nil {
+		_ = child.Kill()
+	}
+	s.Inherits = socket != nil
+	go func() {
+		p.err = see(child, control, s)
+		markExited()
+	}()
+	if err != nil {
+		return nil, fmt.Errorf("was not started: %w", err)
+	}
+	return p, nil
+}
+
+// see gives the launcher its spec, waits for the process to exit, and returns why it did.
+func see(child *os.Process, control *os.File, s spec) error {
+	_ = json.NewEncoder(control).Encode(s)
+	var refused refusal
+	_ = json.NewDecoder(control).Decode(&refused)
+	control.Close()
+	// Both exec and the permit's timer close the connection. If it closed in time, it was not the timer.
+	late := s.PermitEnds != 0 && clock.Boot() >= s.PermitEnds
+	closedAt := time.Now()
+
+	state, err := child.Wait()
+	if err != nil {
+		return hostError{err}
+	}
+	status := state.Sys().(syscall.WaitStatus)
+	switch {
+	case refused.HostsFault:
+		return hostError{errors.New(refused.Why)}
+	case refused.Why != "":
+		return errors.New(refused.Why)
+	case late && status.Signal() == syscall.SIGKILL && time.Since(closedAt) < time.Minute:
+		return errPermitEnded
+	case status.Signaled():
+		return fmt.Errorf("was killed by %s", unix.SignalName(status.Signal()))
+	case status.ExitStatus() != 0:
+		return fmt.Errorf("exited with status %d", status.ExitStatus())
+	}
+	return nil
+}
+
+// obituary says how the process ended, and with what last words.
+func (p *process) obituary() error {
+	err := p.err
+	if err == nil {
+		err = errors.New("exited with status 0")
+	}
+	sleep(p.gone, lastWordsWait)
+	if line := p.output.lastLine(); line != "" {
+		return fmt.Errorf("%w, after writing %q", err, line)
+	}
+	return err
+}
+
+func (p *process) signal(signal syscall.Signal) {
+	if p.exited.Err() == nil {
+		_ = unix.Kill(-p.pid, signal)
+	}
+}
+
+// tether ties a process group's life to a pipe whose two ends only the keeper holds. When either end closes, the kernel
+// tells the other's owner, the group, and the signal that it uses is SIGKILL. So the group dies with the keeper, however
+// the keeper dies. PR_SET_PDEATHSIG would spare the program's children; and unlike kill(2) this cannot hit a later group
+// with the same number.
+func tether(group int) (cut func(), err error) {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return nil, err
+	}
+	cut = sync.OnceFunc(func() {
+		unix.Close(ends[0])
+		unix.Close(ends[1])
+	})
+	for _, fd := range ends {
+		for _, setting := range [][2]int{{unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETOWN, -group}, {unix.F_SETFL, unix.O_ASYNC}} {
+			if _, err := unix.FcntlInt(uintptr(fd), setting[0], setting[1]); err != nil {
+				cut()
+				return nil, fmt.Errorf("tying it to the keeper: %w", err)
+			}
+		}
+	}
+	return cut, nil
+}
