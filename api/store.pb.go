@@ -24,16 +24,15 @@ const (
 )
 
 // An upload has a framed stream to itself, which costs half the CPU of an RPC. The publisher sends an Offer. The store
-// answers with a Receipt that lists what it lacks, and with another at least twice a second until it has the build or
-// gives up. Meanwhile the publisher sends a Delivery for each chunk that was listed.
+// sends a Receipt several times a second, until it has the build or gives up. For each chunk that a Receipt lists, the
+// publisher sends one Delivery.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A signed Seal, from RegisterBuild.
 	Seal     *Signed `protobuf:"bytes,1,opt,name=seal,proto3" json:"seal,omitempty"`
 	Manifest []byte  `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	Service  string  `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
 	// The build that the fleet holds. Chunks that it shares with this one are not sent.
-	Base          string `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
+	Base          string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,13 +79,6 @@ func (x *Offer) GetManifest() []byte {
 		return x.Manifest
 	}
 	return nil
-}
-
-func (x *Offer) GetService() string {
-	if x != nil {
-		return x.Service
-	}
-	return ""
 }
 
 func (x *Offer) GetBase() string {
@@ -408,12 +400,11 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\"{\n" +
+	"\vstore.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\"a\n" +
 	"\x05Offer\x12(\n" +
 	"\x04seal\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12\x1a\n" +
-	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x18\n" +
-	"\aservice\x18\x03 \x01(\tR\aservice\x12\x12\n" +
-	"\x04base\x18\x04 \x01(\tR\x04base\"6\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x12\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\"6\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\rR\x05chunk\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\fR\x05piece\"\x8c\x01\n" +

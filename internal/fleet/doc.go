@@ -28,6 +28,9 @@ const (
 // MaxTroubleBytes bounds a host's account of what is wrong with it.
 const MaxTroubleBytes = 300
 
+// MaxBuildLogBytes bounds what is kept of a build command's output.
+const MaxBuildLogBytes = 4 << 20
+
 // Millis converts one of the API's _ms fields.
 func Millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
 
