@@ -108,7 +108,7 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 		return reject(Invalid, "give either the build or the failure")
 	case done.Build != "" && svc.Build(done.Build) == nil:
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.Build))
-	case !svc.NeedsBuilding(c) && (c.Build != "" || done.Build == ""):
+	case !svc.MayBuild(c) && (c.Build != "" || done.Build == ""):
 		// Another builder was first. Only a success overrules a failure.
 		return nil
 	}
@@ -127,16 +127,16 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 	return nil
 }
 
-// NeedsBuilding reports whether a commit has not been built, or is the branch's head and its build has been lost
-// before it was safe in two regions.
-func (svc *Service) NeedsBuilding(c *api.Commit) bool {
+// MayBuild reports whether a commit has not been built, or is the branch's head and its build, not yet being safe in
+// two regions, may have been lost.
+func (svc *Service) MayBuild(c *api.Commit) bool {
 	if c.Dropped {
 		return false
 	}
 	if c.Built == nil {
 		return true
 	}
-	return c.Id == svc.Head && c.Seq > svc.ShippedSeq && c.Build != "" && len(svc.Build(c.Build).GetStores()) == 0
+	return c.Id == svc.Head && c.Seq > svc.ShippedSeq && c.Build != "" && svc.Build(c.Build).GetReady() == nil
 }
 
 // nameCulprit blames a commit whose build failed its verdict, once the commit just before it has shipped.

@@ -102,8 +102,10 @@ func (s *State) enrol(tokenHash []byte, asked *api.Node) (*api.Node, error) {
 
 	old := s.byName[n.Name]
 	switch {
-	case s.revoked(n.PublicKey):
+	case s.Revoked(n.PublicKey):
 		return nil, reject(Denied, "this key has been revoked: empty the identity folder and enrol again")
+	case asked.GetRole() != api.Role_ROLE_UNSPECIFIED && asked.GetRole() != token.Role:
+		return nil, reject(Denied, "the token is for a %s: make one with `fleetwave token create --role %s`", RoleName(token.Role), RoleName(asked.GetRole()))
 	case token.Name != "" && token.Name != n.Name:
 		return nil, reject(Denied, "the token is for %s, not for %s", token.Name, n.Name)
 	case old != nil && old.Role != n.Role:
@@ -258,12 +260,13 @@ func (s *State) putNode(n *api.Node) {
 	}
 }
 
-func (s *State) revoked(key []byte) bool {
+// Revoked reports whether a key has been revoked.
+func (s *State) Revoked(key []byte) bool {
 	return slices.ContainsFunc(s.data.Roster.RevokedKeys, func(k []byte) bool { return bytes.Equal(k, key) })
 }
 
 func (s *State) revoke(key []byte) {
-	if !s.revoked(key) {
+	if !s.Revoked(key) {
 		s.reissueRoster(func(r *api.Roster) { r.RevokedKeys = append(r.RevokedKeys, key) })
 	}
 }

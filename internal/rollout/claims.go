@@ -1,0 +1,159 @@
+package rollout
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+)
+
+const (
+	// claimLife is how long a builder may be silent before its commit goes to another.
+	claimLife = 4 * time.Second
+	// reclaimTime is how long a new leader leaves builders to tell it what they are building.
+	reclaimTime = 1500 * time.Millisecond
+	// headPatience is how long the newest commit of a branch waits for a free builder, before one that is working
+	// through a backlog is called off.
+	headPatience = time.Second
+	// lostAfter is how long after a commit was built its build must be in some store that answers.
+	lostAfter = 10 * time.Second
+)
+
+// claims says which builder is building what. They are not logged: the worst that a forgotten one costs is a second build.
+type claims struct {
+	held map[claimKey]*claim
+	// served is when each service last got a builder, and calledOff when one was last taken off a backlog.
+	served    map[string]time.Duration
+	calledOff time.Duration
+}
+
+type claimKey struct{ service, commit string }
+
+type claim struct {
+	builder string
+	since   time.Duration
+	expires time.Duration
+	backlog bool
+}
+
+// A job is a commit that needs a builder.
+type job struct {
+	svc     *ledger.Service
+	commit  *api.Commit
+	urgency int
+}
+
+// How urgent a job is: the head of a branch, a commit that has yet to ship, or one that is built only for the record.
+const (
+	head = iota
+	queued
+	shipped
+)
+
+func newClaims() *claims {
+	return &claims{held: map[claimKey]*claim{}, served: map[string]time.Duration{}}
+}
+
+// Claim gives a builder the most urgent commit that nobody is building, or nothing. Services take turns.
+func (l *Leader) Claim(now *api.Stamp, builder string) (*ledger.Service, *api.Commit) {
+	l.now = now
+	for key, c := range l.claims.held {
+		if c.expires <= l.time() {
+			delete(l.claims.held, key)
+		}
+	}
+	j, ok := l.nextJob()
+	if !ok {
+		return nil, nil
+	}
+	l.claims.served[j.svc.Name()] = l.time()
+	l.claims.held[claimKey{j.svc.Name(), j.commit.Id}] = &claim{
+		builder: builder, since: l.time(), expires: l.time() + claimLife, backlog: j.urgency != head,
+	}
+	return j.svc, j.commit
+}
+
+func (l *Leader) nextJob() (job, bool) {
+	var jobs []job
+	for _, svc := range l.state.Services() {
+		if j, ok := l.newestJob(svc); ok {
+			jobs = append(jobs, j)
+		}
+	}
+	if len(jobs) == 0 {
+		return job{}, false
+	}
+	return slices.MinFunc(jobs, func(a, b job) int {
+		return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(l.claims.served[a.svc.Name()], l.claims.served[b.svc.Name()]))
+	}), true
+}
+
+func (l *Leader) newestJob(svc *ledger.Service) (job, bool) {
+	if svc.Spec.Source == nil {
+		return job{}, false
+	}
+	for _, c := range slices.Backward(svc.Commits) {
+		inherited := fleet.Millis(c.Seen.FleetMs) < l.began && l.time() < l.began+reclaimTime
+		if !l.needsBuilding(svc, c) || inherited || l.claimOn(svc, c) != nil {
+			continue
+		}
+		switch {
+		case c.Id == svc.Head:
+			return job{svc, c, head}, true
+		case c.Seq > svc.ShippedSeq:
+			return job{svc, c, queued}, true
+		default:
+			return job{svc, c, shipped}, true
+		}
+	}
+	return job{}, false
+}
+
+func (l *Leader) needsBuilding(svc *ledger.Service, c *api.Commit) bool {
+	if !svc.MayBuild(c) {
+		return false
+	}
+	return c.Built == nil ||
+		l.time() > max(fleet.Millis(c.Built.FleetMs), l.began)+lostAfter && l.stores.anyLinked() && !l.stores.anyHolds(c.Build)
+}
+
+func (l *Leader) claimOn(svc *ledger.Service, c *api.Commit) *claim {
+	if held := l.claims.held[claimKey{svc.Name(), c.Id}]; held != nil && held.expires > l.time() {
+		return held
+	}
+	return nil
+}
+
+// ExtendClaim reports whether a builder should go on with a commit.
+func (l *Leader) ExtendClaim(now *api.Stamp, builder, service, commit string) bool {
+	l.now = now
+	svc, err := l.state.Service(service)
+	if err != nil {
+		return false
+	}
+	c := svc.CommitByID(commit)
+	if c == nil || !svc.MayBuild(c) {
+		return false
+	}
+	key := claimKey{service, commit}
+	held := cmp.Or(l.claimOn(svc, c), &claim{builder: builder, since: l.time()})
+	if held.builder != builder {
+		return false
+	}
+	if held.backlog && l.headIsWaiting() {
+		l.claims.calledOff = l.time()
+		delete(l.claims.held, key)
+		return false
+	}
+	held.expires = l.time() + claimLife
+	l.claims.held[key] = held
+	return true
+}
+
+func (l *Leader) headIsWaiting() bool {
+	j, ok := l.nextJob()
+	return ok && j.urgency == head && l.time() > max(fleet.Millis(j.commit.Seen.FleetMs), l.claims.calledOff)+headPatience
+}

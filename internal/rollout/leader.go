@@ -1,0 +1,292 @@
+// Package rollout decides what the leading controller does next: which commit the train takes, when a wave opens,
+// whether a build is bad, when a rollout has succeeded, and who gets a permit.
+//
+// A Leader lives for one term. Reports, orders and the time go in; commands for the log, goals for the hosts and
+// challenges come out, each with its reason. It touches no socket, disk or clock, so the simulator runs this same code.
+// Nothing that it holds needs to survive it: what a successor must know is in the ledger.
+//
+// Whoever drives a Leader owes it three things:
+//
+//   - commit each Proposal, apply it to the ledger, and then call Settled;
+//   - call Secured as entries become safe from a controller's lost disk, since nothing is shown before that;
+//   - confirm the majority after receiving an ask, and before calling Grant.
+package rollout
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+)
+
+const (
+	// StepEvery is the longest that a driver may go without calling Step.
+	StepEvery = 20 * time.Millisecond
+
+	// A controller that restarts knows the fleet's time only as of the last entry, so the log is never left this long
+	// without one. While a rollout runs the gap is a small part of its slack.
+	idleTick        = time.Minute
+	ticksPerSlack   = 4
+	unwitnessedTick = 500 * time.Millisecond
+
+	// stuckAfter is how long entries may wait to be secured before the leader stops adding decisions to them.
+	stuckAfter = 3 * time.Second
+
+	maxQueuedOrders = 64
+)
+
+// Reasons for which an order is turned away before it reaches the log.
+var (
+	ErrBusy  = errors.New("too many orders are waiting for this service: try again shortly")
+	ErrStuck = errors.New("only a bare majority of controllers is up and no store can be reached, so nothing could be " +
+		"confirmed safely: bring back a controller or a store")
+)
+
+// A Proposal is a command on its way to the log.
+type Proposal struct {
+	Command *api.Command
+	lane    *lane
+}
+
+// Effects are what a Step asks of the driver.
+type Effects struct {
+	Proposals []*Proposal
+	// Goals are to be signed and sent to every relay.
+	Goals      []*api.Goal
+	Challenges []*api.Challenge
+}
+
+// Config is what a Leader needs besides the ledger.
+type Config struct {
+	// Begin is the term's first command.
+	Begin *api.BeginTerm
+	// Secret is the fleet's, from which the hosts' proof keys derive.
+	Secret []byte
+	// Entropy supplies the nonces of challenges.
+	Entropy io.Reader
+}
+
+// A Leader makes the decisions of one term. It is not safe for concurrent use, nor while the ledger is being changed.
+type Leader struct {
+	cfg    Config
+	state  *ledger.State
+	census *census
+	stores *stores
+	claims *claims
+	lanes  map[string]*lane
+
+	// now is the time of the latest call, and began that of the term's start.
+	now   *api.Stamp
+	began time.Duration
+
+	// clock carries the commands that are about no service.
+	clock lane
+	begun bool
+
+	secured     uint64
+	securedAt   time.Duration
+	behindSince time.Duration
+}
+
+// NewLeader starts a term. The ledger must hold every entry of earlier terms.
+func NewLeader(state *ledger.State, now *api.Stamp, cfg Config) *Leader {
+	began := fleet.Millis(now.FleetMs)
+	return &Leader{
+		cfg: cfg, state: state, now: now, began: began, behindSince: began,
+		census: newCensus(began), stores: newStores(), claims: newClaims(), lanes: map[string]*lane{},
+	}
+}
+
+func (l *Leader) time() time.Duration { return fleet.Millis(l.now.FleetMs) }
+
+// Begun reports whether the term's first command has been applied. Until then the ledger must not be shown.
+func (l *Leader) Begun() bool { return l.begun }
+
+// Step decides everything that is due.
+func (l *Leader) Step(now *api.Stamp) Effects {
+	l.now = now
+	if l.state.Index() <= l.secured {
+		l.behindSince = l.time()
+	}
+	var out Effects
+	if !l.begun {
+		// Recovery may roll back, so it waits for the permits of the last term like any other rollback.
+		if !l.cfg.Begin.GetAmnesic() || l.time() >= l.began+fleet.PermitDrain {
+			l.propose(&out, &l.clock, &api.Command{Kind: &api.Command_BeginTerm{BeginTerm: l.cfg.Begin}})
+		}
+		return out
+	}
+
+	l.census.age(l.time())
+	for _, svc := range l.state.Services() {
+		lane := l.lane(svc.Name())
+		if lane.shown != svc.Goal && l.MayShow(svc) {
+			lane.show(svc.Goal)
+			out.Goals = append(out.Goals, svc.Goal)
+		}
+		l.stepService(&out, svc, lane)
+	}
+	if l.time()-fleet.Millis(l.state.Now().FleetMs) >= l.tickEvery() {
+		l.propose(&out, &l.clock, &api.Command{})
+	}
+	return out
+}
+
+// stepService moves one service on by at most one command: the deadline first, then orders, then its own decisions.
+func (l *Leader) stepService(out *Effects, svc *ledger.Service, lane *lane) {
+	if lane.inFlight != nil {
+		return
+	}
+	next := l.decide(svc, lane)
+	lane.waiting, lane.held = next.wait, nil
+	if next.challenge != nil {
+		out.Challenges = append(out.Challenges, next.challenge)
+	}
+
+	var p *Proposal
+	switch {
+	case next.command.GetFail().GetCause() == api.Cause_CAUSE_DEADLINE:
+		p = &Proposal{Command: next.command}
+	case len(lane.orders) > 0:
+		p = lane.orders[0]
+	case next.command == nil:
+		return
+	case !l.mayDecide() || lane.shown != svc.Goal:
+		lane.waiting = waitf("a decision to be safe on one more controller, or in a store")
+		return
+	default:
+		p = &Proposal{Command: next.command}
+	}
+
+	p.Command.Service = svc.Name()
+	lane.held = l.state.Revokes(p.Command)
+	if drained := lane.drainedAt(l.began); l.time() < drained {
+		lane.waiting = waitf("permits to run out, before the goal changes").until(drained)
+		return
+	}
+	lane.orders = slices.DeleteFunc(lane.orders, func(order *Proposal) bool { return order == p })
+	p.Command.DrainedEpoch = svc.Goal.Epoch
+	l.launch(out, lane, p)
+}
+
+// decide returns the leader's own next move for a service.
+func (l *Leader) decide(svc *ledger.Service, lane *lane) decision {
+	if svc.Deleted {
+		return decision{}
+	}
+	r := svc.Running()
+	if r == nil {
+		return l.stockFirst(svc, l.depart(svc, lane))
+	}
+	if lane.progress == nil || lane.progress.rollout != r.Id {
+		lane.progress = newProgress(r)
+	}
+	next := l.advance(svc, r, lane)
+	if next.command == nil {
+		next.command = l.stageNext(svc, r, lane)
+	}
+	return l.stockFirst(svc, next)
+}
+
+// stockFirst fills an idle turn with news of which stores hold what.
+func (l *Leader) stockFirst(svc *ledger.Service, d decision) decision {
+	if d.command == nil {
+		d.command = l.stores.news(svc)
+	}
+	return d
+}
+
+// Order takes an operator's or a builder's command. The Proposal comes out of a later Step, unless now is true, in
+// which case it can change no goal's assignments and the driver commits it straight away.
+func (l *Leader) Order(at *api.Stamp, cmd *api.Command) (p *Proposal, now bool, err error) {
+	l.now = at
+	if l.stuck() {
+		return nil, false, ErrStuck
+	}
+	cmd.At, cmd.Decided = at, at
+	p = &Proposal{Command: cmd}
+	if _, err := l.state.Service(cmd.Service); err != nil || !mayRevoke(cmd) {
+		return p, true, nil
+	}
+	lane := l.lane(cmd.Service)
+	if len(lane.orders) >= maxQueuedOrders {
+		return nil, false, ErrBusy
+	}
+	lane.orders = append(lane.orders, p)
+	return p, false, nil
+}
+
+// mayRevoke is true of the orders that can take a release from a host. The ledger rejects any that this misses.
+func mayRevoke(cmd *api.Command) bool {
+	switch cmd.Kind.(type) {
+	case *api.Command_ApplyService, *api.Command_DeleteService, *api.Command_StartRollout, *api.Command_Rollback, *api.Command_Steer:
+		return true
+	}
+	return false
+}
+
+// Settled says that a proposal has been applied to the ledger, whatever the result.
+func (l *Leader) Settled(p *Proposal) {
+	if p.lane != nil {
+		p.lane.inFlight, p.lane.held = nil, nil
+	}
+	l.begun = l.begun || p.Command.GetBeginTerm() != nil
+}
+
+func (l *Leader) propose(out *Effects, lane *lane, cmd *api.Command) {
+	if lane.inFlight == nil {
+		l.launch(out, lane, &Proposal{Command: cmd})
+	}
+}
+
+func (l *Leader) launch(out *Effects, lane *lane, p *Proposal) {
+	p.Command.At, p.lane, lane.inFlight = l.now, lane, p
+	out.Proposals = append(out.Proposals, p)
+}
+
+// Secured says that the log up to index would survive the loss of a controller's disk.
+func (l *Leader) Secured(now *api.Stamp, index uint64) {
+	l.now = now
+	if index > l.secured {
+		l.secured, l.securedAt, l.behindSince = index, l.time(), l.time()
+	}
+}
+
+func (l *Leader) stuck() bool {
+	return l.state.Index() > l.secured && l.time()-l.behindSince > stuckAfter
+}
+
+// mayDecide keeps the leader from committing an ending that it then could not show. With no store in sight, securing
+// rests on a spare controller, and must have worked just now.
+func (l *Leader) mayDecide() bool {
+	return !l.stuck() && (l.stores.anyLinked() || l.time()-l.securedAt < 2*unwitnessedTick)
+}
+
+// MayShow reports whether a service's record, as it stands, can be told to hosts and people.
+func (l *Leader) MayShow(svc *ledger.Service) bool {
+	return l.begun && (svc.ChangedIndex <= l.secured || l.Inevitable(svc.Latest()))
+}
+
+// Inevitable reports whether a rollout has been rolled back and is out of time. If that entry were lost, any later
+// leader would repeat it, so it can be shown without having been secured.
+func (l *Leader) Inevitable(r *api.Rollout) bool {
+	return l.stuck() && r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK && l.time() >= ledger.GiveUpAt(r)
+}
+
+func (l *Leader) tickEvery() time.Duration {
+	every := idleTick
+	for _, svc := range l.state.Services() {
+		if r := svc.Running(); r != nil {
+			slack := fleet.Millis(r.Policy.DeadlineMs) - fleet.TimeAllowed(r.Policy)
+			every = min(every, slack/ticksPerSlack)
+		}
+		if (svc.Running() != nil || len(svc.Queue()) > 0) && !l.stores.anyLinked() && !l.stuck() {
+			return unwitnessedTick
+		}
+	}
+	return every
+}

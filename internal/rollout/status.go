@@ -1,0 +1,134 @@
+package rollout
+
+import (
+	"cmp"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+)
+
+// A StatusMark is equal for two moments between which a service's status cannot have changed.
+type StatusMark struct {
+	changed, news, presence, hosts uint64
+	waiting                        wait
+}
+
+// Mark returns the present StatusMark of a service.
+func (l *Leader) Mark(svc *ledger.Service) StatusMark {
+	return StatusMark{
+		changed: svc.ChangedIndex, news: l.census.changes[svc.Name()], presence: l.census.changes[""],
+		hosts: l.state.Members(svc).GetCardinality(), waiting: l.lane(svc.Name()).waiting,
+	}
+}
+
+// Status says how a service stands, and what it is waiting for. The caller may keep it.
+func (l *Leader) Status(svc *ledger.Service) *api.ServiceStatus {
+	waiting := l.lane(svc.Name()).waiting
+	subject := cmp.Or(svc.Running().GetRelease(), svc.Stable())
+	status := &api.ServiceStatus{
+		Service: svc.Name(), Epoch: svc.Goal.Epoch, At: l.now, Deleted: svc.Deleted,
+		StableBuild: svc.Stable().GetBuild(), StableCommit: svc.Stable().GetCommit(),
+		Rollout:    proto.CloneOf(svc.Latest()),
+		WaitingFor: waiting.what, WaitingUntilFleetMs: waiting.ends.Milliseconds(),
+		FrozenBecause: svc.FrozenBecause, Build: subject.GetBuild(),
+		Flow: l.census.flow(svc.Name(), subject.GetBuild(), ""),
+	}
+	if status.Rollout != nil {
+		status.Rollout.CountedHosts = nil
+	}
+	for _, c := range svc.Queue() {
+		if !c.Dropped {
+			status.QueuedCommits++
+		}
+	}
+
+	sets := l.countedSets(svc, subject)
+	status.Counts = sets.within(sets.hosts)
+	for _, region := range l.state.Regions() {
+		if !region.Hosts.Intersects(sets.hosts) {
+			continue
+		}
+		rs := &api.RegionStatus{Region: region.Name, Counts: sets.within(region.Hosts), Flow: l.census.flow(svc.Name(), subject.GetBuild(), region.Name)}
+		for _, rack := range region.Racks {
+			if rack.Hosts.Intersects(sets.hosts) {
+				rs.Racks = append(rs.Racks, &api.RackStatus{Rack: rack.Name, Counts: sets.within(rack.Hosts)})
+			}
+		}
+		status.Regions = append(status.Regions, rs)
+	}
+	return status
+}
+
+type countedSets struct{ hosts, present, holding, assigned, serving, healthy, faltered *roaring.Bitmap }
+
+func (l *Leader) countedSets(svc *ledger.Service, release *api.Release) countedSets {
+	members := l.state.Members(svc)
+	of := func(kind api.Fact_Kind, subject string) *roaring.Bitmap {
+		return roaring.And(members, l.census.hosts(svc.Name(), kind, subject))
+	}
+	sets := countedSets{
+		hosts: members, present: roaring.And(members, l.census.present), assigned: members,
+		holding: of(api.Fact_KIND_HOLDS, release.GetBuild()), serving: of(api.Fact_KIND_SERVES, release.GetId()),
+		healthy: of(api.Fact_KIND_HEALTHY, release.GetId()), faltered: of(api.Fact_KIND_FALTERED, release.GetRollout()),
+	}
+	if r := svc.Running(); release == nil || r != nil && !ledger.InLastWave(r) {
+		sets.assigned = ledger.Hosts(svc.WaveHosts)
+	}
+	return sets
+}
+
+func (s countedSets) within(part *roaring.Bitmap) *api.Counts {
+	n := func(set *roaring.Bitmap) uint32 { return uint32(part.AndCardinality(set)) }
+	return &api.Counts{
+		Hosts: n(s.hosts), Present: n(s.present), Holding: n(s.holding), Assigned: n(s.assigned),
+		Serving: n(s.serving), Healthy: n(s.healthy), Faltered: n(s.faltered),
+	}
+}
+
+// Troubled returns the members of a service that are silent, or not healthy on what the goal assigns them.
+func (l *Leader) Troubled(svc *ledger.Service) *roaring.Bitmap {
+	members, goal := l.state.Members(svc), svc.Goal
+	onCandidate := ledger.Hosts(goal.WaveHosts)
+	if goal.LastWave {
+		onCandidate = members
+	}
+	fine := roaring.AndNot(l.census.present, onCandidate)
+	if goal.Stable != nil {
+		fine.And(l.census.hosts(svc.Name(), api.Fact_KIND_HEALTHY, goal.Stable.Id))
+	}
+	fine.Or(roaring.And(onCandidate, l.census.hosts(svc.Name(), api.Fact_KIND_HEALTHY, goal.Candidate.GetId())))
+	return roaring.AndNot(members, fine)
+}
+
+// HostStatus says what one host is doing about each of its services.
+func (l *Leader) HostStatus(host *api.Node, services []*ledger.Service) *api.HostStatus {
+	status := &api.HostStatus{Node: host, Present: l.census.present.Contains(host.Number)}
+	for _, svc := range services {
+		if !fleet.Member(svc.Goal, host) {
+			continue
+		}
+		says := func(kind api.Fact_Kind, subject string) bool {
+			return l.census.hosts(svc.Name(), kind, subject).Contains(host.Number)
+		}
+		hs := &api.HostService{
+			Service: svc.Name(), GoalBuild: fleet.Assign(svc.Goal, host).Release.GetBuild(),
+			Trouble: l.census.trouble(svc.Name(), host.Number),
+		}
+		for _, release := range append([]*api.Release{svc.Latest().GetRelease()}, svc.Good...) {
+			if release != nil && says(api.Fact_KIND_SERVES, release.Id) {
+				hs.ServingBuild, hs.Healthy = release.Build, says(api.Fact_KIND_HEALTHY, release.Id)
+			}
+		}
+		for _, stage := range svc.Goal.Stage {
+			if says(api.Fact_KIND_HOLDS, stage.Build) {
+				hs.HeldBuilds = append(hs.HeldBuilds, stage.Build)
+			}
+		}
+		status.Services = append(status.Services, hs)
+	}
+	return status
+}

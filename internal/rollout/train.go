@@ -1,0 +1,159 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+)
+
+const (
+	// firstStagingGuess stands in for the time that hosts need to fetch a build, until that has been seen.
+	firstStagingGuess = 3 * time.Second
+	// retryPause separates two attempts at the same release.
+	retryPause = 5 * time.Second
+)
+
+// depart starts the train's next rollout, if a commit is ready for one.
+func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
+	waiting := slices.DeleteFunc(slices.Clone(svc.Queue()), (*api.Commit).GetDropped)
+	switch {
+	case len(waiting) == 0:
+		return decision{}
+	case svc.FrozenBecause != "":
+		return decision{wait: waitf("an operator to thaw it (%s)", svc.FrozenBecause)}
+	case l.state.Counted(svc).IsEmpty():
+		return decision{wait: waitf("a host to match the service")}
+	}
+
+	pick := choose(svc, waiting)
+	if pick == nil {
+		return decision{wait: whyNoTrain(svc, waiting)}
+	}
+	// A staged build leaves at once, where a newer one would keep every commit waiting for its bytes.
+	if next := svc.Next; svc.Shippable(svc.Commit(next.GetSeq())) && l.time()-fleet.Millis(next.At.FleetMs) < 3*lane.lead() {
+		pick = next
+	}
+	if last := svc.Latest(); last.GetRelease().GetBuild() == svc.Commit(pick.Seq).Build && last.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK {
+		if retry := fleet.Millis(last.Ending.Ended.FleetMs) + retryPause; l.time() < retry {
+			return decision{wait: waitf("a moment before trying the same build again").until(retry)}
+		}
+	}
+	return decision{command: &api.Command{Kind: &api.Command_Depart{Depart: pick}}}
+}
+
+// choose returns the commit to take next: the newest that is ready, unless one of those waiting is known to be bad.
+//
+// Then two things are wanted. The commits before the fault should ship and the culprit be named, which halving the
+// suspects does. And the fix should go out as soon as it merges, though nothing marks it out from any other new commit.
+// The two take turns, halving first, because once a later commit has shipped the suspects can never be told apart.
+func choose(svc *ledger.Service, waiting []*api.Commit) *api.Pick {
+	firstBad, lastBad := badRange(svc, waiting)
+	unready := func(c *api.Commit) bool { return !svc.Shippable(c) }
+	suspects := slices.DeleteFunc(slices.Clone(waiting[:max(firstBad, 0)]), unready)
+	later := slices.DeleteFunc(slices.Clone(waiting[lastBad+1:]), unready)
+
+	justHalved := firstBad >= 0 && svc.Latest().GetToSeq() != 0 && svc.Latest().ToSeq < waiting[lastBad].Seq
+	switch {
+	case len(suspects) > 0 && !(justHalved && len(later) > 0):
+		return &api.Pick{Seq: suspects[len(suspects)/2].Seq, Because: fmt.Sprintf(
+			"halves the %d commits that may have broken %s", firstBad+1, fleet.Short(waiting[firstBad].Id))}
+	case len(later) == 0:
+		return nil
+	case lastBad >= 0:
+		return &api.Pick{Seq: later[len(later)-1].Seq, Because: "the newest ready commit, which may fix " + fleet.Short(waiting[lastBad].Id)}
+	default:
+		return &api.Pick{Seq: later[len(later)-1].Seq, Because: "the newest ready commit"}
+	}
+}
+
+// badRange returns the positions of the first and last commits whose builds are barred, or -1 and -1.
+func badRange(svc *ledger.Service, commits []*api.Commit) (first, last int) {
+	first, last = -1, -1
+	for i, c := range commits {
+		if c.Build != "" && svc.Barred(c.Build) != nil {
+			if last = i; first < 0 {
+				first = i
+			}
+		}
+	}
+	return first, last
+}
+
+func whyNoTrain(svc *ledger.Service, waiting []*api.Commit) wait {
+	head := waiting[len(waiting)-1]
+	switch {
+	case head.Built == nil:
+		return waitf("commit %s to be built", fleet.Short(head.Id))
+	case head.BuildFailure == "" && svc.Barred(head.Build) == nil:
+		return waitf("the build of commit %s to be in stores of %d regions", fleet.Short(head.Id), ledger.ReadyRegions)
+	}
+	bad := cmp.Or(culpritBefore(svc, head), head)
+	return waitf("a commit that fixes %s (%s)", fleet.Short(bad.Id), bad.Subject)
+}
+
+// culpritBefore returns the last commit named as bad among those waiting, up to and including c.
+func culpritBefore(svc *ledger.Service, c *api.Commit) *api.Commit {
+	for _, earlier := range slices.Backward(svc.Queue()) {
+		if earlier.Seq <= c.Seq && earlier.CulpritBecause != "" && !earlier.Dropped {
+			return earlier
+		}
+	}
+	return nil
+}
+
+// stageNext sends hosts the next train's build while this one bakes. Choosing early lets the bytes arrive and choosing
+// late carries more commits, so it chooses as late as still lets the bytes arrive.
+func (l *Leader) stageNext(svc *ledger.Service, r *api.Rollout, lane *lane) *api.Command {
+	if svc.FrozenBecause != "" || !lane.progress.staged && !ledger.InLastWave(r) || l.timeLeft(r) > lane.lead() {
+		return nil
+	}
+	if next := svc.Next; next != nil {
+		age := l.time() - fleet.Millis(next.At.FleetMs)
+		holding := l.census.hosts(svc.Name(), api.Fact_KIND_HOLDS, svc.Commit(next.Seq).Build)
+		if lane.progress.nextStaged != next.Seq && count(holding) >= ledger.Needed(r) {
+			lane.progress.nextStaged = next.Seq
+			lane.noteStaging(age)
+		}
+		if lane.progress.nextStaged != next.Seq || age < 2*lane.lead() {
+			return nil
+		}
+	}
+
+	queue := svc.Queue()
+	if firstBad, _ := badRange(svc, queue); firstBad >= 0 && queue[firstBad].Seq > r.ToSeq {
+		return nil
+	}
+	for _, c := range slices.Backward(queue) {
+		if c.Seq > max(r.ToSeq, svc.Next.GetSeq()) && svc.Shippable(c) {
+			return &api.Command{Kind: &api.Command_StageNext{StageNext: &api.Pick{Seq: c.Seq, Because: "the newest commit that was ready in time to be staged"}}}
+		}
+	}
+	return nil
+}
+
+// timeLeft is the least time that a rollout still needs.
+func (l *Leader) timeLeft(r *api.Rollout) time.Duration {
+	bake := fleet.Millis(r.Policy.BakeMs)
+	left := bake * time.Duration(len(r.Policy.WavesPercent)-len(r.Waves))
+	if ends, reached := ledger.BakedAt(r); reached {
+		return left + max(0, ends-l.time())
+	} else if len(r.Waves) > 0 {
+		return left + bake
+	}
+	return left
+}
+
+// lead is how long before the end of a rollout the next build sets out.
+func (ln *lane) lead() time.Duration { return cmp.Or(ln.stagingTakes, firstStagingGuess) * 5 / 4 }
+
+// noteStaging learns how long staging takes. A build that hosts held already teaches nothing.
+func (ln *lane) noteStaging(took time.Duration) {
+	if took > 10*StepEvery {
+		ln.stagingTakes = (took + cmp.Or(ln.stagingTakes, took)) / 2
+	}
+}

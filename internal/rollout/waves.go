@@ -1,0 +1,262 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"hash/crc32"
+	"strings"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+)
+
+// stragglerPatience is how long an early wave that has stopped gaining healthy hosts waits for the rest, before it
+// takes others in their place.
+const stragglerPatience = 3 * time.Second
+
+// progress is what the leader has seen of one rollout. Hosts repeat all of it, so a new leader soon sees the same.
+type progress struct {
+	rollout string
+	counted *roaring.Bitmap
+
+	// Hosts stay in these sets even if they fall silent.
+	started, faltered, gaveUp *roaring.Bitmap
+	silentSince               time.Duration
+
+	// failure, once set, stands.
+	failure *api.Command
+
+	staged       bool
+	nextStaged   uint64
+	mostHealthy  int
+	lastProgress time.Duration
+	rollCall     *rollCall
+}
+
+func newProgress(r *api.Rollout) *progress {
+	return &progress{rollout: r.Id, started: roaring.New(), faltered: roaring.New(), gaveUp: roaring.New()}
+}
+
+// A view is a running rollout as it looks at one moment. Every set holds only hosts that count.
+type view struct {
+	*api.Rollout
+	*progress
+	svc *ledger.Service
+	// assigned are the hosts that have been told to switch, and healthy those of them that are healthy on the release.
+	present, holding, assigned, healthy *roaring.Bitmap
+}
+
+func (l *Leader) look(svc *ledger.Service, r *api.Rollout, p *progress) view {
+	if p.counted == nil || p.counted.GetCardinality() != uint64(r.HostCount) {
+		p.counted = ledger.Hosts(r.CountedHosts)
+	}
+	v := view{Rollout: r, progress: p, svc: svc, assigned: p.counted}
+	if !ledger.InLastWave(r) {
+		v.assigned = roaring.And(ledger.Hosts(svc.WaveHosts), p.counted)
+	}
+	of := func(among *roaring.Bitmap, kind api.Fact_Kind, subject string) *roaring.Bitmap {
+		return roaring.And(among, l.census.hosts(r.Service, kind, subject))
+	}
+	v.present = roaring.And(p.counted, l.census.present)
+	v.holding = of(p.counted, api.Fact_KIND_HOLDS, r.Release.Build)
+	v.healthy = of(v.assigned, api.Fact_KIND_HEALTHY, r.Release.Id)
+
+	for _, seen := range []struct {
+		set  *roaring.Bitmap
+		kind api.Fact_Kind
+	}{{p.started, api.Fact_KIND_STARTED}, {p.faltered, api.Fact_KIND_FALTERED}, {p.gaveUp, api.Fact_KIND_GAVE_UP}} {
+		seen.set.Or(l.census.hosts(r.Service, seen.kind, r.Id))
+		seen.set.And(v.assigned)
+	}
+	return v
+}
+
+// silent returns the hosts that started the release and have not been heard since.
+func (v view) silent() *roaring.Bitmap { return roaring.AndNot(v.started, v.present) }
+
+func count(set *roaring.Bitmap) int { return int(set.GetCardinality()) }
+
+// advance is the story of a rollout: store, stage, then open, fill and bake each wave, then prove the success.
+func (l *Leader) advance(svc *ledger.Service, r *api.Rollout, lane *lane) decision {
+	v := l.look(svc, r, lane.progress)
+	if !v.staged && count(v.holding) >= ledger.Needed(r) {
+		v.staged = true
+		lane.noteStaging(l.time() - fleet.Millis(r.Accepted.FleetMs))
+	}
+
+	if l.time() >= ledger.GiveUpAt(r) && (v.failure == nil || !l.mayDecide()) {
+		return l.fail(v, api.Cause_CAUSE_DEADLINE, fmt.Sprintf("out of time after %v, while waiting for %s",
+			fleet.TimeAllowed(r.Policy), cmp.Or(lane.waiting.what, "a majority of controllers")))
+	}
+	if v.failure != nil {
+		return decision{command: v.failure}
+	}
+	if reason := l.judge(v); reason != "" {
+		return l.fail(v, api.Cause_CAUSE_VERDICT, reason)
+	}
+
+	d := l.nextMove(v)
+	if d.wait.what != "" && d.wait.ends == 0 {
+		d.wait.ends = ledger.GiveUpAt(r)
+	}
+	return d
+}
+
+func (l *Leader) fail(v view, cause api.Cause, reason string) decision {
+	if v.failure.GetFail().GetCause() != cause {
+		v.failure = &api.Command{Decided: l.now, Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: v.Id, Cause: cause, Reason: reason}}}
+	}
+	return decision{command: v.failure}
+}
+
+func (l *Leader) nextMove(v view) decision {
+	if len(v.Waves) > 0 {
+		if d, baked := l.bake(v); !baked {
+			return d
+		}
+	} else if b := v.svc.Build(v.Release.Build); b.GetReady() == nil {
+		return decision{wait: waitf("the build to be in stores of %d regions (it is in %s)", ledger.ReadyRegions,
+			cmp.Or(strings.Join(l.state.StoreRegions(b.GetStores()), ", "), "none yet"))}
+	}
+
+	switch {
+	case v.PausedBy != "":
+		return decision{wait: waitf("an operator to resume it (paused by %s)", v.PausedBy)}
+	case ledger.InLastWave(v.Rollout):
+		return l.prove(v)
+	default:
+		return l.open(v, len(v.Waves))
+	}
+}
+
+// bake sees the open wave through: enough of its hosts healthy, and then still so when the bake time has passed.
+func (l *Leader) bake(v view) (d decision, baked bool) {
+	wave, healthy := len(v.Waves)-1, count(v.healthy)
+	name := fmt.Sprintf("wave %d of %d", wave+1, len(v.Policy.WavesPercent))
+	if healthy > v.mostHealthy || v.lastProgress == 0 {
+		v.mostHealthy, v.lastProgress = healthy, l.time()
+	}
+
+	if need := healthyNeeded(v.Rollout, wave); healthy < need {
+		d = decision{wait: waitf("%s to be healthy: %d of the %d hosts needed are%s", name, healthy, need, l.aboutTheRest(v))}
+		if l.mayReplaceStragglers(v) {
+			if extra := l.draw(v, need-healthy); !extra.IsEmpty() {
+				d.command = v.openWave(wave, extra)
+			}
+		}
+		return d, false
+	}
+
+	ends, reached := ledger.BakedAt(v.Rollout)
+	switch {
+	case !reached && v.Policy.BakeMs > 0:
+		return decision{command: &api.Command{Kind: &api.Command_ReachWave{ReachWave: &api.ReachWave{Rollout: v.Id, Wave: uint32(wave)}}}}, false
+	case l.time() < ends:
+		return decision{wait: waitf("%s to bake", name).until(ends)}, false
+	}
+	return decision{}, true
+}
+
+// healthyNeeded lets an early wave move on without a tenth of its hosts.
+func healthyNeeded(r *api.Rollout, wave int) int {
+	if wave == len(r.Policy.WavesPercent)-1 {
+		return ledger.Needed(r)
+	}
+	size := ledger.WaveSize(r, wave)
+	return size - size/10
+}
+
+// mayReplaceStragglers is false while the hosts that are missing could be the build's fault. Silence before the switch
+// says nothing about the build. Silence after it does, unless it is as rare as an accident.
+func (l *Leader) mayReplaceStragglers(v view) bool {
+	if ledger.InLastWave(v.Rollout) || l.time() < max(v.lastProgress+stragglerPatience, l.began+fleet.ReportLife) {
+		return false
+	}
+	size, silent := ledger.WaveSize(v.Rollout, len(v.Waves)-1), count(v.silent())
+	starting := count(v.started) - silent - int(v.started.AndCardinality(v.healthy))
+	// While most of the wave is starting, the program is just slow to start.
+	return silent <= max(1, size/10) && starting <= size/2
+}
+
+func (l *Leader) aboutTheRest(v view) string {
+	rest := roaring.AndNot(v.assigned, v.healthy)
+	if rest.IsEmpty() {
+		return ""
+	}
+	host := rest.Minimum()
+	return fmt.Sprintf("; of the rest %d are silent and %d are fetching (%s: %s)",
+		count(roaring.AndNot(rest, v.present)), count(roaring.AndNot(roaring.And(rest, v.present), v.holding)),
+		l.state.Host(host).Name, l.whyNotHealthy(v, host))
+}
+
+// open opens a wave. The last takes every host, each as soon as it has the build. An early one takes hosts that have
+// it already, so that none of them is a straggler, and waits until it can take some in every region.
+func (l *Leader) open(v view, wave int) decision {
+	if wave == len(v.Policy.WavesPercent)-1 {
+		return decision{command: v.openWave(wave, roaring.New())}
+	}
+	size := ledger.WaveSize(v.Rollout, wave)
+	if count(v.holding) < size || !l.everyRegionHolds(v) && 2*count(v.holding) < count(v.present) {
+		return decision{wait: waitf("the build to reach the hosts of wave %d: %d of %d hold it", wave+1, count(v.holding), v.HostCount)}
+	}
+	return decision{command: v.openWave(wave, l.draw(v, size-count(v.assigned)))}
+}
+
+func (l *Leader) everyRegionHolds(v view) bool {
+	for _, region := range l.state.Regions() {
+		if region.Hosts.Intersects(v.present) && !region.Hosts.Intersects(v.holding) {
+			return false
+		}
+	}
+	return true
+}
+
+func (v view) openWave(wave int, hosts *roaring.Bitmap) *api.Command {
+	v.mostHealthy, v.lastProgress = 0, 0
+	return &api.Command{Kind: &api.Command_OpenWave{OpenWave: &api.OpenWave{
+		Rollout: v.Id, Wave: uint32(wave), AddHosts: fleet.EncodeHosts(hosts),
+	}}}
+}
+
+// draw picks up to n more hosts that hold the build, going round the regions and, within each, round the racks. It
+// starts somewhere else for every rollout, so that the same hosts are not always first.
+func (l *Leader) draw(v view, n int) *roaring.Bitmap {
+	free := roaring.AndNot(v.holding, v.assigned)
+	offset := int(crc32.ChecksumIEEE([]byte(v.Id))>>8) + count(v.assigned)
+
+	var regions [][]uint32
+	for _, region := range l.state.Regions() {
+		var racks [][]uint32
+		for _, rack := range region.Racks {
+			racks = append(racks, rotate(roaring.And(rack.Hosts, free).ToArray(), offset))
+		}
+		regions = append(regions, interleave(rotate(racks, offset), n))
+	}
+	return roaring.BitmapOf(interleave(rotate(regions, offset), n)...)
+}
+
+func rotate[T any](list []T, by int) []T {
+	if len(list) == 0 {
+		return nil
+	}
+	by %= len(list)
+	return append(list[by:len(list):len(list)], list[:by]...)
+}
+
+// interleave takes one from each list in turn, until it has n or the lists run out.
+func interleave(lists [][]uint32, n int) []uint32 {
+	var taken []uint32
+	for round, found := 0, true; found; round++ {
+		found = false
+		for _, list := range lists {
+			if round < len(list) && len(taken) < n {
+				taken, found = append(taken, list[round]), true
+			}
+		}
+	}
+	return taken
+}
