@@ -1,0 +1,191 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/artifact"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	extendEvery = 400 * time.Millisecond
+	// publishTimeout is a rollout's whole deadline: by then another builder may as well try.
+	publishTimeout = fleet.MaxDeadline
+
+	// After a failure of its own a job rests, for longer each time, so that a sound builder gets the commit.
+	minRest = 3 * time.Second
+	maxRest = 30 * time.Second
+	// idleGap spaces out claims that come back empty at once.
+	idleGap = 200 * time.Millisecond
+
+	// A build that fails with less than this free on its disk is not held against the commit.
+	minFreeBytes = 16 << 20
+)
+
+var errClaimLost = errors.New("the claim has passed to another builder, or the commit is no longer needed")
+
+// A commitError is a failure that any builder would meet, and is reported as the commit's. Every other error is this
+// builder's own, and only lets the claim lapse: blaming a sound commit would keep it from the fleet.
+type commitError struct{ error }
+
+func badCommit(format string, args ...any) error { return commitError{fmt.Errorf(format, args...)} }
+
+// work is one job: it builds one commit after another.
+func (b *builder) work(ctx context.Context) {
+	trouble := complaint{log: b.log, what: "asking for a commit to build"}
+	for pause, rest := time.Duration(0), minRest; sleep(ctx, pause); {
+		claim, err := call(ctx, b.controllers.ClaimCommit, &api.ClaimCommitRequest{})
+		if trouble.note(ctx, err); claim.GetCommit() == nil {
+			pause = idleGap
+			continue
+		}
+		log := b.log.With("service", claim.Service.GetName(), "commit", fleet.Short(claim.Commit.Id))
+		log.Info("building")
+		switch result, err := b.fulfil(ctx, claim.Service, claim.Commit.Id); {
+		case err == nil:
+			log.Info("finished", "build", fleet.Short(result.Build), "failure", result.Failure, "took", fleet.Millis(result.TookMs))
+			pause, rest = 0, minRest
+		case errors.Is(err, errClaimLost) || ctx.Err() != nil:
+			log.Info("stopped building", "reason", err)
+			pause = 0
+		default:
+			log.Error("cannot build here; leaving the commit to another builder", "err", err, "resting", rest)
+			pause, rest = rest, min(2*rest, maxRest)
+		}
+	}
+}
+
+// fulfil sees one claim through, and returns what it told the controllers.
+func (b *builder) fulfil(ctx context.Context, service *api.Service, commit string) (*api.FinishCommitRequest, error) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	claim := &api.ExtendClaimRequest{Service: service.Name, Commit: commit}
+	building, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	background.Go(func() {
+		for sleep(building, extendEvery) {
+			if b.hasLost(building, claim) {
+				stop(errClaimLost)
+			}
+		}
+	})
+
+	log := b.stores.openLog(service.Name, commit)
+	began := time.Now()
+	build, err := b.build(building, service, commit, log)
+	if building.Err() != nil && err != nil {
+		err = context.Cause(building)
+	}
+	if err != nil {
+		headline, _, _ := strings.Cut(err.Error(), "\n")
+		fmt.Fprintf(log, "\nfleetwave: %s\n", headline)
+	}
+	background.Go(func() { log.Close() }) // which may wait for a store, and the train should not
+
+	result := &api.FinishCommitRequest{Service: service.Name, Commit: commit, Build: build, TookMs: time.Since(began).Milliseconds()}
+	if _, blamed := errors.AsType[commitError](err); blamed {
+		// A builder that was frozen wakes to a timeout that is not the commit's fault.
+		if b.hasLost(ctx, claim) {
+			return nil, errClaimLost
+		}
+		result.Failure = strings.ToValidUTF8(err.Error(), "")
+	} else if err != nil {
+		return nil, err
+	}
+	_, err = call(ctx, b.controllers.FinishCommit, result)
+	return result, err
+}
+
+// hasLost extends a claim. With no answer the build goes on: the next leader will want it as much as the last.
+func (b *builder) hasLost(ctx context.Context, claim *api.ExtendClaimRequest) bool {
+	answer, _ := call(ctx, b.controllers.ExtendClaim, claim)
+	return answer.GetLost()
+}
+
+// build takes a commit from the repository to a store, and returns the name of the result.
+func (b *builder) build(ctx context.Context, service *api.Service, commit string, log io.Writer) (string, error) {
+	src := service.GetSource()
+	space, release := b.workspace(service.Name)
+	defer release()
+	tree, release := space.take(b.account)
+	defer release()
+
+	if err := space.mirror.obtain(ctx, src, commit); err != nil {
+		return "", err
+	}
+	if err := tree.prepare(ctx, commit, src.Output); ctx.Err() == nil {
+		if space.mirror.judge(err); err != nil {
+			return "", err
+		}
+	}
+	if err := runCommand(ctx, space, tree, service, commit, log); err != nil {
+		return "", err
+	}
+	path, err := tree.find(src.Output)
+	if err != nil {
+		return "", err
+	}
+	output, err := artifact.Cut(path)
+	if _, fromDisk := errors.AsType[syscall.Errno](err); fromDisk {
+		return "", err
+	} else if err != nil {
+		return "", badCommit("the output %s cannot be shipped: %v", src.Output, err)
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	return output.Manifest.ID(), b.stores.publish(ctx, service.Name, output)
+}
+
+// runCommand runs the service's build command, and decides whose fault it is if that fails.
+func runCommand(ctx context.Context, space *workspace, tree checkout, service *api.Service, commit string, log io.Writer) error {
+	timeout := fleet.Millis(service.Source.BuildTimeoutMs)
+	limited, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var said tail
+	out := io.MultiWriter(&said, log)
+	err := tree.account.with("FLEETWAVE_COMMIT="+commit, "FLEETWAVE_SERVICE="+service.Name).
+		run(limited, tree.dir, out, out, "sh", "-c", service.Source.BuildCommand)
+
+	exit, exited := errors.AsType[*exec.ExitError](err)
+	switch {
+	case err == nil || errors.Is(err, exec.ErrWaitDelay):
+		tree.markSound()
+		return nil
+	case ctx.Err() != nil || !exited:
+		return err
+	case diskFull(tree.dir) || strings.Contains(strings.ToLower(said.String()), syscall.ENOSPC.Error()):
+		return fmt.Errorf("the build command failed with this builder's disk full: make room in %s", space.dir)
+	case limited.Err() != nil:
+		return badCommit("the build command was still running after %v: fix it, or raise source.timeout\n%s", timeout, &said)
+	case !killed(exit):
+		tree.markSound()
+	case !space.killedAgain(commit):
+		return fmt.Errorf("the build command was killed (%w): is this builder out of memory?", exit)
+	}
+	return badCommit("the build command failed: %v\n%s", exit, &said)
+}
+
+// killed reports whether a command, or the last one that it ran, was ended from outside.
+func killed(exit *exec.ExitError) bool {
+	status := exit.Sys().(syscall.WaitStatus)
+	signal := syscall.Signal(status.ExitStatus() - 128) // as a shell reports it
+	if status.Signaled() {
+		signal = status.Signal()
+	}
+	return signal == syscall.SIGKILL || signal == syscall.SIGTERM || signal == syscall.SIGINT || signal == syscall.SIGHUP
+}
+
+func diskFull(dir string) bool {
+	var disk syscall.Statfs_t
+	return syscall.Statfs(dir, &disk) == nil && disk.Blocks > 0 && disk.Bavail*uint64(disk.Bsize) < minFreeBytes
+}

@@ -1,0 +1,193 @@
+// Package builder turns merged commits into published builds. It watches each service's branch and tells the
+// controllers what is new; it claims commits from their queue, runs the service's own build command on each, and
+// hands the output to a store.
+//
+// Builders do not know of each other. Every one watches every branch and the controllers take the first word, and a
+// claim that is not extended passes to another. So all that a builder keeps on disk is a cache, and whenever it is in
+// trouble it can simply let go.
+package builder
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/artifact"
+	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/publish"
+)
+
+// DefaultJobs lets a builder start on a new commit while it finishes the one before.
+const DefaultJobs = 2
+
+const (
+	listEvery   = time.Second
+	callTimeout = 15 * time.Second
+)
+
+// Config is what a builder needs.
+type Config struct {
+	Identity *identity.Identity
+	DataDir  string
+	Log      *slog.Logger
+	// Jobs is how many builds may run at once. Zero means DefaultJobs.
+	Jobs int
+	// BuildUser, if set, is who build commands run as. The builder must then run as root.
+	BuildUser string
+	// WebhookListen, if set, is where to take news of pushes from senders that know the secret in WebhookSecretFile.
+	WebhookListen, WebhookSecretFile string
+}
+
+// controllers is the part of the API that a builder uses.
+type controllers interface {
+	apiconnect.BuildingClient
+	ListServices(context.Context, *api.ListServicesRequest) (*api.ListServicesResponse, error)
+	GetService(context.Context, *api.GetServiceRequest) (*api.GetServiceResponse, error)
+}
+
+// stores is where builds and their logs go.
+type stores interface {
+	publish(ctx context.Context, service string, build *artifact.Source) error
+	openLog(service, commit string) io.WriteCloser
+}
+
+type builder struct {
+	controllers controllers
+	stores      stores
+	log         *slog.Logger
+	dir         string
+	account     account
+
+	mu         sync.Mutex
+	watchers   map[string]*watcher
+	workspaces map[string]*workspace
+}
+
+// Run watches and builds until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	c := client.New(cfg.Identity)
+	return run(ctx, cfg, c, fleetStores{cfg.Identity, c})
+}
+
+func run(ctx context.Context, cfg Config, c controllers, s stores) error {
+	b, err := open(cfg)
+	if err != nil {
+		return fmt.Errorf("builder: %w", err)
+	}
+	b.controllers, b.stores = c, s
+
+	group, ctx := errgroup.WithContext(ctx)
+	if cfg.WebhookListen != "" {
+		group.Go(func() error { return b.serveWebhooks(ctx, cfg.WebhookListen, cfg.WebhookSecretFile) })
+	}
+	group.Go(func() error { b.followServices(ctx); return nil })
+	if cfg.Jobs <= 0 {
+		cfg.Jobs = DefaultJobs
+	}
+	for range cfg.Jobs {
+		group.Go(func() error { b.work(ctx); return nil })
+	}
+	return group.Wait()
+}
+
+func open(cfg Config) (*builder, error) {
+	data, err := filepath.Abs(cfg.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	b := &builder{
+		log: cfg.Log, dir: filepath.Join(data, "services"),
+		watchers: map[string]*watcher{}, workspaces: map[string]*workspace{},
+	}
+	if err := os.MkdirAll(b.dir, 0o755); err != nil {
+		return nil, err
+	}
+	if _, err := self().git(context.Background(), b.dir, "version"); err != nil {
+		return nil, fmt.Errorf("%w: a builder needs git and sh on its PATH", err)
+	}
+	b.account, err = findAccount(cfg.BuildUser, data)
+	return b, err
+}
+
+// followServices keeps one watcher going for each service that has a source.
+func (b *builder) followServices(ctx context.Context) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	trouble := complaint{log: b.log, what: "listing the services"}
+	for pause := time.Duration(0); sleep(ctx, pause); pause = listEvery {
+		list, err := call(ctx, b.controllers.ListServices, &api.ListServicesRequest{})
+		if trouble.note(ctx, err); err != nil {
+			continue
+		}
+		listed := map[string]*api.GetServiceResponse{}
+		for _, s := range list.Services {
+			if s.Service.GetSource() != nil {
+				listed[s.Service.Name] = s
+			}
+		}
+		b.rewatch(ctx, listed, &watching)
+		b.tidy(listed)
+	}
+}
+
+type fleetStores struct {
+	id     *identity.Identity
+	client *client.Client
+}
+
+func (f fleetStores) publish(ctx context.Context, service string, build *artifact.Source) error {
+	p, err := publish.Register(ctx, f.client, f.id, service, build)
+	if err != nil {
+		return err
+	}
+	return p.Upload(ctx, func(publish.Progress) {})
+}
+
+func (f fleetStores) openLog(service, commit string) io.WriteCloser {
+	return publish.OpenLog(f.id, service, commit)
+}
+
+// call asks the controllers something, and bounds how long the client keeps trying.
+func call[Req, Resp any](ctx context.Context, method func(context.Context, Req) (Resp, error), req Req) (Resp, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return method(ctx, req)
+}
+
+// A complaint logs a failure that is retried often: when it begins, once a minute while it lasts, and when it ends.
+type complaint struct {
+	log      *slog.Logger
+	what     string
+	loggedAt time.Time
+}
+
+func (c *complaint) note(ctx context.Context, err error) {
+	switch {
+	case ctx.Err() != nil:
+	case err != nil && time.Since(c.loggedAt) > time.Minute:
+		c.log.Warn(c.what+" failed; will keep trying", "err", err)
+		c.loggedAt = time.Now()
+	case err == nil && !c.loggedAt.IsZero():
+		c.log.Info(c.what + " works again")
+		c.loggedAt = time.Time{}
+	}
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,429 @@
+package builder
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/artifact"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wire"
+)
+
+// A world is a real repository, and the least that will do for controllers and stores.
+type world struct {
+	t       *testing.T
+	repo    string
+	service *api.Service
+
+	mu       sync.Mutex
+	line     []*api.Commit
+	largest  int // batch
+	claimed  map[string]bool
+	lost     bool
+	finished map[string]*api.FinishCommitRequest
+	builds   map[string]string // the bytes of each
+	logs     strings.Builder
+}
+
+func newWorld(t *testing.T) *world {
+	if _, err := exec.LookPath("git"); err != nil {
+		t.Skip("needs git")
+	}
+	t.Parallel()
+	w := &world{
+		t: t, repo: t.TempDir(),
+		claimed: map[string]bool{}, finished: map[string]*api.FinishCommitRequest{}, builds: map[string]string{},
+	}
+	w.service = &api.Service{Name: "web", Source: &api.Source{Repository: w.repo, BuildCommand: ". ./build", Output: "out", PollMs: 20}}
+	fleet.FillDefaults(w.service)
+	w.git("init", "-b", "main")
+	w.write(".gitignore", "out\ncache\n")
+	return w
+}
+
+func (w *world) git(args ...string) string {
+	w.t.Helper()
+	out, err := self().with("GIT_CONFIG_GLOBAL=/dev/null").git(w.t.Context(), w.repo,
+		append([]string{"-c", "user.name=Ada", "-c", "user.email=ada@example.com"}, args...)...)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return out
+}
+
+func (w *world) write(name, text string) {
+	if err := os.WriteFile(filepath.Join(w.repo, name), []byte(text), 0o644); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) commit(subject string) string {
+	w.git("add", "-A")
+	w.git("commit", "--allow-empty", "-m", subject)
+	return w.git("rev-parse", "HEAD")
+}
+
+func (w *world) script(text string) string {
+	w.write("build", text)
+	return w.commit("build")
+}
+
+func (w *world) builder(cfg Config) *builder {
+	cfg.Log = slog.New(slog.DiscardHandler)
+	if cfg.DataDir == "" {
+		cfg.DataDir = w.t.TempDir()
+	}
+	b, err := open(cfg)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	b.controllers, b.stores = w, w
+	return b
+}
+
+func (w *world) until(what string, done func() bool) {
+	w.t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		w.mu.Lock()
+		ok := done()
+		w.mu.Unlock()
+		if ok {
+			return
+		} else if time.Now().After(deadline) {
+			w.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func (w *world) head() string {
+	if len(w.line) == 0 {
+		return ""
+	}
+	return w.line[len(w.line)-1].Id
+}
+
+func (w *world) GetService(context.Context, *api.GetServiceRequest) (*api.GetServiceResponse, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return &api.GetServiceResponse{Service: w.service, Head: w.head()}, nil
+}
+
+func (w *world) ListServices(ctx context.Context, _ *api.ListServicesRequest) (*api.ListServicesResponse, error) {
+	s, err := w.GetService(ctx, nil)
+	return &api.ListServicesResponse{Services: []*api.GetServiceResponse{s}}, err
+}
+
+func (w *world) ObserveCommits(_ context.Context, req *api.ObserveCommitsRequest) (*api.Done, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if req.After != w.head() {
+		return nil, wire.Refusal(connect.CodeAborted, errors.New("not the head"))
+	}
+	if req.Rewritten {
+		fmt.Fprint(&w.logs, "[rewritten]")
+		w.line = w.line[:1+slices.IndexFunc(w.line, func(c *api.Commit) bool { return c.Id == req.Fork })]
+	}
+	w.line, w.largest = append(w.line, req.Commits...), max(w.largest, len(req.Commits))
+	return &api.Done{}, nil
+}
+
+func (w *world) ClaimCommit(context.Context, *api.ClaimCommitRequest) (*api.ClaimCommitResponse, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, c := range slices.Backward(w.line) {
+		if !w.claimed[c.Id] {
+			w.claimed[c.Id] = true
+			return &api.ClaimCommitResponse{Service: w.service, Commit: c}, nil
+		}
+	}
+	return &api.ClaimCommitResponse{}, nil
+}
+
+func (w *world) ExtendClaim(context.Context, *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return &api.ExtendClaimResponse{Lost: w.lost}, nil
+}
+
+func (w *world) FinishCommit(_ context.Context, req *api.FinishCommitRequest) (*api.Done, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.finished[req.Commit] = req
+	return &api.Done{}, nil
+}
+
+func (w *world) publish(_ context.Context, _ string, build *artifact.Source) error {
+	data := make([]byte, build.Manifest.Size())
+	_, err := build.ReadAt(data, 0)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.builds[build.Manifest.ID()] = strings.TrimSpace(string(data))
+	return err
+}
+
+func (w *world) openLog(string, string) io.WriteCloser { return w }
+func (w *world) Close() error                          { return nil }
+
+func (w *world) Write(p []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.logs.Write(p)
+}
+
+// outcome builds a commit, and says how that went.
+func (w *world) outcome(b *builder, commit string) string {
+	result, err := b.fulfil(w.t.Context(), w.service, commit)
+	switch {
+	case err != nil:
+		return "let go: " + err.Error()
+	case result.Failure != "":
+		return "blamed: " + result.Failure
+	}
+	return "built: " + w.builds[result.Build]
+}
+
+func TestRacingBuildersReportAndBuildEveryCommitOnce(t *testing.T) {
+	w := newWorld(t)
+	w.commit("history")
+	commits := []string{w.script("echo $FLEETWAVE_SERVICE $FLEETWAVE_COMMIT > out")}
+	for range 3 {
+		var builder sync.WaitGroup
+		cfg := Config{DataDir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+		builder.Go(func() { run(t.Context(), cfg, w, w) })
+		t.Cleanup(builder.Wait) // before its folder is removed
+	}
+	w.until("the first commit", func() bool { return len(w.line) > 0 })
+	for i := range 15 {
+		commits = append(commits, w.commit(fmt.Sprint(i)))
+	}
+	w.until("every build", func() bool { return len(w.finished) == len(commits) })
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, commit := range commits {
+		if got := w.builds[w.finished[commit].GetBuild()]; w.line[i].Id != commit || got != "web "+commit {
+			t.Errorf("commit %d is %s, was reported as %s, and built %q", i, commit, w.line[i].Id, got)
+		}
+	}
+	if strings.Contains(w.logs.String(), "[rewritten]") {
+		t.Error("a lost race was taken for a force push")
+	}
+}
+
+func TestTheControllersFollowTheBranch(t *testing.T) {
+	w := newWorld(t)
+	b := w.builder(Config{})
+	expect := func(want string) {
+		t.Helper()
+		space, release := b.workspace("web")
+		defer release()
+		if err := b.look(t.Context(), &watcher{service: "web", source: w.service.Source}, space.mirror); err != nil {
+			t.Fatal(err)
+		}
+		var got []string
+		for _, c := range w.line[max(0, len(w.line)-5):] {
+			got = append(got, c.Subject+strings.Repeat("+", len(c.Merged)))
+		}
+		if got := strings.Join(got, " "); got != want {
+			t.Fatalf("the controllers know %q, want %q", got, want)
+		}
+	}
+	commit := func(subjects ...string) {
+		for _, s := range subjects {
+			w.commit(s)
+		}
+	}
+
+	commit("history", "a")
+	expect("a")
+
+	w.git("checkout", "-b", "topic")
+	commit("t1", "t2")
+	w.git("checkout", "main")
+	commit("b")
+	w.git("merge", "topic", "-m", "merge")
+	expect("a b merge++")
+
+	w.git("reset", "--hard", "HEAD~")
+	commit("amended")
+	expect("a b amended")
+
+	w.git("reset", "--hard", "HEAD~")
+	expect("a b")
+
+	// A careless pull makes the known head a second parent.
+	w.git("checkout", "-b", "behind", "HEAD~")
+	commit("mine")
+	w.git("merge", "main", "-m", "pull")
+	w.git("checkout", "-B", "main")
+	expect("a b pull+")
+
+	// A builder that never saw the head that was pushed away can still find the fork.
+	commit("doomed")
+	expect("a b pull+ doomed")
+	w.git("commit", "--amend", "--allow-empty", "-m", "c")
+	b = w.builder(Config{})
+	expect("a b pull+ c")
+
+	w.git("checkout", "--orphan", "fresh")
+	commit("root", "other")
+	w.git("checkout", "-B", "main")
+	expect("other")
+
+	for i := range maxBatch + 5 {
+		w.git("commit", "--allow-empty", "-m", fmt.Sprint(i))
+	}
+	expect("100 101 102 103 104")
+	if len(w.line) != maxBatch+6 || w.largest != maxBatch {
+		t.Errorf("a backlog gave %d commits, in batches of up to %d", len(w.line), w.largest)
+	}
+}
+
+func TestBlameFallsWhereItBelongs(t *testing.T) {
+	w := newWorld(t)
+	b := w.builder(Config{})
+	killer := "kill -s KILL $$"
+	var commit string
+	for _, step := range []struct{ script, want string }{
+		{"echo warm > cache; echo one > out; touch litter", "built: one"},
+		{"true", "blamed: the build command succeeded but left nothing at out"},
+		{"echo syntax error >&2; exit 3", "blamed: the build command failed: exit status 3\nsyntax error"},
+		{"test ! -e litter && cp cache out", "built: warm"},
+		{"ln -s /etc/passwd out", "blamed: the output out is a link that leads out"},
+		{"mkdir out; ln -s ../../.. out/up", "blamed: the output out cannot be shipped"},
+		{"echo write: No space left on device; false", "let go: the build command failed with this builder's disk full"},
+		{killer, "let go: the build command was killed"},
+		{"", "blamed: the build command failed: signal: killed"},
+		{"test ! -e cache && echo cold > out", "built: cold"},
+		{"sleep 600 & echo left a child > out", "built: left a child"},
+	} {
+		if step.script != "" {
+			commit = w.script(step.script)
+		}
+		if got := w.outcome(b, commit); !strings.HasPrefix(got, step.want) {
+			t.Errorf("%q gave %q, want %q", step.script, got, step.want)
+		}
+	}
+	if !strings.Contains(w.logs.String(), "syntax error\n\nfleetwave: the build command failed") {
+		t.Errorf("the logs are %q", w.logs.String())
+	}
+
+	commit = w.script("sleep 600")
+	w.service.Source.BuildTimeoutMs = 50
+	if got := w.outcome(b, commit); !strings.HasPrefix(got, "blamed: the build command was still running after 50ms") {
+		t.Errorf("a hanging build gave %q", got)
+	}
+	w.service.Source.BuildTimeoutMs, w.lost = time.Hour.Milliseconds(), true
+	if got := w.outcome(b, commit); got != "let go: "+errClaimLost.Error() {
+		t.Errorf("a lost claim gave %q", got)
+	}
+	w.service.Source.Repository, w.lost = "/nowhere", false
+	if got := w.outcome(b, w.commit("unreachable")); !strings.HasPrefix(got, "let go: git fetch") {
+		t.Errorf("an unreachable repository gave %q", got)
+	}
+}
+
+func TestADamagedMirrorIsReplaced(t *testing.T) {
+	w := newWorld(t)
+	b := w.builder(Config{})
+	space, release := b.workspace("web")
+	defer release()
+	commit := w.script("echo fine > out")
+	w.outcome(b, commit)
+
+	blob := w.git("rev-parse", "HEAD:build")
+	if err := os.Remove(filepath.Join(space.mirror.dir, "objects", blob[:2], blob[2:])); err != nil {
+		t.Fatal(err)
+	}
+	os.RemoveAll(filepath.Join(space.dir, "checkout-0"))
+	for range maxStrikes {
+		if got := w.outcome(b, commit); !strings.HasPrefix(got, "let go") {
+			t.Fatalf("a damaged mirror gave %q", got)
+		}
+	}
+	if got := w.outcome(b, commit); got != "built: fine" {
+		t.Errorf("in the end: %q", got)
+	}
+}
+
+func TestABuildUserCannotReadTheBuildersSecrets(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	w := newWorld(t)
+	data, key := t.TempDir(), filepath.Join(t.TempDir(), "key.pem")
+	os.Chmod(filepath.Dir(data), 0o755)
+	os.WriteFile(key, []byte("secret"), 0o600)
+	b := w.builder(Config{DataDir: data, BuildUser: "nobody"})
+	for range 2 { // cold, then warm
+		if got := w.outcome(b, w.script("touch ~/cache && { id -un; cat "+key+"; true; } > out")); got != "built: nobody" {
+			t.Error(got)
+		}
+	}
+}
+
+// The test's own binary stands in for a builder, which is killed while its command's grandchild holds a pipe open.
+func TestABuildDiesWithItsBuilder(t *testing.T) {
+	if os.Getenv("BE_A_BUILDER") != "" {
+		self().run(t.Context(), ".", os.Stdout, os.Stdout, "sh", "-c", "(echo started; sleep 600) & wait")
+		return
+	}
+	r, w, _ := os.Pipe()
+	builder := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	builder.Env, builder.Stdout = append(os.Environ(), "BE_A_BUILDER=1"), w
+	if err := builder.Start(); err != nil {
+		t.Fatal(err)
+	}
+	w.Close()
+	r.SetReadDeadline(time.Now().Add(time.Minute))
+	r.Read(make([]byte, 1))
+	builder.Process.Kill()
+	builder.Wait()
+	if _, err := io.ReadAll(r); err != nil {
+		t.Errorf("the build outlived its builder: %v", err)
+	}
+}
+
+func FuzzWebhook(f *testing.F) {
+	const push = `{"ref": "refs/heads/main"}`
+	f.Add(push, "secret", "")
+	f.Add(push, "", "secret")
+	f.Add(push, "guess", "guess")
+	f.Add(push, "", "")
+	f.Add("{", "secret", "")
+	f.Fuzz(func(t *testing.T, body, gitHubKey, gitLabToken string) {
+		if strings.Contains(gitHubKey, "\x00") {
+			t.Skip("HMAC pads its key with zeros")
+		}
+		mac := hmac.New(sha256.New, []byte(gitHubKey))
+		mac.Write([]byte(body))
+		req := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body))
+		req.Header.Set("X-Hub-Signature-256", fmt.Sprintf("sha256=%x", mac.Sum(nil)))
+		req.Header.Set("X-Gitlab-Token", gitLabToken)
+		answer, pushed := httptest.NewRecorder(), ""
+		webhook{[]byte("secret"), func(branch string) { pushed = branch }}.ServeHTTP(answer, req)
+
+		genuine := gitHubKey == "secret" || gitLabToken == "secret"
+		if refused := answer.Code == http.StatusUnauthorized; refused == genuine || body == push && (pushed == "main") != genuine {
+			t.Errorf("answered %d, and nudged %q", answer.Code, pushed)
+		}
+	})
+}

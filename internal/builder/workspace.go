@@ -1,0 +1,159 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A workspace is one service's folder: its mirror, and a checkout for each build that has ever run at once.
+type workspace struct {
+	dir    string
+	mirror *mirror
+	users  int // under the builder's lock
+
+	mu         sync.Mutex
+	busy       map[int]bool
+	lastKilled string // the last commit whose build command was killed from outside
+}
+
+// workspace returns a service's workspace, which is not removed until it has been released.
+func (b *builder) workspace(service string) (space *workspace, release func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if space = b.workspaces[service]; space == nil {
+		dir := filepath.Join(b.dir, service)
+		space = &workspace{dir: dir, mirror: &mirror{dir: filepath.Join(dir, "mirror.git")}, busy: map[int]bool{}}
+		b.workspaces[service] = space
+	}
+	space.users++
+	return space, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		space.users--
+	}
+}
+
+// tidy removes the workspaces of services that are gone.
+func (b *builder) tidy(listed map[string]*api.GetServiceResponse) {
+	entries, _ := os.ReadDir(b.dir)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, e := range entries {
+		if space := b.workspaces[e.Name()]; listed[e.Name()] != nil || space != nil && space.users > 0 {
+			continue
+		}
+		delete(b.workspaces, e.Name())
+		if err := os.RemoveAll(filepath.Join(b.dir, e.Name())); err != nil {
+			b.log.Debug("cannot remove an old workspace", "err", err)
+		}
+	}
+}
+
+// killedAgain notes that the commit's build was killed, and reports whether the last one to be was the same.
+func (w *workspace) killedAgain(commit string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	again := w.lastKilled == commit
+	w.lastKilled = commit
+	return again
+}
+
+// A checkout is a working tree that is kept from one build to the next, with whatever its .gitignore names, so that
+// builds are incremental. Everything inside it is done as the build's account: a build can leave hooks and links there.
+type checkout struct {
+	dir     string
+	mirror  *mirror
+	account account
+}
+
+// take returns the first checkout that is free, which is also the warmest.
+func (w *workspace) take(a account) (c checkout, release func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	i := 0
+	for w.busy[i] {
+		i++
+	}
+	w.busy[i] = true
+	return checkout{filepath.Join(w.dir, "checkout-"+strconv.Itoa(i)), w.mirror, a}, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.busy, i)
+	}
+}
+
+// soundMark exists while the last build here ran to its end. One that was cut short may have left half-written files
+// that look up to date.
+func (c checkout) soundMark() string { return c.dir + ".sound" }
+
+func (c checkout) markSound() { _ = os.WriteFile(c.soundMark(), nil, 0o644) }
+
+// prepare checks a commit out, and makes sure that no earlier build's output is there to be taken for this one's.
+func (c checkout) prepare(ctx context.Context, commit, output string) error {
+	if os.Remove(c.soundMark()) == nil && filepath.Clean(output) != "." && c.move(ctx, commit, output) == nil {
+		return nil
+	}
+	if err := c.recreate(ctx); err != nil {
+		return err
+	}
+	_, err := c.account.git(ctx, c.dir, "checkout", "--quiet", "--force", "--detach", commit)
+	return err
+}
+
+func (c checkout) move(ctx context.Context, commit, output string) error {
+	// The output goes first, so that the checkout restores any part of it that is in the repository.
+	if err := c.account.run(ctx, c.dir, nil, nil, "rm", "-rf", "--", filepath.Clean(output)); err != nil {
+		return err
+	}
+	if _, err := c.account.git(ctx, c.dir, "checkout", "--quiet", "--force", "--detach", commit); err != nil {
+		return err
+	}
+	_, err := c.account.git(ctx, c.dir, "clean", "--quiet", "-ffd")
+	return err
+}
+
+func (c checkout) recreate(ctx context.Context) error {
+	if os.RemoveAll(c.dir) != nil {
+		// Some tools, Go among them, make their caches read-only.
+		_ = c.account.run(ctx, c.dir, nil, nil, "chmod", "-R", "u+rwX", ".")
+		if err := os.RemoveAll(c.dir); err != nil {
+			return err
+		}
+	}
+	if err := c.account.mkdir(c.dir); err != nil {
+		return err
+	}
+	var said tail
+	const script = `git init --quiet --template= && printf '%s\n' "$0" > .git/objects/info/alternates`
+	if err := c.account.run(ctx, c.dir, &said, &said, "sh", "-c", script, filepath.Join(c.mirror.dir, "objects")); err != nil {
+		return fmt.Errorf("making %s: %w: %s", c.dir, err, &said)
+	}
+	return nil
+}
+
+// find returns where the build left its output. The builder can read what the build cannot, its own keys for one, so
+// it follows no link out of the checkout.
+func (c checkout) find(output string) (string, error) {
+	root, err := filepath.EvalSymlinks(c.dir)
+	if err != nil {
+		return "", err
+	}
+	path, err := filepath.EvalSymlinks(filepath.Join(root, output))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", badCommit("the build command succeeded but left nothing at %s: check source.output", output)
+	} else if err != nil {
+		return "", badCommit("the output %s cannot be opened: %v", output, err)
+	}
+	if inside, err := filepath.Rel(root, path); err != nil || !filepath.IsLocal(inside) {
+		return "", badCommit("the output %s is a link that leads out of the checkout: have the build command copy it", output)
+	}
+	return path, nil
+}
