@@ -113,37 +113,60 @@ func (b *builder) hasLost(ctx context.Context, claim *api.ExtendClaimRequest) bo
 
 // build takes a commit from the repository to a store, and returns the name of the result.
 func (b *builder) build(ctx context.Context, service *api.Service, commit string, log io.Writer) (string, error) {
-	src := service.GetSource()
 	space, release := b.workspace(service.Name)
 	defer release()
-	tree, release := space.take(b.account)
-	defer release()
-
-	if err := space.mirror.obtain(ctx, src, commit); err != nil {
-		return "", err
-	}
-	if err := tree.prepare(ctx, commit, src.Output); ctx.Err() == nil {
-		if space.mirror.judge(err); err != nil {
-			return "", err
-		}
-	}
-	if err := runCommand(ctx, space, tree, service, commit, log); err != nil {
-		return "", err
-	}
-	path, err := tree.find(src.Output)
+	tree, free := space.take(b.account)
+	output, err := makeOutput(ctx, space, tree, service, commit, log)
 	if err != nil {
+		free()
 		return "", err
-	}
-	output, err := artifact.Cut(path)
-	if _, fromDisk := errors.AsType[syscall.Errno](err); fromDisk {
-		return "", err
-	} else if err != nil {
-		return "", badCommit("the output %s cannot be shipped: %v", src.Output, err)
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	return output.Manifest.ID(), b.stores.publish(ctx, service.Name, output)
+	awaitReady, err := b.stores.publish(ctx, service.Name, output)
+	if err != nil {
+		free()
+		return "", err
+	}
+	// Until a second region has the build, this checkout is its only spare copy. The job does not wait for that, and
+	// only the latest is kept, so a store that stays down neither stops builds nor fills the disk.
+	space.hold(func(ctx context.Context) {
+		defer free()
+		if err := awaitReady(ctx); err != nil && ctx.Err() == nil {
+			b.log.Warn("a build did not reach two regions", "build", fleet.Short(output.Manifest.ID()), "err", err)
+		}
+	})
+	return output.Manifest.ID(), nil
+}
+
+// makeOutput checks a commit out, builds it, and cuts the result.
+func makeOutput(
+	ctx context.Context, space *workspace, tree checkout, service *api.Service, commit string, log io.Writer,
+) (*artifact.Source, error) {
+	src := service.GetSource()
+	if err := space.mirror.obtain(ctx, src, commit); err != nil {
+		return nil, err
+	}
+	if err := tree.prepare(ctx, commit, src.Output); ctx.Err() == nil {
+		if space.mirror.judge(err); err != nil {
+			return nil, err
+		}
+	}
+	if err := runCommand(ctx, space, tree, service, commit, log); err != nil {
+		return nil, err
+	}
+	path, err := tree.find(src.Output)
+	if err != nil {
+		return nil, err
+	}
+	output, err := artifact.Cut(path)
+	if _, fromDisk := errors.AsType[syscall.Errno](err); fromDisk {
+		return nil, err
+	} else if err != nil {
+		return nil, badCommit("the output %s cannot be shipped: %v", src.Output, err)
+	}
+	return output, nil
 }
 
 // runCommand runs the service's build command, and decides whose fault it is if that fails.

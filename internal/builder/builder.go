@@ -57,7 +57,8 @@ type controllers interface {
 
 // stores is where builds and their logs go.
 type stores interface {
-	publish(ctx context.Context, service string, build *artifact.Source) error
+	// publish returns once one store has the build. Until awaitReady returns, the build's files may be needed again.
+	publish(ctx context.Context, service string, build *artifact.Source) (awaitReady func(context.Context) error, err error)
 	openLog(service, commit string) io.WriteCloser
 }
 
@@ -85,6 +86,11 @@ func run(ctx context.Context, cfg Config, c controllers, s stores) error {
 		return fmt.Errorf("builder: %w", err)
 	}
 	b.controllers, b.stores = c, s
+	defer func() {
+		for _, space := range b.workspaces {
+			space.hold(nil)
+		}
+	}()
 
 	group, ctx := errgroup.WithContext(ctx)
 	if cfg.WebhookListen != "" {
@@ -145,12 +151,12 @@ type fleetStores struct {
 	client *client.Client
 }
 
-func (f fleetStores) publish(ctx context.Context, service string, build *artifact.Source) error {
+func (f fleetStores) publish(ctx context.Context, service string, build *artifact.Source) (func(context.Context) error, error) {
 	p, err := publish.Register(ctx, f.client, f.id, service, build)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return p.Upload(ctx, func(publish.Progress) {})
+	return p.AwaitReady, p.Upload(ctx, nil)
 }
 
 func (f fleetStores) openLog(service, commit string) io.WriteCloser {

@@ -170,13 +170,13 @@ func (w *world) FinishCommit(_ context.Context, req *api.FinishCommitRequest) (*
 	return &api.Done{}, nil
 }
 
-func (w *world) publish(_ context.Context, _ string, build *artifact.Source) error {
+func (w *world) publish(_ context.Context, _ string, build *artifact.Source) (func(context.Context) error, error) {
 	data := make([]byte, build.Manifest.Size())
 	_, err := build.ReadAt(data, 0)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.builds[build.Manifest.ID()] = strings.TrimSpace(string(data))
-	return err
+	return func(context.Context) error { return nil }, err
 }
 
 func (w *world) openLog(string, string) io.WriteCloser { return w }
@@ -197,6 +197,7 @@ func (w *world) outcome(b *builder, commit string) string {
 	case result.Failure != "":
 		return "blamed: " + result.Failure
 	}
+	b.workspaces["web"].hold(nil)
 	return "built: " + w.builds[result.Build]
 }
 

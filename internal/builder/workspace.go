@@ -22,6 +22,7 @@ type workspace struct {
 	mu         sync.Mutex
 	busy       map[int]bool
 	lastKilled string // the last commit whose build command was killed from outside
+	letGo      func() // ends the present hold
 }
 
 // workspace returns a service's workspace, which is not removed until it has been released.
@@ -54,6 +55,22 @@ func (b *builder) tidy(listed map[string]*api.GetServiceResponse) {
 		if err := os.RemoveAll(filepath.Join(b.dir, e.Name())); err != nil {
 			b.log.Debug("cannot remove an old workspace", "err", err)
 		}
+	}
+}
+
+// hold runs a task in the background, in place of the one before, which it ends. A nil task only does that.
+func (w *workspace) hold(task func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), publishTimeout)
+	var running sync.WaitGroup
+	if task != nil {
+		running.Go(func() { task(ctx) })
+	}
+	w.mu.Lock()
+	previous := w.letGo
+	w.letGo = func() { cancel(); running.Wait() }
+	w.mu.Unlock()
+	if previous != nil {
+		previous()
 	}
 }
 
