@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/builder"
 	"github.com/fleetwave/fleetwave/internal/relay"
 )
 
@@ -29,10 +30,18 @@ func (a *app) roleCommands() []*cobra.Command {
 		})
 	storeCommand.Flags().StringVar(&bucket, "bucket", "", "the `URL` of a bucket, such as s3://builds (default: a folder under --data)")
 
+	var building builder.Config
 	builderCommand := a.nodeCommand("builder", api.Role_ROLE_BUILDER, "Watch git, build each commit and publish it",
 		func(ctx context.Context, n node) error {
-			return errors.New("BUILDER is not in this build") // builder.Run(ctx, builder.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log})
+			building.Identity, building.DataDir, building.Log = n.id, n.dataDir, n.log
+			return builder.Run(ctx, building)
 		})
+	flags := builderCommand.Flags()
+	flags.IntVar(&building.Jobs, "jobs", builder.DefaultJobs, "how many builds may run at once")
+	flags.StringVar(&building.BuildUser, "build-user", "", "run build commands as this `USER`, who cannot read the keys (needs root)")
+	flags.StringVar(&building.WebhookListen, "webhook-listen", "", "take GitHub and GitLab push webhooks at this `ADDRESS`")
+	flags.StringVar(&building.WebhookSecretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
+	builderCommand.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")
 
 	var bind string
 	agentCommand := a.nodeCommand("agent", api.Role_ROLE_HOST, "Be a host: fetch builds, share them and run them",
