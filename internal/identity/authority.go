@@ -54,7 +54,7 @@ func NewAuthority() *Authority {
 		IsCA:                  true,
 		MaxPathLenZero:        true,
 	}
-	a.root = must(x509.ParseCertificate(must(x509.CreateCertificate(nil, template, template, a.key.Public(), a.key))))
+	a.root = must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, template, template, a.key.Public(), a.key))))
 	return a
 }
 
@@ -107,7 +107,7 @@ func (a *Authority) IssueAt(n *api.Node, now time.Time) ([]byte, error) {
 			template.DNSNames = []string{host}
 		}
 	}
-	return x509.CreateCertificate(nil, template, a.root, ed25519.PublicKey(n.PublicKey), a.key)
+	return x509.CreateCertificate(rand.Reader, template, a.root, ed25519.PublicKey(n.PublicKey), a.key)
 }
 
 // Credentials is the answer to a node that enrols or renews.
