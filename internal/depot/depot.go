@@ -21,9 +21,11 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/artifact"
+	"github.com/fleetwave/fleetwave/internal/durable"
 )
 
 var (
@@ -78,12 +80,13 @@ func OpenWith(dir string, o Options) (*Depot, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Depot{dir: dir, disk: disk{o.BeforeStep}, seed: o.Seed, copies: map[string]*Copy{}}
+	d := &Depot{dir: dir, disk: disk{o.BeforeStep, syscall.Statfs}, seed: o.Seed, copies: map[string]*Copy{}}
 	if d.workers = runtime.GOMAXPROCS(0); !o.Seed {
 		d.workers = min(d.workers, guestWorkers)
 	}
 	d.encoding = make(chan struct{}, d.workers)
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	// Whatever the umask, a program's own user must be able to reach its files.
+	if err := errors.Join(durable.MkdirAll(dir, 0o755), os.Chmod(dir, 0o755)); err != nil {
 		return nil, fmt.Errorf("opening the folder of builds: %w", err)
 	}
 	entries, err := os.ReadDir(dir)
@@ -132,6 +135,7 @@ func (d *Depot) admit(m *artifact.Manifest, seal *api.Signed) (*Copy, error) {
 		return nil, fmt.Errorf("%w: it needs %d MB and %d MB are free; make room, and it will be tried again",
 			ErrNoSpace, (need+spareBytes)/1e6+1, max(free, 0)/1e6)
 	}
+	c.begun = true
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.copies[m.ID()] = c

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,6 +28,7 @@ const (
 // which costs microseconds. In return open files need no bound, none is stale, and none stops a program from starting.
 type disk struct {
 	before func(Step, string) error
+	statfs func(string, *syscall.Statfs_t) error
 }
 
 func (d disk) step(step Step, path string, do func() error) (err error) {
@@ -141,7 +143,7 @@ func (d disk) replace(path, spare string, mode fs.FileMode) error {
 }
 
 func (d disk) free(dir string) (bytes int64, err error) {
-	var stat unix.Statfs_t
-	err = d.step(StepSpace, dir, func() error { return unix.Statfs(dir, &stat) })
+	var stat syscall.Statfs_t
+	err = d.step(StepSpace, dir, func() error { return d.statfs(dir, &stat) })
 	return int64(stat.Bavail) * int64(stat.Bsize), err
 }

@@ -67,19 +67,27 @@ func (c *Copy) complete() bool { return c.heldBytes == c.manifest.Size() && c.sh
 func (c *Copy) finish() error {
 	c.syncing.Lock()
 	defer c.syncing.Unlock()
+	for {
+		if err := c.flush(); err != nil || c.declareWhole() {
+			return err
+		}
+	}
+}
+
+// declareWhole makes a complete copy whole. It returns false if more was written during the last flush.
+func (c *Copy) declareWhole() bool {
 	// Waits out any second writer of a chunk, whose open file would keep the program from starting.
 	c.shape.Lock()
 	defer c.shape.Unlock()
-	if err := c.flush(); err != nil {
-		return err
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.complete() && !c.isWhole {
-		c.isWhole = true
+	if !c.complete() || c.isWhole {
+		return true
+	}
+	if c.isWhole = len(c.dirty) == 0; c.isWhole {
 		close(c.whole)
 	}
-	return nil
+	return c.isWhole
 }
 
 // flush syncs all that is dirty. It needs syncing.
@@ -93,7 +101,9 @@ func (c *Copy) flush() error {
 	for _, path := range slices.Sorted(maps.Keys(dirty)) {
 		group.Go(func() error {
 			err := c.depot.disk.sync(path)
-			if err != nil {
+			if err != nil && c.isCollected() {
+				return ErrCollected
+			} else if err != nil {
 				c.distrust(path, dirty[path])
 			}
 			return err
@@ -105,6 +115,8 @@ func (c *Copy) flush() error {
 // distrust follows a failed sync. Linux may have thrown the file's pages away, and a second sync would then succeed,
 // so its chunks must be written again. For any other path one chunk is dropped, whose return is the retry.
 func (c *Copy) distrust(path string, file int) {
+	c.shape.Lock() // a chunk that is being written now may be among those lost
+	defer c.shape.Unlock()
 	c.mu.Lock()
 	c.dirty[path], c.shaped = file, false
 	c.mu.Unlock()

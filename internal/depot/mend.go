@@ -55,8 +55,11 @@ func (c *Copy) mendAll() (changed bool, err error) {
 			continue
 		}
 		changed = true
-		if _, err := os.Lstat(c.path(i)); err != nil {
-			c.drop(c.manifest.ChunksOf(i))
+		first, end := c.manifest.ChunksOf(i)
+		if info, err := os.Lstat(c.path(i)); err != nil || !info.Mode().IsRegular() {
+			c.drop(first, end)
+		} else if info.Size() < f.Size {
+			c.drop(first+int(info.Size()/int64(c.manifest.ChunkBytes())), end)
 		}
 		if err := c.put(c.path(i), f); err != nil {
 			return true, err
