@@ -23,12 +23,18 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// One node's place in one service's swarm. Relays work it out and pass it on unread.
+// One host's place in one service's swarm. Relays work it out and pass it on unread.
 type Neighbourhood struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// Each has only its name, role, region, rack and address.
-	Neighbours    []*Node `protobuf:"bytes,2,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
+	Neighbours []*Node `protobuf:"bytes,2,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
+	// For each lane of pieces, the host that brings it into this rack.
+	Doors []string `protobuf:"bytes,3,rep,name=doors,proto3" json:"doors,omitempty"`
+	// For each lane, the host that brings it into this region. Empty unless this host is one of them.
+	Gateways []string `protobuf:"bytes,4,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// How many of the service's hosts the region has, rounded up to a power of two so that it seldom changes.
+	RegionHosts   uint32 `protobuf:"varint,5,opt,name=region_hosts,json=regionHosts,proto3" json:"region_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,16 +83,97 @@ func (x *Neighbourhood) GetNeighbours() []*Node {
 	return nil
 }
 
+func (x *Neighbourhood) GetDoors() []string {
+	if x != nil {
+		return x.Doors
+	}
+	return nil
+}
+
+func (x *Neighbourhood) GetGateways() []string {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *Neighbourhood) GetRegionHosts() uint32 {
+	if x != nil {
+		return x.RegionHosts
+	}
+	return 0
+}
+
+// What a peer sends in answer to a request for a build's manifest.
+type SealedManifest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Manifest []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// A signed Seal.
+	Seal          *Signed `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedManifest) Reset() {
+	*x = SealedManifest{}
+	mi := &file_swarm_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedManifest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedManifest) ProtoMessage() {}
+
+func (x *SealedManifest) ProtoReflect() protoreflect.Message {
+	mi := &file_swarm_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedManifest.ProtoReflect.Descriptor instead.
+func (*SealedManifest) Descriptor() ([]byte, []int) {
+	return file_swarm_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SealedManifest) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *SealedManifest) GetSeal() *Signed {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 var File_swarm_proto protoreflect.FileDescriptor
 
 const file_swarm_proto_rawDesc = "" +
 	"\n" +
-	"\vswarm.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"]\n" +
+	"\vswarm.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\xb2\x01\n" +
 	"\rNeighbourhood\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x122\n" +
 	"\n" +
 	"neighbours\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\n" +
-	"neighboursB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"neighbours\x12\x14\n" +
+	"\x05doors\x18\x03 \x03(\tR\x05doors\x12\x1a\n" +
+	"\bgateways\x18\x04 \x03(\tR\bgateways\x12!\n" +
+	"\fregion_hosts\x18\x05 \x01(\rR\vregionHosts\"V\n" +
+	"\x0eSealedManifest\x12\x1a\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12(\n" +
+	"\x04seal\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\x04sealB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_swarm_proto_rawDescOnce sync.Once
@@ -100,18 +187,21 @@ func file_swarm_proto_rawDescGZIP() []byte {
 	return file_swarm_proto_rawDescData
 }
 
-var file_swarm_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_swarm_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_swarm_proto_goTypes = []any{
-	(*Neighbourhood)(nil), // 0: fleetwave.v1.Neighbourhood
-	(*Node)(nil),          // 1: fleetwave.v1.Node
+	(*Neighbourhood)(nil),  // 0: fleetwave.v1.Neighbourhood
+	(*SealedManifest)(nil), // 1: fleetwave.v1.SealedManifest
+	(*Node)(nil),           // 2: fleetwave.v1.Node
+	(*Signed)(nil),         // 3: fleetwave.v1.Signed
 }
 var file_swarm_proto_depIdxs = []int32{
-	1, // 0: fleetwave.v1.Neighbourhood.neighbours:type_name -> fleetwave.v1.Node
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: fleetwave.v1.Neighbourhood.neighbours:type_name -> fleetwave.v1.Node
+	3, // 1: fleetwave.v1.SealedManifest.seal:type_name -> fleetwave.v1.Signed
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_swarm_proto_init() }
@@ -126,7 +216,7 @@ func file_swarm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarm_proto_rawDesc), len(file_swarm_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

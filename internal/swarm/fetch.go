@@ -1,0 +1,252 @@
+package swarm
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	// A peer that sends wrong bytes is left alone for shunFor, and for twice as long each time up to maxShunDoublings.
+	// It is not left for ever, since it may be mended, and may then be the only one with a piece.
+	shunFor          = 2 * time.Second
+	maxShunDoublings = 5
+	// pauseFor is how long a download waits after the disk has refused a piece.
+	pauseFor = time.Second
+	// manifestBytes is the room that a manifest is assumed to take in a window.
+	manifestBytes = 64 << 10
+)
+
+// An ask is a request that has not been answered.
+type ask struct {
+	download   *download
+	piece      int32 // or Manifest
+	bytes      int32 // as expected
+	at         Time
+	received   int64 // by the node, before this was asked
+	late       bool  // so others may be asked, and it takes no room
+	lastResort bool
+}
+
+// Outcome is what came of an answer.
+type Outcome uint8
+
+const (
+	Stored      Outcome = iota // it was right, whether or not it was still needed
+	Refused                    // the peer does not have it after all
+	Wrong                      // the peer lied
+	Undecodable                // it is a delta, and the base is damaged here
+	Unstorable                 // the disk here failed
+)
+
+// Expected names the peer's oldest unanswered request, if it has one.
+func (p *Peer) Expected() (build string, piece int, ok bool) {
+	if len(p.asks) == 0 {
+		return "", 0, false
+	}
+	return p.asks[0].download.id, int(p.asks[0].piece), true
+}
+
+// Answered settles the peer's oldest request. If that brought a manifest or a piece, call Described or Holds first.
+func (n *Node) Answered(now Time, p *Peer, outcome Outcome, bytes int) {
+	full := p.askedBytes+int(p.asks[0].bytes) > p.window
+	a := n.settle(p)
+	d := a.download
+	n.count(d.build, p, bytes)
+	n.intake.spend(now, bytes-int(a.bytes))
+	p.wan.spend(now, bytes-int(a.bytes))
+	if outcome == Stored && a.piece != Manifest {
+		d.pieceBytes += (bytes - d.pieceBytes) / 4
+		if bytes < d.pieceBytes/8 && d.weighed < 2 {
+			d.pieceBytes = bytes
+		}
+		d.weighed++
+		n.pace.answered(now, p, a, bytes, full)
+		if !a.lastResort {
+			d.fedAt, d.starving = now, false
+		}
+	}
+	if d.download != d {
+		return
+	}
+	switch s := d.source(p); {
+	case outcome == Refused && a.piece == Manifest:
+		s.described = false
+	case outcome == Refused:
+		s.has.remove(spanOf(int(a.piece)))
+	case outcome == Undecodable && !d.plain.has(int(a.piece)):
+		d.plain.add(spanOf(int(a.piece)))
+	case outcome == Wrong || outcome == Undecodable:
+		if now >= p.shunUntil {
+			p.shunUntil = now + shunFor<<min(p.lies, maxShunDoublings)
+			p.lies++
+			n.reviewAt = now
+		}
+	case outcome == Unstorable:
+		d.pausedUntil = now + pauseFor
+		n.replan(now)
+	}
+	if outcome != Stored {
+		d.refresh()
+	}
+}
+
+func (n *Node) count(b *build, from *Peer, bytes int) {
+	counter := [tiers]*int64{&b.flow.RackBytes, &b.flow.RegionBytes, &b.flow.WanBytes}[from.tier]
+	if from.isStore() && from.tier != far {
+		counter = &b.flow.StoreBytes
+	}
+	*counter += int64(bytes)
+}
+
+// settle removes the peer's oldest request.
+func (n *Node) settle(p *Peer) ask {
+	a := p.asks[0]
+	p.asks = p.asks[:copy(p.asks, p.asks[1:])]
+	p.askedBytes -= int(a.bytes)
+	if !a.late {
+		n.release(a)
+	}
+	return a
+}
+
+// release lets others be asked for the piece.
+func (n *Node) release(a ask) {
+	n.pace.askedBytes -= int(a.bytes)
+	if a.piece == Manifest {
+		a.download.askedManifest = false
+	} else {
+		a.download.asked.remove(spanOf(int(a.piece)))
+	}
+}
+
+// chase gives up on the peer's requests if it has kept us waiting too long. Nothing is cancelled: by now the bytes are
+// in some socket, and they are welcome if they come first.
+func (n *Node) chase(now Time, p *Peer) {
+	for i := range p.asks {
+		a := &p.asks[i]
+		if a.late {
+			continue
+		}
+		if now-a.at <= n.patience(a.download, p.tier) {
+			return
+		}
+		a.late = true
+		n.release(*a)
+		n.pace.overdue(now, p, *a)
+	}
+}
+
+// trusts says whether the peer can be expected to deliver in good time. One that was slow gets another chance once it
+// has rested for many times as long as it took.
+func (n *Node) trusts(now Time, d *download, p *Peer) bool {
+	if now < p.restUntil || now < p.shunUntil || len(p.asks) > 0 && p.asks[0].late {
+		return false
+	}
+	return p.latency <= n.patience(d, p.tier) || now-p.answeredAt > restFactor*p.latency
+}
+
+// fetch fills the windows. Each request goes to the service that has had least, and to its most urgent build that
+// anyone with room can supply.
+func (n *Node) fetch(now Time) {
+	for _, d := range n.downloads {
+		d.stuck = now < d.pausedUntil
+	}
+	for {
+		var next *download
+		for _, d := range n.downloads {
+			if !d.stuck && (next == nil || d.service.spent < next.service.spent) {
+				next = d
+			}
+		}
+		if next == nil {
+			return
+		}
+		next.stuck = !n.askOnce(now, next)
+	}
+}
+
+func (n *Node) askOnce(now Time, d *download) bool {
+	if !d.described {
+		return n.askManifest(now, d)
+	}
+	if !d.opened {
+		return false
+	}
+	if d.weighed == 0 {
+		d.pieceBytes = d.chunkBytes
+	}
+	size := max(1, d.pieceBytes)
+	for {
+		// Imports come first, since all on this side of the border wait for them.
+		var from *source
+		for _, s := range d.sources {
+			if !s.dry && n.room(now, d, s, size) > 0 && (from == nil || s.peer.before(from.peer)) {
+				from = s
+			}
+		}
+		if from == nil {
+			return false
+		}
+		span, lastResort := n.pick(now, d, from, n.room(now, d, from, size))
+		if span.Bits == 0 {
+			from.dry = true
+			continue
+		}
+
+		kind := Ask
+		if span.Bits&d.plain.word(span.Word) != 0 {
+			kind, size = AskPlain, d.chunkBytes
+		}
+		from.peer.send(now, Note{Kind: kind, Slot: d.slot, Span: span})
+		d.asked.add(span)
+		for piece := range span.pieces() {
+			n.expect(from.peer, ask{download: d, piece: int32(piece), bytes: int32(size), at: now, lastResort: lastResort})
+		}
+		if from.peer.tier != sameRack {
+			d.claim(now, from.peer.tier, span)
+		}
+		n.charge(d.service, size*bits.OnesCount64(span.Bits))
+		return true
+	}
+}
+
+func (n *Node) askManifest(now Time, d *download) bool {
+	if d.askedManifest {
+		return false
+	}
+	for _, s := range d.sources {
+		if p := s.peer; s.described && n.room(now, d, s, manifestBytes) > 0 && (s.trusted || d.starving) {
+			p.send(now, Note{Kind: AskManifest, Slot: d.slot})
+			n.expect(p, ask{download: d, piece: Manifest, bytes: manifestBytes, at: now})
+			d.askedManifest = true
+			break
+		}
+	}
+	return false
+}
+
+func (n *Node) expect(p *Peer, a ask) {
+	a.received = n.pace.received
+	p.asks = append(p.asks, a)
+	p.askedBytes += int(a.bytes)
+	n.pace.askedBytes += int(a.bytes)
+	n.intake.spend(a.at, int(a.bytes))
+	p.wan.spend(a.at, int(a.bytes))
+}
+
+// charge counts bytes against a service's share. One that has had nothing to fetch saves up no credit.
+func (n *Node) charge(s *service, bytes int) {
+	n.spent = max(n.spent, s.spent)
+	s.spent = n.spent + int64(bytes)
+}
+
+// before orders the peers that have room.
+func (p *Peer) before(o *Peer) bool {
+	if p.tier != o.tier {
+		return p.tier > o.tier
+	}
+	if p.askedBytes != o.askedBytes {
+		return p.askedBytes < o.askedBytes
+	}
+	return p.answeredAt < o.answeredAt
+}

@@ -1,0 +1,67 @@
+package swarm
+
+import (
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// usableShare is the part of a cap that pieces may fill. The rest is for headers, acknowledgements and notes.
+const usableShare = 0.95
+
+// A budget holds requests to a rate. It is spent when a piece is asked for, and corrected when its size is known.
+type budget struct {
+	rate   float64 // bytes a second, or zero for no limit
+	freeAt Time    // when all that has been spent will have been earned
+}
+
+func (b *budget) spend(now Time, bytes int) {
+	if b != nil && b.rate > 0 {
+		// Time that went unused is made up for, but only as much as one review may be late by.
+		b.freeAt = max(b.freeAt, now-2*reviewEvery) + time.Duration(float64(bytes)/b.rate*float64(time.Second))
+	}
+}
+
+func (b *budget) allows(now Time) bool { return b == nil || b.freeAt <= now }
+
+// SetLimits applies the operator's caps to what this node asks for.
+func (n *Node) SetLimits(now Time, limits *api.Limits) {
+	n.limits = limits
+	if rate := n.UploadLimit(); rate != n.intake.rate {
+		n.intake = budget{rate: rate}
+	}
+	for region, b := range n.wan {
+		if rate := n.wanLimit(region); rate != b.rate {
+			*b = budget{rate: rate}
+		}
+	}
+	n.reviewAt = now
+}
+
+// UploadLimit is the bytes a second that this node may send to all its peers together, or zero for no limit. The caller
+// keeps to it, since only the caller knows the size of what it sends.
+func (n *Node) UploadLimit() float64 {
+	if n.isStore() {
+		return 0
+	}
+	return bytesPerSecond(n.limits.GetHostMbit())
+}
+
+func (n *Node) wanLimit(region string) float64 {
+	for _, o := range n.limits.GetWanOverrides() {
+		if o.RegionA == region && o.RegionB == n.self.Region || o.RegionB == region && o.RegionA == n.self.Region {
+			return bytesPerSecond(o.Mbit)
+		}
+	}
+	return bytesPerSecond(n.limits.GetWanMbit())
+}
+
+// wanBudget is for the link from another region into this one.
+func (n *Node) wanBudget(region string) *budget {
+	if n.wan[region] == nil {
+		n.wan[region] = &budget{rate: n.wanLimit(region)}
+	}
+	return n.wan[region]
+}
+
+func bytesPerSecond(mbit float64) float64 { return max(mbit, 0) * 1e6 / 8 * usableShare }

@@ -1,0 +1,216 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/artifact"
+	"github.com/fleetwave/fleetwave/internal/depot"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/swarm"
+)
+
+const (
+	// reopenAfter is how long to wait when the disk will not take a build.
+	reopenAfter = time.Second
+	// maxSealedBytes leaves room for the seal beside the largest manifest.
+	maxSealedBytes = artifact.MaxManifestBytes + 1<<10
+)
+
+// A holding is a build that is wanted, or is on disk and has been asked about. The node's lock guards it.
+type holding struct {
+	id    string
+	stage *api.Stage // nil unless it is wanted
+
+	manifest *artifact.Manifest
+	seal     *api.Signed
+
+	copy    *depot.Copy
+	unwatch func()
+	begunAs *api.Stage // what the depot was last told
+	base    string     // what peers were last told
+	whole   bool       // what Changed last told
+
+	opening bool
+	stale   bool // the depot may have another copy by now
+	retryAt swarm.Time
+	trouble error
+}
+
+// tendHoldings opens the builds that are wanted or watched, and lets go of those that have left the disk.
+func (n *Node) tendHoldings(now swarm.Time, onDisk []string) {
+	for _, h := range n.holdings {
+		h.stage = nil
+	}
+	for _, service := range slices.Sorted(maps.Keys(n.wants)) {
+		for _, stage := range n.wants[service] {
+			if h := n.holding(stage.Build); h.stage == nil {
+				h.stage = stage
+			}
+		}
+	}
+	for _, id := range onDisk {
+		if n.core.Watched(id) {
+			n.holding(id)
+		}
+	}
+
+	for id, h := range n.holdings {
+		_, listed := slices.BinarySearch(onDisk, id)
+		switch {
+		case h.opening:
+		case !listed && h.stage == nil:
+			n.close(now, h)
+			delete(n.holdings, id)
+		case !listed && h.copy != nil:
+			h.stale = true // The list may be older than the copy, so the depot is asked again.
+			fallthrough
+		case (listed || h.manifest != nil) && h.needsOpening():
+			if now >= h.retryAt {
+				h.opening, h.stale = true, false
+				stage, manifest, seal := h.stage, h.manifest, h.seal
+				n.tasks.Go(func() { n.open(h, stage, manifest, seal) })
+			}
+		case h.copy != nil:
+			if base := baseOf(h.copy); base != h.base {
+				h.base = base
+				n.core.Opened(now, id, base, nil)
+			}
+			n.noteWholeness(h)
+		}
+	}
+}
+
+func (n *Node) holding(id string) *holding {
+	if n.holdings[id] == nil {
+		n.holdings[id] = &holding{id: id}
+	}
+	return n.holdings[id]
+}
+
+// needsOpening is also true of a copy in trouble, since beginning it again mends what can be, and repeats a last sync.
+func (h *holding) needsOpening() bool {
+	return h.copy == nil || h.stale || h.stage != nil && (h.trouble != nil || h.begunAs == nil || h.begunAs.Base != h.stage.Base)
+}
+
+// open finds or begins the depot's copy. That can take as long as hashing or copying the build.
+func (n *Node) open(h *holding, stage *api.Stage, manifest *artifact.Manifest, seal *api.Signed) {
+	var err error
+	c, found := n.Depot.Get(h.id)
+	if found {
+		manifest, seal = c.Manifest(), c.Seal()
+	}
+	if stage != nil && manifest != nil {
+		n.update(func(now swarm.Time) { n.describe(now, h, manifest, seal) })
+		var begun *depot.Copy
+		if begun, err = n.Depot.Begin(manifest, seal, stage.Base); err == nil {
+			c = begun
+		}
+	}
+
+	n.update(func(now swarm.Time) {
+		h.opening = false
+		if h.copy != nil && h.copy != c {
+			n.close(now, h)
+		}
+		if n.setTrouble(h, err); err != nil {
+			h.retryAt = now + reopenAfter
+		} else {
+			h.begunAs = stage
+		}
+		if c == nil {
+			return
+		}
+		n.describe(now, h, manifest, seal)
+		if h.copy == nil {
+			h.copy, h.unwatch = c, c.Watch(func(chunk int) { n.chunkChanged(c, chunk) })
+			signal(n.changed)
+		}
+		h.base = baseOf(c)
+		n.core.Opened(now, h.id, h.base, c.Have())
+		n.noteWholeness(h)
+	})
+	signal(n.nudge)
+}
+
+// describe lets the manifest be passed on, without waiting for the disk.
+func (n *Node) describe(now swarm.Time, h *holding, manifest *artifact.Manifest, seal *api.Signed) {
+	h.manifest, h.seal = manifest, seal
+	n.core.Described(now, h.id, manifest.NumChunks(), manifest.ChunkBytes())
+}
+
+func (n *Node) close(now swarm.Time, h *holding) {
+	h.stopWatching()
+	h.manifest, h.seal, h.copy, h.begunAs, h.whole = nil, nil, nil, nil, false
+	n.core.Closed(now, h.id)
+}
+
+func (h *holding) stopWatching() {
+	if h.unwatch != nil {
+		h.unwatch()
+		h.unwatch = nil
+	}
+}
+
+// baseOf is the copy's base, leaving aside any one chunk's failure to decode, which the core keeps track of.
+func baseOf(c *depot.Copy) string { return c.BaseFor(-1) }
+
+// chunkChanged is called by the depot. It leaves the next step to the caller that stored the piece, if that was one of
+// ours, and otherwise to the alarm.
+func (n *Node) chunkChanged(c *depot.Copy, chunk int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if h := n.holdings[c.Manifest().ID()]; h != nil && h.copy == c {
+		now := n.now()
+		n.core.Holds(now, h.id, chunk, c.Has(chunk))
+		if n.storing == 0 {
+			n.wakeBy(now, now)
+		}
+		n.noteWholeness(h)
+	}
+}
+
+func (n *Node) noteWholeness(h *holding) {
+	if whole := h.copy.IsWhole(); whole != h.whole {
+		h.whole = whole
+		signal(n.changed)
+	}
+}
+
+func (n *Node) setTrouble(h *holding, err error) {
+	if (err == nil) != (h.trouble == nil) {
+		signal(n.changed)
+		if err != nil {
+			n.Log.Warn("cannot store a build; will keep trying", "build", fleet.Short(h.id), "error", err)
+		}
+	}
+	h.trouble = err
+}
+
+// checkManifest checks what a peer sent as the build's manifest.
+func (n *Node) checkManifest(id string, answer []byte) (*artifact.Manifest, *api.Signed, error) {
+	var sealed api.SealedManifest
+	if err := proto.Unmarshal(answer, &sealed); err != nil {
+		return nil, nil, err
+	}
+	var seal api.Seal
+	if err := n.Identity.Open(sealed.Seal, &seal); err != nil {
+		return nil, nil, fmt.Errorf("the manifest's seal: %w", err)
+	}
+	manifest, err := artifact.ParseManifest(sealed.Manifest)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case manifest.ID() != id || seal.Build != id:
+		return nil, nil, errors.New("the manifest or its seal is of another build")
+	case manifest.NumChunks() > swarm.MaxPieces:
+		return nil, nil, fmt.Errorf("the manifest has %d chunks, and the limit is %d", manifest.NumChunks(), swarm.MaxPieces)
+	}
+	return manifest, &api.Signed{Body: sealed.Seal.Body, Signature: sealed.Seal.Signature}, nil
+}

@@ -1,0 +1,138 @@
+package transfer
+
+import (
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/swarm"
+	"github.com/fleetwave/fleetwave/internal/wire"
+)
+
+const (
+	pingEvery    = 4 * time.Second
+	silenceLimit = 3 * pingEvery
+	// maxUnsentBytes bounds the notes that wait for a peer which does not read them.
+	maxUnsentBytes = 1 << 20
+	// readBytes is the most notes that are taken in one step.
+	readBytes = 4 << 10
+)
+
+// A link is two connections to one peer: one for notes and one for pieces, so that a request never waits behind data.
+type link struct {
+	control, data *wire.Conn
+	outgoing      bool
+	madeAt        swarm.Time
+	closed        chan struct{}
+	hasNotes      chan struct{}
+	hasUploads    chan struct{}
+
+	// The node's lock guards the rest.
+	peer             *swarm.Peer
+	notes            []byte
+	uploads          []upload
+	heardAt, spokeAt swarm.Time
+	pingedAt         swarm.Time
+}
+
+func newLink(now swarm.Time, control, data *wire.Conn, outgoing bool) *link {
+	return &link{
+		control: control, data: data, outgoing: outgoing, madeAt: now, heardAt: now,
+		closed: make(chan struct{}), hasNotes: make(chan struct{}, 1), hasUploads: make(chan struct{}, 1),
+	}
+}
+
+// close is called once, under the node's lock.
+func (l *link) close() {
+	close(l.closed)
+	closeAll(l.control, l.data)
+}
+
+func (l *link) isClosed() bool {
+	select {
+	case <-l.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (l *link) queueNotes(now swarm.Time, notes ...swarm.Note) {
+	if len(l.notes) > maxUnsentBytes {
+		l.control.Close() // Its loops fail, and unlink it.
+		return
+	}
+	for _, note := range notes {
+		l.notes = note.Append(l.notes)
+	}
+	l.spokeAt = now
+	signal(l.hasNotes)
+}
+
+func (l *link) ping(now swarm.Time) {
+	l.pingedAt = now
+	l.queueNotes(now, swarm.Note{Kind: swarm.Ping, Span: swarm.Span{Bits: uint64(now)}})
+}
+
+func (n *Node) writeNotes(l *link) error {
+	var batch []byte
+	for {
+		select {
+		case <-l.closed:
+			return net.ErrClosed
+		case <-l.hasNotes:
+		}
+		n.mu.Lock()
+		batch, l.notes = l.notes, batch[:0]
+		n.mu.Unlock()
+		if len(batch) == 0 {
+			continue
+		}
+		if err := l.control.WriteAll(batch); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *Node) readNotes(l *link) error {
+	buf, held := make([]byte, readBytes), 0
+	for {
+		got, err := l.control.Read(buf[held:])
+		if err != nil {
+			return err
+		}
+		rest := buf[:held+got]
+		n.update(func(now swarm.Time) {
+			if l.heardAt = now; l.isClosed() {
+				err = net.ErrClosed
+			}
+			for err == nil {
+				var note swarm.Note
+				if note, rest, err = swarm.ParseNote(rest); err == nil {
+					err = n.takeNote(now, l, note)
+				}
+			}
+		})
+		if !errors.Is(err, io.ErrUnexpectedEOF) {
+			return err
+		}
+		held = copy(buf, rest)
+	}
+}
+
+func (n *Node) takeNote(now swarm.Time, l *link, note swarm.Note) error {
+	switch note.Kind {
+	case swarm.Ping:
+		l.queueNotes(now, swarm.Note{Kind: swarm.Pong, Span: note.Span})
+	case swarm.Pong:
+		if note.Bits == uint64(l.pingedAt) {
+			l.peer.Measured(now - l.pingedAt)
+		}
+	case swarm.Watch:
+		if n.holdings[note.Subject.Build] == nil {
+			signal(n.nudge)
+		}
+	}
+	return n.core.Receive(now, l.peer, note)
+}
