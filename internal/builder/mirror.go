@@ -163,7 +163,11 @@ func (m *mirror) since(ctx context.Context, src *api.Source, head, tip string) (
 	case err != nil:
 		return news{}, err
 	case len(line) == 0:
-		return news{rewritten: true, fork: tip}, nil
+		// The branch was wound back. Its tip is queued anew, because the fleet may be running what came after.
+		if line, err = m.log(ctx, "-1", tip); err != nil {
+			return news{}, err
+		}
+		return news{commits: line, rewritten: true, fork: line[0].firstParent()}, nil
 	case line[0].firstParent() == head:
 		return news{commits: line}, nil
 	}

@@ -121,16 +121,12 @@ func (b *builder) headHasMoved(ctx context.Context, service, from string) bool {
 
 // observe passes news on in batches, each of which is taken only if it follows the one before.
 func (b *builder) observe(ctx context.Context, service string, m *mirror, head string, found news) error {
-	batches := slices.Collect(slices.Chunk(found.commits, maxBatch))
-	if len(batches) == 0 && found.rewritten {
-		batches = append(batches, nil)
-	}
 	req := &api.ObserveCommitsRequest{Service: service, After: head, Rewritten: found.rewritten, Fork: found.fork}
 	before := head
 	if found.rewritten {
 		before = found.fork
 	}
-	for _, batch := range batches {
+	for batch := range slices.Chunk(found.commits, maxBatch) {
 		for _, c := range batch {
 			var err error
 			if c.Merged, err = m.merged(ctx, c, before); err != nil {

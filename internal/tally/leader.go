@@ -155,7 +155,7 @@ func (r *Relay) summarise(l *Leader) *api.Summary {
 	}
 	for _, s := range r.services {
 		if l.changed[s] {
-			summary.Tallies = append(summary.Tallies, s.sum.tally(s.goal.Service))
+			summary.Tallies = append(summary.Tallies, s.sum.tally(s.goal))
 		}
 	}
 	l.news, l.presentChanged = none, false

@@ -22,9 +22,12 @@ const (
 	maxFlowBytes    = 1 << 44
 )
 
-// maxTroubles bounds the accounts of trouble in one tally. When more hosts than this are in trouble at one relay, they
-// are saying much the same thing.
-const maxTroubles = 1000
+// What one tally may hold. When more hosts than this are in trouble at one relay, they are saying much the same thing.
+// Past the limit on facts and flows, those about the goal come first, so that hostile hosts cannot crowd them out.
+const (
+	maxTroubles     = 1000
+	maxTallyEntries = 512
+)
 
 // tidy checks a report against the limits, and shortens its prose.
 func tidy(report *api.Report) error {
@@ -37,6 +40,9 @@ func tidy(report *api.Report) error {
 				s.Service, len(s.Facts), len(s.Flows), maxFacts, maxFlows)
 		}
 		for _, f := range s.Facts {
+			if _, known := api.Fact_Kind_name[int32(f.Kind)]; !known {
+				f.Kind = api.Fact_KIND_UNSPECIFIED // a newer agent's, or an endless supply
+			}
 			if len(f.Subject) > maxSubjectBytes {
 				return fmt.Errorf("its report on %.128q has a subject of over %d bytes", s.Service, maxSubjectBytes)
 			}
@@ -176,18 +182,28 @@ func (s sum) addFlows(host *api.Node, flows []*api.Flow, sign int) {
 	}
 }
 
-func (s sum) tally(service string) *api.Tally {
-	t := &api.Tally{Service: service}
-	for _, f := range slices.SortedFunc(maps.Keys(s.facts), func(a, b fact) int {
-		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.subject, b.subject))
-	}) {
+func (s sum) tally(goal *api.Goal) *api.Tally {
+	rank := map[string]int{} // 0 for any other subject
+	for _, r := range []*api.Release{goal.Candidate, goal.Stable, goal.Fallback} {
+		rank[r.GetId()], rank[r.GetBuild()], rank[r.GetRollout()] = -1, -1, -1
+	}
+	for _, stage := range goal.Stage {
+		rank[stage.Build] = -1
+	}
+	facts := slices.SortedFunc(maps.Keys(s.facts), func(a, b fact) int {
+		return cmp.Or(rank[a.subject]-rank[b.subject], cmp.Compare(a.kind, b.kind), cmp.Compare(a.subject, b.subject))
+	})
+	routes := slices.SortedFunc(maps.Keys(s.flows), func(a, b route) int {
+		return cmp.Or(rank[a.build]-rank[b.build], cmp.Compare(a.build, b.build), cmp.Compare(a.region, b.region))
+	})
+
+	t := &api.Tally{Service: goal.Service}
+	for _, f := range facts[:min(len(facts), maxTallyEntries)] {
 		t.Facts = append(t.Facts, &api.FactSet{
 			Fact: &api.Fact{Kind: f.kind, Subject: f.subject}, Hosts: fleet.EncodeHosts(s.facts[f]),
 		})
 	}
-	for _, r := range slices.SortedFunc(maps.Keys(s.flows), func(a, b route) int {
-		return cmp.Or(cmp.Compare(a.build, b.build), cmp.Compare(a.region, b.region))
-	}) {
+	for _, r := range routes[:min(len(routes), maxTallyEntries)] {
 		b := s.flows[r].bytes
 		t.Flows = append(t.Flows, &api.Flow{
 			Build: r.build, Region: r.region,

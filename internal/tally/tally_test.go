@@ -292,6 +292,14 @@ func TestAHostileHostIsBounded(t *testing.T) {
 	b.want("trouble", len(m.Summary.Tallies[0].Troubles[1]), fleet.MaxTroubleBytes-1)
 	_, err := proto.Marshal(m)
 	b.must(err)
+
+	b.report(h, healthy("web", 1, "new"))
+	for i := range uint32(maxTallyEntries) {
+		b.report(b.join(i+2, "us"), healthy("web", 1, fmt.Sprint("a lie ", i)))
+	}
+	facts := b.up(l).Summary.Tallies[0].Facts
+	b.want("facts", len(facts), maxTallyEntries)
+	b.want("the first", facts[0].Fact.Subject, "new")
 }
 
 func TestNeighbourhoodsAreSentWhenTheyChange(t *testing.T) {

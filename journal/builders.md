@@ -1,0 +1,31 @@
+# Builders: whose fault is it?
+
+Builders do not know of each other, and keep only caches. That leaves three things to get right.
+
+**Racing to report a commit.** Each builder polls with `git ls-remote`, and the controllers take commits only after the
+head that they have. A builder reads that head *before* it fetches. The other way round, a commit that another builder
+reported in between would look like one that a force push had removed. Two odd shapes needed rules:
+
+- After a careless `git pull` the known head is a second parent, and the first-parent line has commits that do not
+  contain it. Queued after it, they would be said to carry it. So the line starts at the merge, which lists them.
+- A branch that is wound back has no new commit, but the fleet may be running what was removed. The first version
+  reported only the removal. Now the tip is queued again.
+
+**Blame.** A failure that is reported bars a commit; one that is not only lets the claim lapse, and costs a retry. So
+the commit is blamed only for an exit status, a timeout, or a missing or unshippable output, and only while the claim
+still stands: a builder that was frozen wakes to a timeout that means nothing. A full disk or a failed fetch is the
+builder's. A command that is killed from outside (the kernel, out of memory) is the builder's the first time and the
+commit's the second, or it would be retried for ever.
+
+**Leaving nothing behind.** `PR_SET_PDEATHSIG` reaches `sh` but not the compiler that it started. So each command's
+process group is led by a one-line guard that waits on a pipe from the builder, and kills the group when that closes.
+`TestABuildDiesWithItsBuilder` kills a builder and waits for the grandchild to go. A process that calls `setsid` still
+escapes; under systemd the unit's cgroup catches it.
+
+A checkout keeps what `.gitignore` names, so builds are incremental. The output is removed before each build, and a
+checkout whose build was cut short is made anew, because a half-written object file looks up to date.
+
+**Limits.** With `--build-user`, git runs as that user inside the checkout, and an output that is a link out of it is
+refused. A process that escaped its group could still swap the output between that check and the reading of it.
+Webhooks are plain HTTP: they only bring a poll forward, but GitLab sends its token in the clear, so put a TLS proxy in
+front. Submodules and LFS are left to the build command.

@@ -1,0 +1,33 @@
+# Relays: state, not queues
+
+**The problem.** A relay has 8,000 hosts. Any of them may be frozen, slow or hostile, and none may delay a permit,
+which is dead two seconds after it was asked for.
+
+**Options.** These were weighed on paper; only the second was built.
+
+1. A bounded queue for each host. It needs a rule for overflow, and a slow host reads through stale goals before it
+   sees the rollback.
+2. No queue. The core records what each host has been told, and makes the next message from the present state when the
+   socket is ready for one. Goals coalesce by construction, memory is fixed, and "the goal before its permit" is the
+   order of two statements. An idle host has no writer at all.
+
+`TestAHostThatDoesNotReadHoldsUpNobody` sends 40 goals of 1 MiB. The host that reads gets each; the one that does not
+gets only those that fitted in its socket, and then the last.
+
+**Summaries are paced by their size.** The plan was a summary within 10 ms of any change. But hosts pick relays at
+random, so one relay's numbers are scattered and its bitmaps do not compress: by arithmetic, 15 KB for each fact at
+120,000 hosts, about 100 KB a tally, and 80 Mbit/s from every relay during a wave. So the gap after a summary grows with
+its size, to keep it under 10 Mbit/s. A small fleet still gets 10 ms. Progress bytes alone wait 250 ms, since only
+people read them.
+
+**Asks are not gathered on a timer.** The first goes up at once, and later ones share a batch if they come within 5 ms
+of the last. At a failover the unanswered ones are batched again for the newest term. That is safe, because a permit's
+life is counted from the host's ask.
+
+**What one stolen host could do to the others**, found by reading the code and closed:
+
+- Cut its account of trouble in the middle of a character. Protobuf refuses to send that, so the relay's link would die.
+- Invent releases to swell the batch that it shares. Only those that a goal names are passed on.
+- With 16 others, invent more facts than the leader takes in one tally. Tallies are capped, the goal's subjects first.
+
+`FuzzFromHost` and a property test (`TestSummariesAddUpToTheLiveReports`) found nothing more.
