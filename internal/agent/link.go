@@ -1,0 +1,220 @@
+package agent
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wire"
+)
+
+const (
+	// A relay that leaves a report unanswered for this long is dead. With fleet.ReportEvery it is less than
+	// fleet.ReportLife, so the host is at the next relay before the leader misses it.
+	answerTimeout = 3 * time.Second
+	writeTimeout  = time.Second
+
+	// The pause before dialling again doubles with each failure.
+	firstRedial, maxRedial = 100 * time.Millisecond, 2 * time.Second
+	// How long a relay may be leaderless. It outlasts an election, and doubles while moving does not help.
+	firstPatience, maxPatience = 4 * time.Second, 30 * time.Second
+	// A host whose clients are waiting moves on sooner.
+	strandedPatience = 2 * time.Second
+	// How long a host stays away from its own relay. It doubles while that one stays broken.
+	firstExile, maxExile = 15 * time.Second, 5 * time.Minute
+	// overlap keeps the old relay's count of the host until the new one's has reached the leader.
+	overlap = 500 * time.Millisecond
+)
+
+// A link is the host's connection to one relay at a time. Its times are on the boot clock.
+type link struct {
+	conn     *wire.Conn
+	since    time.Duration
+	awaiting bool          // a report is unanswered
+	moveAt   time.Duration // when to give up on a relay that is leaderless; zero if it is not
+	homeAt   time.Duration // when to look for a better one
+	onTrial  bool          // the host left a working relay for this one, and has not yet had a good answer
+
+	dialling bool
+	dialAt   time.Duration
+	// shunned are the relays that have failed, the latest last. They are tried after all others.
+	shunned                 []string
+	failures, moves, exiles int
+}
+
+// tendLink dials if there is no connection, or a reason to want another. It returns when to look again.
+func (c *control) tendLink() time.Duration {
+	l, now := &c.link, clock.Boot()
+	if l.dialling {
+		return never
+	}
+	if now < l.dialAt {
+		return l.dialAt
+	}
+	stranded := now-l.since > strandedPatience &&
+		slices.ContainsFunc(c.services, func(s *service) bool { return s.machine.Stranded() })
+	switch {
+	case l.conn == nil:
+		c.dial(c.relays(), false)
+	case stranded || l.moveAt != 0 && now >= l.moveAt:
+		l.moves++
+		l.shun(l.conn.Peer().Name)
+		c.dial(c.relaysBeforeMine(), false)
+	case now >= l.homeAt:
+		l.homeAt, l.shunned = now+jittered(firstExile, l.exiles, maxExile), nil
+		if better := c.relaysBeforeMine(); len(better) == 0 {
+			l.exiles = 0
+		} else {
+			l.exiles++
+			c.dial(better, true)
+		}
+	}
+	if l.dialling {
+		return never
+	}
+	return earliest(l.moveAt, l.homeAt)
+}
+
+func (c *control) relays() []*api.Node {
+	return preferredRelays(c.Identity.Node(), c.Identity.Servers(api.Role_ROLE_RELAY), c.link.shunned)
+}
+
+func (c *control) relaysBeforeMine() []*api.Node {
+	relays := c.relays()
+	if i := slices.IndexFunc(relays, func(r *api.Node) bool { return r.Name == c.link.conn.Peer().Name }); i >= 0 {
+		return relays[:i]
+	}
+	return relays
+}
+
+// dial keeps the present connection, if there is one, until another has been made.
+func (c *control) dial(relays []*api.Node, byChoice bool) {
+	l := &c.link
+	l.dialling = true
+	// Every host of a region may be in this position at once, so the controllers are asked less and less often.
+	askForRoster := !byChoice && (len(relays) == 0 || l.failures > 0) && (l.failures < 8 || l.failures%8 == 0)
+	go func() {
+		conn, err := dialFirst(c.ctx, c.Identity, relays)
+		if err != nil && askForRoster {
+			err = errors.Join(err, refreshRoster(c.ctx, c.Identity))
+		}
+		if !c.post(func() { c.dialled(conn, err, byChoice) }) && conn != nil {
+			conn.Close()
+		}
+	}()
+}
+
+func (c *control) dialled(conn *wire.Conn, err error, byChoice bool) {
+	l, now := &c.link, clock.Boot()
+	l.dialling = false
+	if err != nil {
+		if l.failures == 1 && !byChoice {
+			c.Log.Warn("no relay can be reached; still trying", "error", err)
+		}
+		l.pause()
+		return
+	}
+	c.Log.Info("connected", "relay", conn.Peer().Name)
+	if old := l.conn; old != nil {
+		time.AfterFunc(overlap, func() { old.Close() })
+	}
+	l.conn, l.since, l.awaiting, l.moveAt, l.onTrial = conn, now, false, 0, byChoice
+	l.homeAt = now + jittered(firstExile, l.exiles, maxExile)
+	c.reports.sentAt = 0
+	for _, s := range c.services {
+		s.machine.Reconnected()
+	}
+	go c.listen(conn)
+}
+
+func (c *control) listen(conn *wire.Conn) {
+	defer conn.Close()
+	for {
+		m := new(api.RelayToHost)
+		err := conn.Receive(m, fleet.MaxRelayToHostBytes)
+		if !c.post(func() { c.received(conn, m, err) }) || err != nil {
+			return
+		}
+	}
+}
+
+func (c *control) received(conn *wire.Conn, m *api.RelayToHost, err error) {
+	l, now := &c.link, clock.Boot()
+	if conn != l.conn {
+		return
+	}
+	if err == nil {
+		err = c.hear(m)
+	}
+	if err != nil {
+		c.drop(err)
+		return
+	}
+	l.awaiting = false
+	_ = conn.SetReadDeadline(time.Time{})
+	switch {
+	case m.Leaderless && l.onTrial:
+		l.moveAt = now
+	case m.Leaderless && l.moveAt == 0:
+		l.moveAt = now + jittered(firstPatience, l.moves, maxPatience)
+	case m.Leaderless:
+	case m.Roster == nil: // a relay opens with its roster, before it has seen any report
+		l.moveAt, l.onTrial, l.failures, l.moves = 0, false, 0, 0
+	}
+}
+
+// send loses the message if there is no connection.
+func (c *control) send(m *api.HostToRelay) {
+	if conn := c.link.conn; conn != nil {
+		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if err := conn.Send(m); err != nil {
+			c.drop(err)
+		}
+	}
+}
+
+func (c *control) drop(cause error) {
+	l := &c.link
+	c.Log.Warn("lost the relay", "relay", l.conn.Peer().Name, "error", cause)
+	l.shun(l.conn.Peer().Name)
+	l.pause()
+	c.hangUp()
+}
+
+func (c *control) hangUp() {
+	if c.link.conn != nil {
+		c.link.conn.Close()
+		c.link.conn = nil
+	}
+}
+
+func (l *link) expectAnswer() {
+	if !l.awaiting {
+		l.awaiting = true
+		_ = l.conn.SetReadDeadline(time.Now().Add(answerTimeout))
+	}
+}
+
+func (l *link) pause() {
+	l.dialAt = clock.Boot() + jittered(firstRedial, l.failures, maxRedial)/2
+	l.failures++
+}
+
+func (l *link) shun(relay string) {
+	l.shunned = append(slices.DeleteFunc(l.shunned, func(name string) bool { return name == relay }), relay)
+}
+
+// rosterChanged brings forward the search for a better relay: there may be a new one.
+func (l *link) rosterChanged() {
+	l.homeAt = min(l.homeAt, clock.Boot()+jittered(time.Second, 0, time.Second))
+}
+
+// jittered doubles base the given number of times, up to limit, and adds up to half as much again at random.
+func jittered(base time.Duration, times int, limit time.Duration) time.Duration {
+	d := min(base<<min(times, 16), limit)
+	return d + rand.N(d/2)
+}

@@ -1,0 +1,94 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wire"
+)
+
+const (
+	// dialStagger is how long one relay has to answer before the next is tried as well.
+	dialStagger   = 700 * time.Millisecond
+	dialTimeout   = 5 * time.Second
+	rosterTimeout = 2 * time.Second
+)
+
+// preferredRelays orders the relays for one host: its region's first, and within that by a hash of both names. Hosts
+// thus spread evenly, a dead relay's hosts spread evenly over the rest, and a new relay takes only its share.
+func preferredRelays(host *api.Node, relays []*api.Node, shunned []string) []*api.Node {
+	rank := make(map[*api.Node]uint64, len(relays))
+	for _, relay := range relays {
+		sum := sha256.Sum256([]byte(host.Name + " " + relay.Name))
+		rank[relay] = binary.BigEndian.Uint64(sum[:]) >> 1
+		if relay.Region != host.Region {
+			rank[relay] |= 1 << 63
+		}
+	}
+	slices.SortFunc(relays, func(a, b *api.Node) int {
+		return cmp.Or(cmp.Compare(slices.Index(shunned, a.Name), slices.Index(shunned, b.Name)), cmp.Compare(rank[a], rank[b]))
+	})
+	return relays
+}
+
+// dialFirst returns a connection to the first of the relays to answer, each having a head start on the next.
+func dialFirst(ctx context.Context, id *identity.Identity, relays []*api.Node) (*wire.Conn, error) {
+	if len(relays) == 0 {
+		return nil, errors.New("the roster has no relay to try: start one")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	won, failed := make(chan *wire.Conn), make(chan error, len(relays))
+	attempt := func(relay *api.Node) {
+		limited, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		conn, err := wire.Dial(limited, id, relay, wire.HostLink)
+		if err != nil {
+			failed <- err
+			return
+		}
+		select {
+		case won <- conn:
+		case <-ctx.Done():
+			conn.Close()
+		}
+	}
+
+	var firstErr error
+	for tried, failures := 0, 0; failures < len(relays); {
+		var stagger <-chan time.Time
+		if tried < len(relays) {
+			go attempt(relays[tried])
+			tried, stagger = tried+1, time.After(dialStagger)
+		}
+		select {
+		case conn := <-won:
+			return conn, nil
+		case err := <-failed:
+			failures, firstErr = failures+1, cmp.Or(firstErr, err)
+		case <-stagger:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return nil, fmt.Errorf("none of %d relays answers: %w", len(relays), firstErr)
+}
+
+// refreshRoster is the only time that a host speaks to a controller about anything but its certificate.
+func refreshRoster(ctx context.Context, id *identity.Identity) error {
+	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
+	defer cancel()
+	controllers := client.New(id)
+	defer controllers.Close()
+	controllers.Patience = 0
+	return controllers.RefreshRoster(ctx)
+}

@@ -1,0 +1,72 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	// progressEvery is the gap between reports while a build is arriving.
+	progressEvery = time.Second
+	// maxFlows, for each service, is within what a relay accepts.
+	maxFlows = 8
+)
+
+type reports struct {
+	number uint64
+	last   []*api.ServiceReport
+	sentAt time.Duration // zero on a new connection
+}
+
+// report tells the relay at once of anything that a decision may wait for, and otherwise keeps the last report fresh.
+// It returns when the next is due.
+func (c *control) report() time.Duration {
+	var services []*api.ServiceReport
+	gap := fleet.ReportEvery
+	for _, s := range c.services {
+		report := s.machine.Report()
+		if report == nil {
+			continue
+		}
+		services = append(services, report)
+		if slices.ContainsFunc(s.wants, func(w *api.Stage) bool { return !c.Payload.Holding(w.Build).Whole }) {
+			gap = progressEvery
+		}
+		if report.Trouble != s.trouble && report.Trouble != "" {
+			s.log.Warn(report.Trouble)
+		}
+		s.trouble = report.Trouble
+	}
+	if c.link.conn == nil {
+		return never
+	}
+
+	r, now := &c.reports, clock.Boot()
+	if r.sentAt == 0 || now >= r.sentAt+gap || !slices.EqualFunc(services, r.last, sameNews) {
+		for _, report := range services {
+			report.Flows = c.flows(c.service(report.Service))
+		}
+		r.number, r.last, r.sentAt = r.number+1, services, now
+		c.link.expectAnswer()
+		c.send(&api.HostToRelay{Report: &api.Report{Number: r.number, Services: services}})
+	}
+	return r.sentAt + gap
+}
+
+func (c *control) flows(s *service) (flows []*api.Flow) {
+	for _, want := range s.wants[:min(len(s.wants), maxFlows)] {
+		if flow := c.Payload.Flow(want.Build); flow != nil {
+			flows = append(flows, flow)
+		}
+	}
+	return flows
+}
+
+func sameNews(a, b *api.ServiceReport) bool {
+	return a.Service == b.Service && a.Epoch == b.Epoch && a.Trouble == b.Trouble &&
+		slices.EqualFunc(a.Facts, b.Facts, func(a, b *api.Fact) bool { return a.Kind == b.Kind && a.Subject == b.Subject })
+}

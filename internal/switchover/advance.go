@@ -1,0 +1,184 @@
+package switchover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// verifiedFor is how long a verification may wait for its start.
+const verifiedFor = 2 * time.Second
+
+// advance takes the next step of the story: verify, get a permit, start, wait, switch. The keeper drains.
+func (m *Machine) advance() {
+	m.choose()
+	m.clearAway()
+	if m.want == nil {
+		m.shutDown()
+		return
+	}
+
+	p := m.program(func(p *api.Program) bool {
+		return runs(p, m.want) && !faulty(p) && p.Phase != api.Program_PHASE_DRAINING
+	})
+	if p != nil {
+		m.noteStarted(m.want)
+	}
+	switch p.GetPhase() {
+	case api.Program_PHASE_UNSPECIFIED:
+		m.start()
+	case api.Program_PHASE_STARTING:
+	case api.Program_PHASE_READY:
+		m.switchTo(p)
+	case api.Program_PHASE_SERVING:
+		m.noteArrived(m.want)
+	}
+}
+
+// choose settles which release the host is to be running.
+func (m *Machine) choose() {
+	target := m.target()
+	m.want, m.excepted = target, false
+	if target == nil || m.served() || !m.cutOff() {
+		return
+	}
+	if good := m.lastGood(); good != nil {
+		m.want, m.excepted = good, true
+		m.permit(target) // so as to learn when the controllers are back
+	}
+}
+
+// clearAway stops every program but the one that serves and the one that is to.
+func (m *Machine) clearAway() {
+	for _, p := range m.keeper.Programs {
+		switch {
+		case p.Phase == api.Program_PHASE_SERVING || p.Phase == api.Program_PHASE_DRAINING:
+		case faulty(p):
+			// The keeper's list is the only evidence until the record is saved.
+			if m.judged(p) && !m.disk.saving {
+				m.stop(p, "it "+p.Why)
+			}
+		case !runs(p, m.want):
+			m.stop(p, "it is no longer wanted")
+		}
+	}
+}
+
+func (m *Machine) stop(p *api.Program, why string) {
+	m.order("stop "+name(p.Release)+": "+why, &api.KeeperOrder{Order: &api.KeeperOrder_Stop{Stop: p.Id}})
+}
+
+func (m *Machine) shutDown() {
+	switch p := m.serving(); {
+	case !m.settled():
+	case p != nil:
+		m.stop(p, "the goal assigns nothing to this host")
+	case m.keeperInUse && len(m.keeper.Programs) == 0:
+		m.keeperInUse = false
+		m.order("give up the port: nothing is left to run", &api.KeeperOrder{Order: &api.KeeperOrder_Exit{Exit: true}})
+	}
+}
+
+func (m *Machine) start() {
+	r := m.want
+	if !m.Holding(r.Build).Whole || !m.reached(m.retryAt(r)) {
+		// No permit is needed yet, but a host with nothing running must find out whether it is cut off.
+		if !m.served() && !m.excepted && m.lastGood() != nil {
+			m.permit(r)
+		}
+		return
+	}
+
+	// The permit is asked for while the build is verified. A verification that goes stale waiting is repeated only when
+	// there is a permit, or a host that is cut off would read its disk for ever.
+	ends, permitted := m.leave(r)
+	c := m.check(r.Build)
+	if c == nil || c.err != nil || c.running || m.now-c.ended > verifiedFor {
+		if c == nil || permitted {
+			m.verify(r.Build, "it is about to be started")
+		}
+		return
+	}
+	unjudged := m.program(func(p *api.Program) bool { return runs(p, r) && faulty(p) && !m.judged(p) })
+	if !permitted || !m.settled() || unjudged != nil {
+		return
+	}
+
+	m.checks = slices.DeleteFunc(m.checks, func(d *check) bool { return d == c })
+	m.lastProgram = max(m.lastProgram+1, uint64(m.now))
+	m.order("start "+name(r)+": "+m.reason(), &api.KeeperOrder{Order: &api.KeeperOrder_Start{Start: &api.StartProgram{
+		Program: m.lastProgram, Release: r, ByNs: int64(ends), StartTimeoutMs: m.startTimeout(r).Milliseconds(),
+	}}})
+}
+
+func (m *Machine) switchTo(p *api.Program) {
+	if !m.reached(time.Duration(p.ReadyNs) + m.probation(m.want)) {
+		return
+	}
+	if ends, permitted := m.leave(m.want); permitted && m.settled() {
+		m.order("switch to "+name(m.want)+": it is ready, and "+m.reason(), &api.KeeperOrder{
+			Order: &api.KeeperOrder_Switch{Switch: &api.SwitchProgram{Program: p.Id, ByNs: int64(ends)}},
+		})
+	}
+}
+
+// leave returns until when the wanted release may be activated.
+func (m *Machine) leave(r *api.Release) (ends time.Duration, ok bool) {
+	if m.excepted {
+		return m.now + fleet.PermitLife, true
+	}
+	return m.permit(r)
+}
+
+func (m *Machine) reason() string {
+	switch {
+	case m.excepted:
+		return "no controller answers, nothing healthy is running, and it is the last good build"
+	case m.want != m.assigned.Release:
+		return "it is the goal's fallback"
+	}
+	return "the goal assigns it"
+}
+
+// A check is the latest verification of one build.
+type check struct {
+	build        string
+	running      bool
+	began, ended time.Duration
+	err          error
+}
+
+// maxChecks is more than the releases that a goal and the memory can name.
+const maxChecks = 8
+
+func (m *Machine) check(build string) *check {
+	if i := slices.IndexFunc(m.checks, func(c *check) bool { return c.build == build }); i >= 0 {
+		return m.checks[i]
+	}
+	return nil
+}
+
+func (m *Machine) verify(build, why string) {
+	c := m.check(build)
+	switch {
+	case c == nil:
+		if i := slices.IndexFunc(m.checks, func(c *check) bool { return !c.running }); i >= 0 && len(m.checks) >= maxChecks {
+			m.checks = slices.Delete(m.checks, i, i+1)
+		}
+		c = &check{build: build}
+		m.checks = append(m.checks, c)
+	case c.running, c.err != nil && !m.reached(c.ended+diskRetry):
+		return
+	}
+	c.running, c.began = true, m.now
+	m.act(Action{Verify: build, Why: "verify build " + fleet.Short(build) + ": " + why})
+}
+
+// Verified takes the result of a Verify.
+func (m *Machine) Verified(now time.Duration, build string, err error) {
+	if c := m.check(build); c != nil {
+		c.running, c.ended, c.err = false, now, err
+	}
+}

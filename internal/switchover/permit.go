@@ -1,0 +1,103 @@
+package switchover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	// CutOffAfter is how long a host's asks must go unanswered before it takes itself to be cut off. It outlasts an
+	// election, or a move to another relay.
+	CutOffAfter = 6 * time.Second
+
+	// strandedAfter is when it is worth trying another relay.
+	strandedAfter = 2 * time.Second
+	// A host that has not asked for this long, because it had no need or was frozen, knows nothing of the controllers.
+	silenceForgottenAfter = 2 * time.Second
+
+	askAgainUnanswered = 500 * time.Millisecond
+	askAgainHeldBack   = 200 * time.Millisecond
+	// permitMargin is the least that must be left of a permit for it to be worth using.
+	permitMargin = 100 * time.Millisecond
+	maxAsks      = 16
+)
+
+type permits struct {
+	asks []ask // unanswered, oldest first
+
+	grant *api.Grant
+	ends  time.Duration
+
+	// The last ask.
+	askedAt time.Duration
+	epoch   uint64
+	release string
+
+	silentSince time.Duration // when the first of the unanswered asks was made
+}
+
+type ask struct {
+	nonce []byte
+	at    time.Duration
+}
+
+// permit returns the end of a permit for the release under the present goal. If there is none, it asks.
+func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
+	p := &m.permits
+	if fleet.Allows(p.grant, m.goal, r.Id) && !m.reached(p.ends-permitMargin) {
+		return p.ends, true
+	}
+	pause := askAgainUnanswered
+	if len(p.asks) == 0 {
+		pause = askAgainHeldBack
+	}
+	if p.epoch == m.goal.Epoch && p.release == r.Id && !m.reached(p.askedAt+pause) {
+		return 0, false
+	}
+
+	if len(p.asks) == 0 || m.now-p.askedAt > silenceForgottenAfter {
+		p.silentSince = m.now
+	}
+	nonce := m.Nonce()
+	p.asks = append(p.asks[max(len(p.asks)+1-maxAsks, 0):], ask{nonce, m.now})
+	p.askedAt, p.epoch, p.release = m.now, m.goal.Epoch, r.Id
+	m.reached(m.now + askAgainUnanswered)
+	m.act(Action{
+		Ask: &api.Ask{Nonce: nonce, Activation: &api.Activation{Service: m.goal.Service, Release: r.Id, Epoch: m.goal.Epoch}},
+		Why: "ask for a permit for " + name(r),
+	})
+	return 0, false
+}
+
+// Granted takes a permit, and the grant in it, whose signature has been checked. It reports whether that answers an ask
+// of this machine's. The permit runs from the ask, however late it comes.
+func (m *Machine) Granted(permit *api.Permit, grant *api.Grant) bool {
+	p := &m.permits
+	i := slices.IndexFunc(p.asks, func(a ask) bool { return slices.Equal(a.nonce, permit.GetNonce()) })
+	if i < 0 || !fleet.Answers(grant, p.asks[i].nonce, permit.GetPath()) {
+		return false
+	}
+	p.grant, p.ends = grant, p.asks[i].at+fleet.PermitLife
+	p.asks, p.silentSince = p.asks[i+1:], p.askedAt
+	return true
+}
+
+// Reconnected says that asks made so far were probably lost, and that a new one would not be.
+func (m *Machine) Reconnected() { m.permits.release = "" }
+
+// silence is for how long the host has been asking in vain.
+func (m *Machine) silence() time.Duration {
+	p := &m.permits
+	if len(p.asks) == 0 || m.now-p.askedAt > silenceForgottenAfter {
+		return 0
+	}
+	return p.askedAt - p.silentSince
+}
+
+func (m *Machine) cutOff() bool { return m.silence() >= CutOffAfter }
+
+// Stranded reports whether clients are waiting on a permit that the present relay does not bring.
+func (m *Machine) Stranded() bool { return !m.served() && m.silence() >= strandedAfter }

@@ -1,0 +1,221 @@
+package switchover
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	// MaxTries is how many quick failures make a host give up on a release.
+	MaxTries = 3
+	// A program that ran for this long wipes out the failures before it.
+	forgivenAfter = 5 * time.Minute
+	quickRetry    = 100 * time.Millisecond
+
+	// After giving up with nothing else to run, a host tries again at these intervals, doubling.
+	firstBackOff, maxBackOff = time.Second, 30 * time.Second
+	// While the fallback serves, it tries the stable release again at these; and switches back only after a probation
+	// that is twice as long as the release last lived.
+	firstRest, maxRest = time.Minute, time.Hour
+	minProbation       = 10 * time.Second
+
+	// A candidate that has left clients unserved gets twice its last start-up time, and this, to come back.
+	restartSlack = 3 * time.Second
+
+	maxSnagPause = 5 * time.Second
+)
+
+// A snag is a failure of the host's own. It holds up the release, and says nothing against it.
+type snag struct {
+	release, why string
+	count        int
+	until        time.Duration
+}
+
+// target returns the goal's release, or its fallback if the host has given up.
+func (m *Machine) target() *api.Release {
+	release, fallback := m.assigned.Release, m.assigned.Fallback
+	mine, other := m.record(release), m.record(fallback)
+	if !mine.GetGaveUp() || fallback == nil {
+		return release
+	}
+	if release != m.goal.Stable {
+		return fallback // a candidate gets no second chance
+	}
+	held := m.Holding(fallback.Build)
+	switch {
+	case !held.Whole && !held.Counting && !runs(m.serving(), fallback):
+		return release // better than nothing, while the fallback is fetched
+	case other.GetGaveUp():
+		if other.Strikes < mine.Strikes {
+			return fallback
+		}
+		return release
+	case m.reached(m.restEnds(release)) && m.Holding(release.Build).Whole:
+		return release
+	}
+	return fallback
+}
+
+// judge enters each failed program in the record, once.
+func (m *Machine) judge() {
+	m.memory.Judged = slices.DeleteFunc(m.memory.Judged, func(id uint64) bool {
+		return m.program(func(p *api.Program) bool { return p.Id == id }) == nil
+	})
+	for _, p := range m.keeper.Programs {
+		if !faulty(p) || m.judged(p) {
+			continue
+		}
+		// The same release can come again under a new rollout, and is then that rollout's.
+		r := first(func(r *api.Release) bool { return runs(p, r) }, append([]*api.Release{m.target()}, m.known()...)...)
+		switch {
+		case r == nil:
+		case p.Fault == api.Program_FAULT_HOST:
+			m.noteSnag(r, name(r)+" "+p.Why)
+		default:
+			damaged, known := m.damagedAt(r.Build, time.Duration(p.FaultNs))
+			if !known {
+				continue
+			}
+			if damaged {
+				m.noteSnag(r, name(r)+" failed, but its files here were damaged; fetching them again")
+			} else {
+				m.strike(r, p)
+			}
+		}
+		m.memory.Judged = append(m.memory.Judged, p.Id)
+	}
+}
+
+func (m *Machine) judged(p *api.Program) bool { return slices.Contains(m.memory.Judged, p.Id) }
+
+// damagedAt finds out whether the disk, and not the build, may be behind a failure. The restart needs the verification
+// anyway.
+func (m *Machine) damagedAt(build string, failure time.Duration) (damaged, known bool) {
+	held, c := m.Holding(build), m.check(build)
+	switch {
+	case held.Counting:
+		return false, false
+	case !held.Whole:
+		return true, true
+	case c == nil || c.running || c.began < failure:
+		m.verify(build, "it has failed, perhaps through damage")
+		return false, false
+	}
+	return c.err != nil, true
+}
+
+func (m *Machine) strike(r *api.Release, p *api.Program) {
+	record := m.edit(r)
+	record.Started, record.LastFailure, record.StartupMs, record.RanMs = true, p.Why, 0, 0
+	if p.ReadyNs != 0 {
+		record.StartupMs = max(time.Duration(p.ReadyNs-p.StartedNs).Milliseconds(), 1)
+		record.RanMs = time.Duration(p.FaultNs - p.ReadyNs).Milliseconds()
+	}
+	if fleet.Millis(record.RanMs) >= forgivenAfter && !record.GaveUp {
+		record.Strikes = 0
+	}
+	record.Strikes++
+	// Neither a start that used up its time nor a second failure in front of waiting clients is a quick try.
+	if p.Fault == api.Program_FAULT_NEVER_READY || record.Strikes > 1 && p.ReadyNs == 0 && !m.served() {
+		record.Strikes = max(record.Strikes, MaxTries)
+	}
+	record.GaveUp = record.Strikes >= MaxTries
+	m.failedAt[r.Rollout] = m.now
+}
+
+func (m *Machine) noteSnag(r *api.Release, why string) {
+	if m.snag.release != r.Id {
+		m.snag = snag{release: r.Id}
+	}
+	m.snag.why, m.snag.until = why, m.now+doubled(quickRetry, m.snag.count, maxSnagPause)-quickRetry
+	m.snag.count++
+}
+
+func (m *Machine) noteStarted(r *api.Release) {
+	if !m.record(r).GetStarted() {
+		m.edit(r).Started = true
+	}
+}
+
+func (m *Machine) noteArrived(r *api.Release) {
+	m.snag = snag{}
+	if m.record(r).GetGaveUp() && r == m.target() {
+		m.edit(r).GaveUp = false
+	}
+}
+
+// retryAt is when the release may next be started.
+func (m *Machine) retryAt(r *api.Release) (at time.Duration) {
+	if m.snag.release == r.Id {
+		at = m.snag.until
+	}
+	record := m.record(r)
+	failed, recently := m.failedAt[r.Rollout]
+	switch {
+	case record.GetGaveUp() && m.served():
+		return max(at, m.restEnds(r))
+	case !recently:
+		return at
+	case record.GetGaveUp():
+		return max(at, failed+doubled(firstBackOff, int(record.Strikes)-MaxTries, maxBackOff))
+	case record.GetStrikes() > 1:
+		return max(at, failed+quickRetry)
+	}
+	return at
+}
+
+// restEnds counts from the agent's start if the failure came before that, since the boot clock may have been reset.
+func (m *Machine) restEnds(r *api.Release) time.Duration {
+	return cmp.Or(m.failedAt[r.Rollout], m.born) + doubled(firstRest, int(m.record(r).GetStrikes())-MaxTries, maxRest)
+}
+
+// probation is how long a ready program must stay healthy before it gets the traffic.
+func (m *Machine) probation(r *api.Release) time.Duration {
+	if record := m.record(r); record.GetGaveUp() && m.served() {
+		return max(minProbation, 2*min(fleet.Millis(record.RanMs), forgivenAfter))
+	}
+	return 0
+}
+
+func (m *Machine) startTimeout(r *api.Release) time.Duration {
+	limit := fleet.Millis(r.GetRun().GetHealth().GetStartTimeoutMs())
+	last := fleet.Millis(m.record(r).GetStartupMs())
+	if r == m.goal.Candidate && m.assigned.Fallback != nil && last > 0 && !m.served() {
+		return min(limit, 2*last+restartSlack)
+	}
+	return limit
+}
+
+// record returns nil if nothing has happened to the release here.
+func (m *Machine) record(r *api.Release) *api.Record {
+	for _, record := range m.memory.Records {
+		if r != nil && record.Rollout == r.Rollout {
+			return record
+		}
+	}
+	return nil
+}
+
+// edit returns the release's record, to be changed and saved.
+func (m *Machine) edit(r *api.Release) *api.Record {
+	m.disk.dirty = true
+	if m.record(r) == nil {
+		m.memory.Records = append(m.memory.Records, &api.Record{Rollout: r.Rollout})
+	}
+	return m.record(r)
+}
+
+// first returns the first release that is not nil and matches.
+func first(match func(*api.Release) bool, releases ...*api.Release) *api.Release {
+	for _, r := range releases {
+		if r != nil && match(r) {
+			return r
+		}
+	}
+	return nil
+}
