@@ -5,6 +5,13 @@ import (
 	"os"
 
 	"github.com/fleetwave/fleetwave/internal/cli"
+	"github.com/fleetwave/fleetwave/internal/keeper"
 )
 
-func main() { os.Exit(cli.Main()) }
+func main() {
+	// Agents start this binary as a keeper, and keepers as a launcher. Neither has a use for the command line's setup.
+	if len(os.Args) > 1 && os.Args[1] == "keeper" {
+		os.Exit(keeper.Main(os.Args[2:]))
+	}
+	os.Exit(cli.Main())
+}

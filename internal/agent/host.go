@@ -35,8 +35,10 @@ type Host struct {
 
 // Payload is the builds on the host's disk, and the swarm that brings them. Only Verify may block.
 type Payload interface {
-	// Want replaces the builds to be fetched for a service. With none, the host leaves the service's swarm.
+	// Want replaces the builds to be fetched for a service.
 	Want(service string, stages []*api.Stage)
+	// Drop takes the host out of a service's swarm.
+	Drop(service string)
 	// Keep removes every build but these.
 	Keep(builds []string)
 	SetNeighbourhood(*api.Neighbourhood)
@@ -165,6 +167,10 @@ func (c *control) hear(m *api.RelayToHost) error {
 		}
 		if s.machine.Goal(signed, goal) {
 			s.log.Debug("new goal", "epoch", goal.Epoch)
+			if !fleet.Member(goal, c.Identity.Node()) {
+				s.wants = nil
+				c.Payload.Drop(s.name)
+			}
 		}
 	}
 	for _, n := range m.Neighbourhoods {

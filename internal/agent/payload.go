@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"sync"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/depot"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/switchover"
@@ -69,14 +68,6 @@ func (p *swarmPayload) notify() {
 }
 
 func (p *swarmPayload) Changed() <-chan struct{} { return p.changed }
-
-func (p *swarmPayload) Want(service string, stages []*api.Stage) {
-	if stages == nil {
-		p.Node.Drop(service)
-	} else {
-		p.Node.Want(service, stages)
-	}
-}
 
 func (p *swarmPayload) Keep(builds []string) {
 	select {

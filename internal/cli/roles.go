@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/agent"
 	"github.com/fleetwave/fleetwave/internal/builder"
 	"github.com/fleetwave/fleetwave/internal/relay"
 )
@@ -46,7 +47,7 @@ func (a *app) roleCommands() []*cobra.Command {
 	var bind string
 	agentCommand := a.nodeCommand("agent", api.Role_ROLE_HOST, "Be a host: fetch builds, share them and run them",
 		func(ctx context.Context, n node) error {
-			return errors.New("AGENT is not in this build") // agent.Run(ctx, agent.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log})
+			return agent.Run(ctx, agent.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log})
 		})
 	agentCommand.Flags().StringVar(&bind, "bind", "", "the `IP` for services that listen on \":PORT\" (default: every interface)")
 
