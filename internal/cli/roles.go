@@ -10,6 +10,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/agent"
 	"github.com/fleetwave/fleetwave/internal/builder"
 	"github.com/fleetwave/fleetwave/internal/relay"
+	"github.com/fleetwave/fleetwave/internal/store"
 )
 
 // roleCommands joins each role's flags to its package.
@@ -27,9 +28,9 @@ func (a *app) roleCommands() []*cobra.Command {
 	var bucket string
 	storeCommand := a.nodeCommand("store", api.Role_ROLE_STORE, "Keep a region's copy of the builds, and seed the swarm",
 		func(ctx context.Context, n node) error {
-			return errors.New("STORE is not in this build") // store.Run(ctx, store.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bucket: bucket, Log: n.log})
+			return store.Run(ctx, store.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bucket: bucket, Log: n.log})
 		})
-	storeCommand.Flags().StringVar(&bucket, "bucket", "", "the `URL` of a bucket, such as s3://builds (default: a folder under --data)")
+	storeCommand.Flags().StringVar(&bucket, "bucket", "", "a folder, or a `URL` such as s3://builds?region=eu-west-1, for this store alone (default: under --data)")
 
 	var building builder.Config
 	builderCommand := a.nodeCommand("builder", api.Role_ROLE_BUILDER, "Watch git, build each commit and publish it",

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"gocloud.dev/blob"
+)
+
+// startS3 runs a real S3 server, and returns the URL of an empty bucket on it.
+func startS3(t *testing.T) string {
+	program, err := exec.LookPath("versitygw")
+	if err != nil {
+		t.Skip("needs versitygw on PATH: go install github.com/versity/versitygw/cmd/versitygw@v1.8.0")
+	}
+	root := t.TempDir()
+	must(t, os.Mkdir(filepath.Join(root, "bucket"), 0o755))
+	probe, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	address := probe.Addr().String()
+	probe.Close()
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	// Its metadata goes in a folder, because not every file system has extended attributes.
+	server := exec.Command(program, "--port", address, "--access", "test", "--secret", "test-secret", "--quiet",
+		"posix", "--sidecar", t.TempDir(), root)
+	server.Stderr = t.Output()
+	must(t, server.Start())
+	t.Cleanup(func() {
+		server.Process.Kill()
+		server.Wait()
+	})
+	await(t, "versitygw to listen", func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	})
+	return fmt.Sprintf("s3://bucket?region=us-east-1&endpoint=http://%s&use_path_style=true", address)
+}
+
+func TestS3(t *testing.T) {
+	url, ctx := startS3(t), context.Background()
+	bucket, err := blob.OpenBucket(ctx, url)
+	must(t, err)
+	defer bucket.Close()
+	r, b := newRig(t), newBuild(t, append(random(200<<10), make([]byte, 100<<10)...))
+	east := r.store("east", scrubOften, func(s *rigStore) { s.cfg.Bucket, s.tuning.grace = url, 2*time.Second })
+	outlivesItsCache := func() {
+		t.Helper()
+		east.wipe()
+		east.start()
+		east.awaitStored(b)
+	}
+
+	t.Log("an upload is in the bucket by the time that it is acknowledged")
+	r.publish(b)
+	outlivesItsCache()
+
+	t.Log("the bucket repairs the cache")
+	before := east.withdrawals()
+	flip(t, east.path(b), 5)
+	await(t, "the damage to be noticed", func() bool { return east.withdrawals() > before })
+	east.awaitStored(b)
+
+	for what, damage := range map[string]func() error{
+		"a wrong chunk":    func() error { return bucket.WriteAll(ctx, key(b.id, "1"), random(100), nil) },
+		"a lost chunk":     func() error { return bucket.Delete(ctx, key(b.id, "2")) },
+		"a wrong manifest": func() error { return bucket.WriteAll(ctx, key(b.id, manifestName), random(100), nil) },
+	} {
+		t.Log("the cache repairs " + what)
+		before := east.withdrawals()
+		must(t, damage())
+		await(t, what+" to be noticed", func() bool { return east.withdrawals() > before })
+		east.awaitStored(b)
+		outlivesItsCache()
+	}
+
+	t.Log("a store on S3 seeds another, which repairs what both its cache and its bucket have lost")
+	r.store("west").awaitStored(b)
+	east.wipe()
+	must(t, bucket.WriteAll(ctx, key(b.id, "0"), random(100), nil))
+	east.start()
+	east.awaitStored(b)
+	r.stores[1].stop()
+	outlivesItsCache()
+
+	t.Log("an unlisted build leaves the bucket")
+	r.list()
+	await(t, "the bucket to empty", func() bool {
+		objects, _, err := bucket.ListPage(ctx, blob.FirstPageToken, 1, nil)
+		return err == nil && len(objects) == 0
+	})
+}

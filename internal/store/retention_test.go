@@ -1,0 +1,93 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A story plays out on a retention that starts with the builds "a" and "b" on disk.
+type story struct {
+	retention
+	now     time.Duration
+	dropped []string
+}
+
+func catalogue(version uint64, builds ...string) *api.Catalogue {
+	c := &api.Catalogue{Version: version}
+	for _, build := range builds {
+		c.Builds = append(c.Builds, &api.CatalogueEntry{Service: "search", Stage: &api.Stage{Build: build}})
+	}
+	return c
+}
+
+// leads has a leader send a catalogue, which may be nil, and then beat for a while.
+func (s *story) leads(term uint64, c *api.Catalogue, d time.Duration) {
+	for end := s.now + d; s.now <= end; s.now, c = s.now+fleet.BeatEvery, nil {
+		s.hear(term, c, s.now)
+		s.dropped = append(s.dropped, s.expire()...)
+	}
+}
+
+func TestRetention(t *testing.T) {
+	const short, long = unlistedGrace * 2 / 3, unlistedGrace * 2
+	for name, test := range map[string]struct {
+		play    func(*story)
+		dropped []string
+	}{
+		"what is not listed goes": {func(s *story) { s.leads(1, catalogue(5, "a"), long) }, []string{"b"}},
+		"but not at once":         {func(s *story) { s.leads(1, catalogue(5, "a"), short) }, nil},
+		"the grace runs from when it was last listed": {func(s *story) {
+			s.leads(1, catalogue(5, "a", "b"), long)
+			s.leads(1, catalogue(6, "a"), short)
+		}, nil},
+		"no catalogue is not an empty one": {func(s *story) { s.leads(1, nil, long) }, nil},
+		"a deposed leader is not believed": {func(s *story) {
+			s.leads(2, catalogue(9, "a", "b"), short)
+			s.leads(1, catalogue(5), long)
+		}, nil},
+		"nor an older version in the same term": {func(s *story) {
+			s.leads(1, catalogue(9, "a", "b"), short)
+			s.leads(1, catalogue(5), long)
+		}, nil},
+		"nor an older version in a later term": {func(s *story) {
+			s.leads(1, catalogue(9, "a", "b"), short)
+			s.leads(2, catalogue(5), long)
+		}, nil},
+		"until that leader has caught up": {func(s *story) {
+			s.leads(1, catalogue(9, "a", "b"), short)
+			s.leads(2, catalogue(5), short)
+			s.leads(2, catalogue(10, "b"), long)
+		}, []string{"a"}},
+		"time spent frozen or cut off does not count": {func(s *story) {
+			s.leads(1, catalogue(5), short)
+			s.now += time.Hour
+			s.leads(1, nil, short)
+		}, nil},
+		"an upload in progress stays": {func(s *story) {
+			s.uploadBegan("a", s.now)
+			s.leads(1, catalogue(5), long)
+		}, []string{"b"}},
+		"and so does a recent one": {func(s *story) {
+			s.uploadBegan("a", s.now)
+			s.leads(1, catalogue(5, "b"), long)
+			s.uploadEnded("a", s.now)
+			s.leads(1, nil, short)
+		}, nil},
+		"but not for ever": {func(s *story) {
+			s.uploadBegan("a", s.now)
+			s.uploadEnded("a", s.now)
+			s.leads(1, catalogue(5, "b"), long)
+		}, []string{"a"}},
+	} {
+		s := &story{retention: retention{grace: unlistedGrace}}
+		s.found("a", 0)
+		s.found("b", 0)
+		if test.play(s); !slices.Equal(s.dropped, test.dropped) {
+			t.Errorf("%s: dropped %v, want %v", name, s.dropped, test.dropped)
+		}
+	}
+}

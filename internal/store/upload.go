@@ -1,0 +1,238 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/artifact"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/depot"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wire"
+)
+
+const (
+	maxUploads = 64
+	// maxCheckers bounds the chunks of one upload that are being hashed and written at once.
+	maxCheckers = 8
+	// maxRounds bounds how often one upload is asked for chunks. A second round means that the disk lost some.
+	maxRounds = 3
+	// envelopeBytes is the room for all that travels around a manifest or a piece.
+	envelopeBytes = 4 << 10
+	receiptEvery  = 200 * time.Millisecond
+	// publisherTimeout is how long one message may take to arrive: a whole chunk at 0.3 Mbit/s.
+	publisherTimeout = 30 * time.Second
+)
+
+// A rejection is the publisher's fault.
+type rejection struct{ error }
+
+func (s *store) acceptUploads(ctx context.Context, listener *wire.Listener) {
+	slots := make(chan struct{}, maxUploads)
+	for {
+		conn, err := listener.AcceptConn()
+		if err != nil {
+			return
+		}
+		select {
+		case slots <- struct{}{}:
+			s.running.Go(func() {
+				defer func() { <-slots }()
+				s.serveUpload(ctx, conn)
+			})
+		default:
+			sendReceipt(conn, &api.Receipt{Failure: fmt.Sprintf("it is busy with %d other uploads", maxUploads)})
+			conn.Close()
+		}
+	}
+}
+
+// serveUpload keeps the publisher informed while its build is taken in.
+func (s *store) serveUpload(ctx context.Context, conn *wire.Conn) {
+	defer conn.Close()
+	u := &upload{conn: conn, gone: make(chan struct{})}
+	result := make(chan error, 1)
+	go func() { result <- s.take(ctx, u) }()
+	tick := time.NewTicker(receiptEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+			if sendReceipt(conn, &api.Receipt{DoneBytes: u.doneBytes()}) != nil {
+				tick.Stop()
+				conn.Close()
+				close(u.gone)
+				<-result
+				return
+			}
+		case err := <-result:
+			last := &api.Receipt{DoneBytes: u.doneBytes(), Stored: err == nil}
+			if err != nil {
+				s.log.Warn("an upload failed", "publisher", conn.Peer().Name, "err", err)
+				last.Failure, last.Rejected = err.Error(), errors.As(err, new(rejection))
+			}
+			sendReceipt(conn, last)
+			// Closing with deliveries unread would reset the connection, and could take that receipt with it.
+			conn.SetReadDeadline(time.Now().Add(fleet.LinkTimeout))
+			io.Copy(io.Discard, conn)
+			return
+		}
+	}
+}
+
+func sendReceipt(conn *wire.Conn, r *api.Receipt) error {
+	conn.SetWriteDeadline(time.Now().Add(publisherTimeout))
+	return conn.Send(r)
+}
+
+type upload struct {
+	conn *wire.Conn
+	copy atomic.Pointer[depot.Copy]
+	gone chan struct{} // closed if the publisher stops listening
+}
+
+func (u *upload) doneBytes() int64 {
+	if c := u.copy.Load(); c != nil {
+		return c.HeldBytes()
+	}
+	return 0
+}
+
+// take returns nil once the offered build is in the inventory.
+func (s *store) take(ctx context.Context, u *upload) error {
+	offer := new(api.Offer)
+	if err := u.receive(offer, artifact.MaxManifestBytes+envelopeBytes); err != nil {
+		return err
+	}
+	m, err := s.unseal(offer)
+	if err != nil {
+		return rejection{err}
+	}
+	defer s.pin(ctx, m.ID())()
+	c, err := s.begin(m, offer)
+	if err != nil {
+		return err
+	}
+	u.copy.Store(c)
+	if c.IsWhole() {
+		// The publisher may be the only one left who can repair it. What this finds is asked for below.
+		_ = c.Verify(ctx)
+	}
+	for rounds := 0; ; {
+		stored, changed := s.inventory.has(m.ID())
+		if stored && c.IsWhole() {
+			return nil
+		}
+		if lacks := lacking(c); len(lacks) > 0 {
+			if rounds++; rounds > maxRounds {
+				return fmt.Errorf("%d chunks are still missing after asking %d times", len(lacks), maxRounds)
+			}
+			if err := u.collect(c, lacks); err != nil {
+				return err
+			}
+			continue
+		}
+		select {
+		case <-changed:
+		case <-time.After(receiptEvery):
+		case <-u.gone:
+			return errors.New("the publisher hung up")
+		case <-ctx.Done():
+			return errors.New("it is shutting down")
+		}
+	}
+}
+
+// unseal returns the manifest of an offer, if the fleet has sealed it.
+func (s *store) unseal(offer *api.Offer) (*artifact.Manifest, error) {
+	seal := new(api.Seal)
+	if err := s.id.Open(offer.Seal, seal); err != nil {
+		return nil, fmt.Errorf("the build has no seal of this fleet; register it first: %w", err)
+	}
+	m, err := artifact.ParseManifest(offer.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	if m.ID() != seal.Build {
+		return nil, fmt.Errorf("the seal is for build %s, not %s", fleet.Short(seal.Build), fleet.Short(m.ID()))
+	}
+	return m, nil
+}
+
+// begin makes a build's copy in the depot, and tells those who wait for it.
+func (s *store) begin(m *artifact.Manifest, offer *api.Offer) (*depot.Copy, error) {
+	c, err := s.depot.Begin(m, offer.Seal, offer.Base)
+	if err == nil {
+		s.swarm.Added(m.ID())
+		s.begun.fire()
+	}
+	return c, err
+}
+
+// pin keeps a build from being removed, whatever the catalogue says, until a while after release is called.
+func (s *store) pin(ctx context.Context, build string) (release func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.retention.uploadBegan(build, clock.Boot())
+	s.tend(ctx, build)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.retention.uploadEnded(build, clock.Boot())
+	}
+}
+
+func lacking(c *depot.Copy) (chunks []uint32) {
+	for i, held := range c.Have() {
+		if !held {
+			chunks = append(chunks, uint32(i))
+		}
+	}
+	return chunks
+}
+
+// collect asks the publisher for these chunks, and stores as many deliveries.
+func (u *upload) collect(c *depot.Copy, lacks []uint32) error {
+	if err := sendReceipt(u.conn, &api.Receipt{Lacks: lacks, DoneBytes: c.HeldBytes()}); err != nil {
+		return err
+	}
+	checkers, failed := errgroup.WithContext(context.Background())
+	checkers.SetLimit(maxCheckers)
+	for range lacks {
+		delivery := new(api.Delivery)
+		if err := u.receive(delivery, c.Manifest().ChunkBytes()+envelopeBytes); err != nil {
+			return errors.Join(checkers.Wait(), err)
+		}
+		if failed.Err() != nil {
+			break
+		}
+		checkers.Go(func() error {
+			err := c.PutPiece(int(delivery.Chunk), delivery.Piece)
+			if errors.Is(err, depot.ErrBadPiece) {
+				return rejection{err}
+			}
+			return err
+		})
+	}
+	return checkers.Wait()
+}
+
+func (u *upload) receive(m proto.Message, maxBytes int) error {
+	u.conn.SetReadDeadline(time.Now().Add(publisherTimeout))
+	err := u.conn.Receive(m, maxBytes)
+	switch {
+	case errors.Is(err, wire.ErrTooLarge):
+		return rejection{err}
+	case err != nil:
+		return fmt.Errorf("the upload was cut short: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package store
+
+import (
+	"encoding/binary"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/identity/identitytest"
+	"github.com/fleetwave/fleetwave/internal/wire"
+)
+
+func (r *rig) offer(b *build) *api.Offer {
+	return &api.Offer{Seal: r.fleet.Sign(&api.Seal{Build: b.id}), Manifest: b.source.Manifest.Bytes()}
+}
+
+func dialUpload(t testing.TB, id *identity.Identity, s *rigStore) (*wire.Conn, error) {
+	conn, err := wire.Dial(t.Context(), id, s.node, wire.Upload)
+	if err == nil {
+		conn.SetDeadline(time.Now().Add(time.Minute))
+	}
+	return conn, err
+}
+
+// verdict returns the store's last receipt, or the first that asks for chunks if that is enough.
+func verdict(conn *wire.Conn, orLacks bool) (*api.Receipt, error) {
+	for {
+		receipt := new(api.Receipt)
+		err := conn.Receive(receipt, 1<<20)
+		if err != nil || receipt.Stored || receipt.Failure != "" || orLacks && len(receipt.Lacks) > 0 {
+			return receipt, err
+		}
+	}
+}
+
+func TestWhoMayUpload(t *testing.T) {
+	r, east, _, b := twoStores(t)
+	for role, may := range map[api.Role]bool{
+		api.Role_ROLE_BUILDER: true, api.Role_ROLE_DEPLOY: true, api.Role_ROLE_ADMIN: true,
+		api.Role_ROLE_VIEW: false, api.Role_ROLE_HOST: false, api.Role_ROLE_RELAY: false, api.Role_ROLE_STORE: false,
+	} {
+		conn, err := dialUpload(t, r.member("some-"+identity.RoleName(role), role, "east"), east)
+		if err == nil {
+			conn.Send(r.offer(b))
+			_, err = verdict(conn, true)
+			conn.Close()
+		}
+		if may != (err == nil) {
+			t.Errorf("%v: %v", role, err)
+		}
+	}
+}
+
+func TestBadUploadsAreRejected(t *testing.T) {
+	r, east, _, b := twoStores(t)
+	other, good := newBuild(t, random(100)), r.offer(b)
+	m := b.source.Manifest
+	first := b.content[:m.ChunkLen(0)]
+	deliverAll := func(d *api.Delivery) func(*wire.Conn) {
+		return func(c *wire.Conn) {
+			c.Send(good)
+			for range maxRounds * m.NumChunks() {
+				c.Send(d)
+			}
+		}
+	}
+	offer := func(seal *api.Signed, manifest []byte) func(*wire.Conn) {
+		return func(c *wire.Conn) { c.Send(&api.Offer{Seal: seal, Manifest: manifest}) }
+	}
+	for name, test := range map[string]struct {
+		send func(*wire.Conn)
+		want string
+	}{
+		"no seal":                 {offer(nil, good.Manifest), "no seal"},
+		"another fleet's seal":    {offer(identitytest.NewFleet(t).Sign(&api.Seal{Build: b.id}), good.Manifest), "no seal"},
+		"a signature on no seal":  {offer(r.fleet.Sign(&api.Goal{Service: b.id}), good.Manifest), "no seal"},
+		"another build's seal":    {offer(r.offer(other).Seal, good.Manifest), "the seal is for"},
+		"half a manifest":         {offer(good.Seal, good.Manifest[:len(good.Manifest)/2]), "manifest"},
+		"an enormous offer":       {func(c *wire.Conn) { c.Write(binary.BigEndian.AppendUint32(nil, 1<<31)) }, "too large"},
+		"an oversized chunk":      {deliverAll(&api.Delivery{Piece: b.content[:2*len(first)]}), "too large"},
+		"the wrong bytes":         {deliverAll(&api.Delivery{Chunk: 1, Piece: first}), "does not match"},
+		"a chunk beyond the last": {deliverAll(&api.Delivery{Chunk: 1 << 31, Piece: first}), "no chunk"},
+		"one chunk over and over": {deliverAll(&api.Delivery{Piece: first}), "still missing"},
+	} {
+		conn, err := dialUpload(t, r.builder, east)
+		must(t, err)
+		go test.send(conn)
+		receipt, err := verdict(conn, false)
+		if conn.Close(); err != nil || receipt.Stored || !strings.Contains(receipt.Failure, test.want) {
+			t.Errorf("%s: got %v, %v; want %q", name, receipt, err, test.want)
+		}
+	}
+	if east.lists(b.id) {
+		t.Error("a bad upload was listed")
+	}
+	r.publish(b)
+	east.awaitStored(b)
+}
+
+func TestATruncatedUploadIsResumed(t *testing.T) {
+	r, east, _, b := twoStores(t)
+	conn, err := dialUpload(t, r.builder, east)
+	must(t, err)
+	conn.Send(r.offer(b))
+	m := b.source.Manifest
+	for i := range m.NumChunks() {
+		frame, _ := wire.Frame(&api.Delivery{Chunk: uint32(i), Piece: b.content[m.ChunkOffset(i):][:m.ChunkLen(i)]})
+		if i == m.NumChunks()-1 {
+			frame = frame[:len(frame)-1]
+		}
+		conn.Write(frame)
+	}
+	for receipt := new(api.Receipt); receipt.DoneBytes < m.ChunkOffset(m.NumChunks()-1); {
+		must(t, conn.Receive(receipt, 1<<20))
+	}
+	conn.Close()
+	if east.lists(b.id) {
+		t.Error("a build that is one byte short was listed")
+	}
+	if sent := r.publish(b).Sent; sent > 2*int64(m.ChunkBytes()) {
+		t.Errorf("the last chunk took %d bytes", sent)
+	}
+	east.awaitStored(b)
+}
+
+// FuzzUpload sends a sound offer, or not, and then anything. The store must stay up, and vouch for nothing.
+func FuzzUpload(f *testing.F) {
+	r := newRig(f)
+	east, b := r.store("east", quiet), newBuild(f, random(40<<10))
+	offer, _ := wire.Frame(r.offer(b))
+	delivery, _ := wire.Frame(&api.Delivery{Chunk: 1, Piece: []byte{1, 0x28, 0xb5, 0x2f, 0xfd}})
+	f.Add(true, delivery)
+	f.Add(false, offer[:len(offer)/2])
+	f.Fuzz(func(t *testing.T, offered bool, data []byte) {
+		conn, err := dialUpload(t, r.builder, east)
+		must(t, err)
+		defer conn.Close()
+		if offered {
+			conn.Write(offer)
+		}
+		conn.Write(data)
+		must(t, conn.Conn.(interface{ CloseWrite() error }).CloseWrite())
+		if receipt, err := verdict(conn, false); err != nil || receipt.Stored {
+			t.Fatalf("got %v, %v", receipt, err)
+		}
+	})
+}
