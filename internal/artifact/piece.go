@@ -12,7 +12,8 @@ import (
 // A piece is a chunk as it travels. One that is as long as its chunk is the chunk itself, so the commonest piece is
 // never copied. Any other is shorter, and its first byte names its encoding.
 const (
-	codecZstd = 1
+	codecZstd  = 1
+	codecDelta = 2
 )
 
 // MaxPieceBytes bounds a piece of any build.
@@ -29,11 +30,7 @@ var decoder = sync.OnceValue(func() *zstd.Decoder {
 		zstd.WithDecoderMaxMemory(4*MaxChunkBytes)))
 })
 
-// Encoders are large, so they are made only when needed and dropped when idle.
-var encoders = sync.Pool{New: func() any {
-	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-		zstd.WithWindowSize(MaxChunkBytes), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true)))
-}}
+var encoders freeList[struct{ *zstd.Encoder }]
 
 // must is for constructors that can fail only on a wrong option.
 func must[T any](v T, err error) T {
@@ -44,8 +41,12 @@ func must[T any](v T, err error) T {
 }
 
 func compress(dst, src []byte) []byte {
-	e := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(e)
+	e := encoders.get()
+	defer encoders.put(e)
+	if e.Encoder == nil {
+		e.Encoder = must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+			zstd.WithWindowSize(MaxChunkBytes), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true)))
+	}
 	return e.EncodeAll(src, dst)
 }
 
@@ -55,11 +56,14 @@ func Encode(plain, buf []byte) []byte {
 		return plain
 	}
 	piece := compress(append(buf[:0], codecZstd), plain)
-	if len(piece) >= len(plain)-len(plain)/32 {
+	if !worthwhile(len(piece), len(plain)) {
 		return plain
 	}
 	return piece
 }
+
+// worthwhile says whether a piece saves enough over a simpler one to pay for decoding it on every host.
+func worthwhile(length, simpler int) bool { return length < simpler-simpler/32 }
 
 // looksRandom says, from a sample, whether all byte values are about equally common in b. It takes a few
 // microseconds, and spares the compressor data that is already compressed or encrypted.
@@ -87,8 +91,16 @@ func looksRandom(b []byte) bool {
 // the piece claims, it is never expanded beyond the chunk's length.
 func (m *Manifest) Decode(i int, piece, buf []byte) ([]byte, error) {
 	plain, err := expand(piece, buf, m.ChunkLen(i))
+	return m.verified(i, plain, err)
+}
+
+// verified is the one way out of every decoder.
+func (m *Manifest) verified(i int, plain []byte, err error) ([]byte, error) {
 	if err == nil && !m.Matches(i, plain) {
 		err = errors.New("its hash is wrong")
+	}
+	if errors.Is(err, ErrNoBase) {
+		return nil, fmt.Errorf("chunk %d of build %.12s: %w", i, m.id, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("chunk %d of build %.12s: %w: %v", i, m.id, ErrBadPiece, err)

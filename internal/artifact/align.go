@@ -1,0 +1,212 @@
+package artifact
+
+import (
+	"math/bits"
+	"slices"
+)
+
+const (
+	lookahead  = 64 // the bytes over which two alignments are compared
+	goodEnough = 52 // of those: with this many equal, no other alignment is looked for
+	switchGain = 10 // of those: what another alignment must gain to be worth a new copy
+	gramStep   = 4  // the distance between the positions of the old bytes that can be looked up
+	candidates = 4  // on each side of the expected place
+	equalScore = 4  // what an equal byte earns a copy, where a different one costs 1
+	minCopy    = 16
+)
+
+// copyOp is a part of a chunk that is nearly the same as a part of the old bytes.
+type copyOp struct{ at, from, length int }
+
+// aligner finds the copies that make up a chunk. Like bsdiff it follows one alignment of new and old for as long as
+// no other is clearly better, across any number of changed bytes. Unlike bsdiff it sorts no suffixes: it tries the
+// alignments that the index suggests, and only if those fail does it look at short strings of the old bytes.
+type aligner struct {
+	plain, old []byte
+	hints      []copyOp // in the chunk's order
+	copies     []copyOp
+	grams      gramTable
+}
+
+func (a *aligner) align() {
+	a.copies, a.grams.built = a.copies[:0], false
+	hints, misses := a.hints, 0
+	current := copyOp{} // its length is not known until the next one is found
+	for at := 0; at+8 <= len(a.plain); {
+		shift := current.from - current.at
+		if same := a.exact(at, at+shift); same > 0 {
+			at += same
+			if same >= 8 {
+				misses = 0
+			}
+			continue
+		}
+		score := a.likeness(at, at+shift)
+		if score >= goodEnough {
+			at++
+			continue
+		}
+		for len(hints) > 1 && hints[0].at < at {
+			hints = hints[1:]
+		}
+		from, best := a.search(at, at+shift, hints)
+		if best < score+switchGain {
+			// New bytes are crossed ever faster. An odd stride still meets every position of a gram.
+			misses++
+			at += 1 + misses/256*2
+			continue
+		}
+		current = a.handOver(current, copyOp{at: at, from: from})
+		at, misses = at+max(1, a.exact(at, from)), 0
+	}
+	a.handOver(current, copyOp{at: len(a.plain)})
+}
+
+// search finds the place in the old bytes that is most like the chunk at this position, preferring those near expected.
+func (a *aligner) search(at, expected int, hints []copyOp) (from, best int) {
+	try := func(place int) {
+		if score := a.likeness(at, place); score > best {
+			from, best = place, score
+		}
+	}
+	if len(hints) > 0 {
+		if try(hints[0].from - hints[0].at + at); best >= goodEnough {
+			return from, best
+		} else if best < lookahead/2 {
+			best = 0 // no more than chance
+		}
+	}
+	places := a.grams.find(a.old, load(a.plain, at))
+	i, _ := slices.BinarySearch(places, int32(expected))
+	for d := range candidates {
+		if i+d < len(places) && load(a.old, int(places[i+d])) == load(a.plain, at) {
+			try(int(places[i+d]))
+		}
+		if i-d > 0 && load(a.old, int(places[i-d-1])) == load(a.plain, at) {
+			try(int(places[i-d-1]))
+		}
+	}
+	return from, best
+}
+
+// handOver ends one copy and starts the next, which may reach back. Each stretches as far as pays, and where they
+// overlap they meet at the best point. It returns next with its new start.
+func (a *aligner) handOver(last, next copyOp) copyOp {
+	room := next.at - last.at
+	last.length = a.reach(last.at, last.from, min(room, len(a.old)-last.from), +1)
+	back := a.reach(next.at-1, next.from-1, min(room, next.from), -1)
+	if overlap := last.length + back - room; overlap > 0 {
+		keep, lead, best := 0, 0, 0
+		for i := range overlap {
+			b := a.plain[next.at-back+i]
+			lead += btoi(b == a.old[last.from+room-back+i]) - btoi(b == a.old[next.from-back+i])
+			if lead > best {
+				keep, best = i+1, lead
+			}
+		}
+		last.length, back = last.length-overlap+keep, back-keep
+	}
+	if last.length >= minCopy {
+		a.copies = append(a.copies, last)
+	}
+	return copyOp{at: next.at - back, from: next.from - back}
+}
+
+// reach gives the length, up to limit and in the direction of step, over which equal bytes most outweigh others.
+func (a *aligner) reach(at, from, limit, step int) (length int) {
+	score, best := 0, 0
+	for n := 0; n < limit; {
+		switch {
+		case a.plain[at+n*step] != a.old[from+n*step]:
+			n, score = n+1, score-1
+		case step > 0:
+			run := commonPrefix(a.plain[at+n:at+limit], a.old[from+n:])
+			n, score = n+run, score+run*equalScore
+		default:
+			n, score = n+1, score+equalScore
+		}
+		if score > best {
+			length, best = n, score
+		}
+	}
+	return length
+}
+
+func btoi(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// exact counts the bytes that are equal from these positions on.
+func (a *aligner) exact(at, from int) int {
+	if from < 0 || from >= len(a.old) {
+		return 0
+	}
+	return commonPrefix(a.plain[at:], a.old[from:])
+}
+
+func commonPrefix(a, b []byte) (n int) {
+	limit := min(len(a), len(b))
+	for ; n+8 <= limit; n += 8 {
+		if x := load(a, n) ^ load(b, n); x != 0 {
+			return n + bits.TrailingZeros64(x)/8
+		}
+	}
+	for n < limit && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// likeness counts the equal bytes among the next lookahead from these positions.
+func (a *aligner) likeness(at, from int) (equal int) {
+	if from < 0 {
+		return 0
+	}
+	const low = 0x7f7f7f7f7f7f7f7f
+	limit := min(lookahead, len(a.plain)-at, len(a.old)-from)
+	for n := 0; n+8 <= limit; n += 8 {
+		x := load(a.plain, at+n) ^ load(a.old, from+n)
+		equal += bits.OnesCount64(^(x&low + low | x | low))
+	}
+	return equal
+}
+
+// gramTable finds where 8 bytes occur in the old bytes, among every gramStep'th position.
+type gramTable struct {
+	built  bool
+	shift  int
+	ends   []int32 // of each bucket in places
+	places []int32
+}
+
+// find gives, in order, the places whose hash is gram's. The table is built on first use.
+func (t *gramTable) find(old []byte, gram uint64) []int32 {
+	if !t.built {
+		t.build(old)
+	}
+	bucket := gram * prime1 >> t.shift
+	return t.places[t.ends[bucket]:t.ends[bucket+1]]
+}
+
+// build is a counting sort.
+func (t *gramTable) build(old []byte) {
+	n := max(len(old)-8+gramStep, 0) / gramStep
+	t.built, t.shift = true, 64-bits.Len(uint(n/2))
+	buckets := 1 << (64 - t.shift)
+	t.ends, t.places = slices.Grow(t.ends[:0], buckets+2)[:buckets+2], slices.Grow(t.places[:0], n)[:n]
+	clear(t.ends)
+	for i := range n {
+		t.ends[load(old, i*gramStep)*prime1>>t.shift+2]++
+	}
+	for b := 2; b < len(t.ends); b++ {
+		t.ends[b] += t.ends[b-1]
+	}
+	for i := range n {
+		end := &t.ends[load(old, i*gramStep)*prime1>>t.shift+1]
+		t.places[*end] = int32(i * gramStep)
+		*end++
+	}
+}

@@ -1,0 +1,124 @@
+package artifact
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"sync/atomic"
+)
+
+// The figures here and in align.go come from trials on real programs: see journal/deltas.md.
+const (
+	anchorBytes  = 24 // longer anchors mislead less often, but fewer survive a relink
+	anchorRarity = 6  // one position in 64
+
+	minStretchBytes = 512
+	maxStretches    = 4_000_000 // which bounds an index at 64 MiB
+
+	// An entry of the index is the top of an anchor's hash, above its offset in the base or else common.
+	offsetMask = 1<<40 - 1
+	common     = offsetMask
+)
+
+// Index finds where in a base the bytes of a new chunk came from. It is safe for concurrent use.
+//
+// Some positions are anchors, chosen by the bytes there, so that both builds choose alike. The index holds only
+// the first anchor of each stretch of the base, so making it costs little more than reading the base.
+type Index struct {
+	base    Base
+	stretch int
+	slots   []atomic.Uint64
+}
+
+// NewIndex indexes a base, on up to workers goroutines.
+func NewIndex(base Base, workers int) (*Index, error) {
+	m := base.Manifest
+	x := &Index{base: base, stretch: int(max(m.Size()/maxStretches, minStretchBytes))}
+	x.slots = make([]atomic.Uint64, 2<<bits.Len64(uint64(m.Size())/uint64(x.stretch)))
+	return x, m.EachChunk(workers, func(i int, buf []byte) error {
+		if _, err := base.Stream.ReadAt(buf, m.ChunkOffset(i)); err != nil {
+			return err
+		}
+		for start := 0; start < len(buf); start += x.stretch {
+			if at, ok := nextAnchor(buf, start, start+x.stretch); ok {
+				x.insert(anchorHash(buf[at:]), m.ChunkOffset(i)+int64(at))
+			}
+		}
+		return nil
+	})
+}
+
+// Size is the memory that the index takes, in bytes.
+func (x *Index) Size() int { return 8 * len(x.slots) }
+
+const (
+	prime1 = 0x9e3779b185ebca87
+	prime2 = 0xc2b2ae3d27d4eb4f
+)
+
+func load(b []byte, at int) uint64 { return binary.LittleEndian.Uint64(b[at:]) }
+
+// nextAnchor finds the first anchor of b from start to end.
+func nextAnchor(b []byte, start, end int) (at int, ok bool) {
+	end = min(end, len(b)-anchorBytes)
+	for at = start; at < end; at++ {
+		// Subtracting one keeps runs of zeros, which say nothing of where they came from, from being anchors.
+		if load(b, at)*prime1-1 < 1<<(64-anchorRarity) {
+			return at, true
+		}
+	}
+	return 0, false
+}
+
+func anchorHash(b []byte) (h uint64) {
+	for at := 0; at < anchorBytes; at += 8 {
+		hi, lo := bits.Mul64(h^load(b, at), prime2)
+		h = hi ^ lo
+	}
+	return h
+}
+
+// insert keeps the greatest of the entries that fall on one slot, so that the order of insertion does not matter.
+// An anchor that comes twice is marked as common: it would point to the wrong place more often than not.
+func (x *Index) insert(hash uint64, offset int64) {
+	slot := &x.slots[hash&uint64(len(x.slots)-1)]
+	for {
+		old, entry := slot.Load(), hash&^offsetMask|uint64(offset)
+		if (old^hash)&^offsetMask == 0 {
+			entry |= common
+		}
+		if old >= entry || slot.CompareAndSwap(old, entry) {
+			return
+		}
+	}
+}
+
+// hit says that the chunk's bytes at one position are probably the base's at another.
+type hit struct {
+	at     int
+	offset int64
+}
+
+// hits appends the anchors of plain, from start to end, that the index knows.
+func (x *Index) hits(found []hit, plain []byte, start, end int) []hit {
+	for at, ok := nextAnchor(plain, start, end); ok; at, ok = nextAnchor(plain, at+1, end) {
+		hash := anchorHash(plain[at:])
+		entry := x.slots[hash&uint64(len(x.slots)-1)].Load()
+		if (entry^hash)&^offsetMask == 0 && entry&offsetMask != common && entry != 0 {
+			found = append(found, hit{at, int64(entry & offsetMask)})
+		}
+	}
+	return found
+}
+
+// related says, from a few samples, whether the base has any of plain.
+func (x *Index) related(plain []byte) bool {
+	const samples = 8
+	var found [4]hit
+	for i := range samples {
+		start := i * (len(plain) - 2*x.stretch) / (samples - 1)
+		if len(x.hits(found[:0], plain, max(start, 0), start+2*x.stretch)) > 0 {
+			return true
+		}
+	}
+	return false
+}
