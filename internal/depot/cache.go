@@ -3,24 +3,31 @@ package depot
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fleetwave/fleetwave/internal/artifact"
 )
 
+const (
+	// cacheLife is how long after its last use a build's cache is thrown away. By then the rollout has passed.
+	cacheLife = 5 * time.Minute
+	// maxPiecesPerChunk bounds a cache's entries, on average: the chunk alone, and against a few bases.
+	maxPiecesPerChunk = 4
+)
+
 // pieceCache keeps the encoded pieces of one build, so that each is encoded once and then only forwarded. They lie
 // in one file that is never synced or read after a restart, which lets the kernel decide how many stay in memory.
-// It is only a cache: whatever goes wrong with it is a miss.
+// It is only a cache: whatever goes wrong with it is a miss, and when it outgrows the build it starts again.
 type pieceCache struct {
-	disk disk
-	path string
+	disk     disk
+	path     string
+	manifest *artifact.Manifest
 
-	file   sync.RWMutex // exclusive to make or give up the file
-	exists bool
+	mu     sync.Mutex
+	slots  map[pieceKey]slot
+	end    int64 // of the file, which exists if this is not zero
+	expiry *time.Timer
 	closed bool
-
-	mu    sync.Mutex
-	slots map[pieceKey]slot
-	end   int64
 }
 
 type pieceKey struct {
@@ -38,6 +45,9 @@ type slot struct {
 func (p *pieceCache) get(key pieceKey, buf []byte) (piece []byte, known bool) {
 	p.mu.Lock()
 	s, known := p.slots[key]
+	if known {
+		p.expiry.Reset(cacheLife)
+	}
 	p.mu.Unlock()
 	if s.length == 0 {
 		return nil, known
@@ -50,34 +60,51 @@ func (p *pieceCache) get(key pieceKey, buf []byte) (piece []byte, known bool) {
 }
 
 func (p *pieceCache) put(key pieceKey, piece []byte) {
-	p.mu.Lock()
-	s := slot{offset: p.end, length: int32(len(piece))}
-	p.end += int64(len(piece))
-	p.mu.Unlock()
-	if len(piece) > 0 && !p.write(piece, s.offset) {
-		return
-	}
-	s.sum = artifact.Sum(piece)
+	sum := artifact.Sum(piece)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.end+int64(len(piece)) > p.manifest.Size() || len(p.slots) >= maxPiecesPerChunk*p.manifest.NumChunks() {
+		p.empty()
+	}
+	if p.closed {
+		return
+	}
+	if len(piece) > 0 {
+		if p.end == 0 && p.disk.create(p.path, 0, 0o600) != nil || p.disk.write(p.path, piece, p.end) != nil {
+			p.empty()
+			return
+		}
+	}
 	if p.slots == nil {
-		p.slots = map[pieceKey]slot{}
+		p.slots, p.expiry = map[pieceKey]slot{}, time.AfterFunc(cacheLife, p.discard)
 	}
-	p.slots[key] = s
+	p.slots[key] = slot{p.end, int32(len(piece)), sum}
+	p.end += int64(len(piece))
+	p.expiry.Reset(cacheLife)
 }
 
-func (p *pieceCache) write(piece []byte, offset int64) bool {
-	p.file.Lock()
-	defer p.file.Unlock()
-	if p.closed || !p.exists && p.disk.create(p.path, 0, 0o600) != nil {
-		return false
-	}
-	p.exists = true
-	return p.disk.write(p.path, piece, offset) == nil
+// discard gives the cache's memory and disk space back.
+func (p *pieceCache) discard() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.empty()
 }
 
+// close discards the cache for good.
 func (p *pieceCache) close() {
-	p.file.Lock()
-	defer p.file.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.empty()
 	p.closed = true
+}
+
+// empty needs mu.
+func (p *pieceCache) empty() {
+	if p.expiry != nil {
+		p.expiry.Stop()
+	}
+	if !p.closed {
+		_ = p.disk.remove(p.path) // if it stays, it is overwritten or goes with its build
+	}
+	p.slots, p.end = nil, 0
 }

@@ -55,7 +55,7 @@ func newCopy(d *Depot, m *artifact.Manifest, seal *api.Signed) *Copy {
 	dir := filepath.Join(d.dir, m.ID())
 	return &Copy{
 		depot: d, manifest: m, seal: seal, dir: dir, tree: filepath.Join(dir, treeName),
-		pieces: pieceCache{disk: d.disk, path: filepath.Join(dir, piecesName)},
+		pieces: pieceCache{disk: d.disk, path: filepath.Join(dir, piecesName), manifest: m},
 		held:   make([]bool, m.NumChunks()), sums: make([]artifact.Checksum, m.NumChunks()),
 		dirty: map[string]int{}, whole: make(chan struct{}), baseless: map[int]bool{},
 	}
@@ -200,6 +200,9 @@ func (c *Copy) readAt(p []byte, offset int64) error {
 func (c *Copy) store(i int, plain []byte, sum artifact.Checksum) error {
 	err := c.write(i, plain, sum)
 	switch {
+	case errors.Is(err, ErrNoSpace):
+		c.depot.discardCaches()
+		err = c.write(i, plain, sum)
 	case errors.Is(err, unix.ETXTBSY):
 		if err = c.detach(i, plain); err == nil {
 			err = c.write(i, plain, sum)

@@ -33,7 +33,7 @@ var (
 	ErrBadPiece = artifact.ErrBadPiece
 	// ErrNoBase is nobody's fault: the piece is a delta, and the part of the base that it needs is missing or
 	// damaged here. Ask again; BaseFor now names no base for that chunk.
-	ErrNoBase = errors.New("the base of the delta is missing or damaged here")
+	ErrNoBase = artifact.ErrNoBase
 	// ErrMissing means that a chunk has not arrived yet, or was found damaged and dropped.
 	ErrMissing = errors.New("missing or damaged")
 	// ErrNoSpace means that the disk is full, or would be. Nothing is lost: try again when there is room.
@@ -59,11 +59,11 @@ type Options struct {
 
 // Depot is the builds in one folder, which it owns. It is safe for concurrent use, and holds no file open.
 type Depot struct {
-	dir      string
-	disk     disk
-	seed     bool
-	workers  int
-	encoding chan struct{} // a semaphore
+	dir                string
+	disk               disk
+	seed               bool
+	workers            int
+	encoding, decoding buffers
 
 	admitting sync.Mutex // held while a build's folder is added or removed
 	mu        sync.Mutex
@@ -84,7 +84,7 @@ func OpenWith(dir string, o Options) (*Depot, error) {
 	if d.workers = runtime.GOMAXPROCS(0); !o.Seed {
 		d.workers = min(d.workers, guestWorkers)
 	}
-	d.encoding = make(chan struct{}, d.workers)
+	d.encoding, d.decoding = newBuffers(d.workers), newBuffers(d.workers)
 	// Whatever the umask, a program's own user must be able to reach its files.
 	if err := errors.Join(durable.MkdirAll(dir, 0o755), os.Chmod(dir, 0o755)); err != nil {
 		return nil, fmt.Errorf("opening the folder of builds: %w", err)
@@ -99,7 +99,21 @@ func OpenWith(dir string, o Options) (*Depot, error) {
 			d.copies[m.ID()] = newCopy(d, m, seal)
 		}
 	}
+	d.discardCaches()
 	return d, nil
+}
+
+// discardCaches frees the disk of all that builds can do without.
+func (d *Depot) discardCaches() {
+	for _, c := range d.all() {
+		c.pieces.discard()
+	}
+}
+
+func (d *Depot) all() []*Copy {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Collect(maps.Values(d.copies))
 }
 
 // Begin returns the copy of a build, ready for pieces. It makes one if there is room, keeps what an earlier attempt
@@ -116,7 +130,7 @@ func (d *Depot) Begin(m *artifact.Manifest, seal *api.Signed, base string) (*Cop
 	return c, nil
 }
 
-// admit finds the copy of m, or adds an empty one if it fits beside all that other copies have yet to write.
+// admit finds the copy of m, or adds an empty one if there is room.
 func (d *Depot) admit(m *artifact.Manifest, seal *api.Signed) (*Copy, error) {
 	d.admitting.Lock()
 	defer d.admitting.Unlock()
@@ -124,16 +138,14 @@ func (d *Depot) admit(m *artifact.Manifest, seal *api.Signed) (*Copy, error) {
 		return c, nil
 	}
 	c := newCopy(d, m, seal)
-	free, err := d.disk.free(d.dir)
+	need := c.unallocatedBytes()
+	err := d.checkSpace(need)
+	if errors.Is(err, ErrNoSpace) {
+		d.discardCaches()
+		err = d.checkSpace(need)
+	}
 	if err != nil {
 		return nil, err
-	}
-	for _, id := range d.List() {
-		free -= d.peek(id).unwrittenBytes()
-	}
-	if need := c.unallocatedBytes(); need > 0 && need+spareBytes > free {
-		return nil, fmt.Errorf("%w: it needs %d MB and %d MB are free; make room, and it will be tried again",
-			ErrNoSpace, (need+spareBytes)/1e6+1, max(free, 0)/1e6)
 	}
 	c.begun = true
 	d.mu.Lock()
@@ -141,6 +153,22 @@ func (d *Depot) admit(m *artifact.Manifest, seal *api.Signed) (*Copy, error) {
 	d.copies[m.ID()] = c
 	d.recent = slices.Insert(d.recent[:min(len(d.recent), maxDonors)], 0, m.ID())
 	return c, nil
+}
+
+// checkSpace fails unless need bytes fit beside all that other copies have yet to write.
+func (d *Depot) checkSpace(need int64) error {
+	free, err := d.disk.free(d.dir)
+	if err != nil || need == 0 {
+		return err
+	}
+	for _, c := range d.all() {
+		free -= c.unwrittenBytes()
+	}
+	if need += spareBytes; need > free {
+		return fmt.Errorf("%w: it needs %d MB and %d MB are free; make room, and it will be tried again",
+			ErrNoSpace, need/1e6+1, max(free, 0)/1e6)
+	}
+	return nil
 }
 
 // Get returns the copy of a build, whole or not. The first call for a build that an earlier process left hashes all

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -262,5 +264,27 @@ func FuzzParseRecord(f *testing.F) {
 		if m, _, err := parseRecord(b); err == nil && !bytes.HasSuffix(b, m.Bytes()) {
 			t.Fatal("the manifest is not the record's")
 		}
+	})
+}
+
+func TestCacheGivesWayToTheBuild(t *testing.T) {
+	s := program(t, text(4*chunk))
+	full := func(step Step, path string) error {
+		if _, err := os.Stat(filepath.Dir(path) + "/../" + piecesName); step == StepWrite && err == nil {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	mustFetch(t, open(t, t.TempDir(), Options{BeforeStep: full}), s)
+}
+
+func TestIdleCacheIsThrownAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := mustFetch(t, open(t, t.TempDir(), Options{}), program(t, text(chunk)))
+		_, err := os.Stat(c.pieces.path)
+		check(t, err)
+		time.Sleep(cacheLife + time.Second)
+		_, err = os.Stat(c.pieces.path)
+		wantError(t, err, os.ErrNotExist)
 	})
 }

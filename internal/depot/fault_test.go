@@ -79,7 +79,7 @@ func (p *platter) wantSurvival(t *testing.T, root string, c *Copy) {
 	after := t.TempDir()
 	p.restore(t, root, after)
 	refuse := func(step Step, _ string) error {
-		if step != StepRead && step != StepSync {
+		if step != StepRead && step != StepSync && step != StepRemove {
 			return errors.New("the build needed repair")
 		}
 		return nil

@@ -3,19 +3,23 @@ package depot
 import (
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/fleetwave/fleetwave/internal/artifact"
 )
 
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
+// buffers lends a fixed number of buffers, and so bounds both the memory and the cores that their users take.
+type buffers chan []byte
 
-// borrowBuffer lends n bytes, to be put back in scratch.
-func borrowBuffer(n int) *[]byte {
-	buf := scratch.Get().(*[]byte)
-	*buf = slices.Grow((*buf)[:0], n)[:n]
-	return buf
+func newBuffers(n int) buffers {
+	b := make(buffers, n)
+	for range n {
+		b <- nil
+	}
+	return b
 }
+
+// take waits for a buffer, which must be sent back.
+func (b buffers) take(n int) []byte { return slices.Grow((<-b)[:0], n) }
 
 // PutPiece decodes a piece of chunk i, checks it, and stores it. It does not keep piece, and ignores a chunk that is
 // already held. The call that completes the build returns when that is synced. An error that is neither ErrBadPiece
@@ -34,9 +38,9 @@ func (c *Copy) PutPiece(i int, piece []byte) error {
 		}
 		return c.store(i, piece, artifact.Sum(piece))
 	}
-	buf := borrowBuffer(m.ChunkLen(i))
-	defer scratch.Put(buf)
-	plain, err := m.Decode(i, piece, *buf)
+	buf := c.depot.decoding.take(m.ChunkLen(i))
+	defer func() { c.depot.decoding <- buf }()
+	plain, err := m.Decode(i, piece, buf)
 	if err != nil {
 		return err
 	}
@@ -72,11 +76,9 @@ func (c *Copy) Piece(i int, base string, buf []byte) ([]byte, error) {
 	if err != nil || known {
 		return plain, err
 	}
-	c.depot.encoding <- struct{}{}
-	defer func() { <-c.depot.encoding }()
-	spare := borrowBuffer(len(plain))
-	defer scratch.Put(spare)
-	if piece = artifact.Encode(plain, *spare); len(piece) == len(plain) {
+	spare := c.depot.encoding.take(len(plain))
+	defer func() { c.depot.encoding <- spare }()
+	if piece = artifact.Encode(plain, spare); len(piece) == len(plain) {
 		c.pieces.put(key, nil)
 		return plain, nil
 	}
