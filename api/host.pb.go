@@ -783,10 +783,11 @@ func (x *HostMemory) GetJudged() []uint64 {
 
 // How one rollout's release has fared on a host.
 type Record struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	Started bool                   `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
-	// Failures in quick succession. Once above zero it stays so.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Rollout  string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Started  bool                   `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
+	Faltered bool                   `protobuf:"varint,8,opt,name=faltered,proto3" json:"faltered,omitempty"`
+	// Failures since it last ran well for some minutes.
 	Strikes     uint32 `protobuf:"varint,3,opt,name=strikes,proto3" json:"strikes,omitempty"`
 	GaveUp      bool   `protobuf:"varint,4,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
 	LastFailure string `protobuf:"bytes,5,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
@@ -837,6 +838,13 @@ func (x *Record) GetRollout() string {
 func (x *Record) GetStarted() bool {
 	if x != nil {
 		return x.Started
+	}
+	return false
+}
+
+func (x *Record) GetFaltered() bool {
+	if x != nil {
+		return x.Faltered
 	}
 	return false
 }
@@ -947,10 +955,11 @@ const file_host_proto_rawDesc = "" +
 	"\x04goal\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04goal\x12)\n" +
 	"\x04good\x18\x02 \x03(\v2\x15.fleetwave.v1.ReleaseR\x04good\x12.\n" +
 	"\arecords\x18\x03 \x03(\v2\x14.fleetwave.v1.RecordR\arecords\x12\x16\n" +
-	"\x06judged\x18\x04 \x03(\x04R\x06judged\"\xc8\x01\n" +
+	"\x06judged\x18\x04 \x03(\x04R\x06judged\"\xe4\x01\n" +
 	"\x06Record\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
-	"\astarted\x18\x02 \x01(\bR\astarted\x12\x18\n" +
+	"\astarted\x18\x02 \x01(\bR\astarted\x12\x1a\n" +
+	"\bfaltered\x18\b \x01(\bR\bfaltered\x12\x18\n" +
 	"\astrikes\x18\x03 \x01(\rR\astrikes\x12\x17\n" +
 	"\agave_up\x18\x04 \x01(\bR\x06gaveUp\x12!\n" +
 	"\flast_failure\x18\x05 \x01(\tR\vlastFailure\x12\x1d\n" +

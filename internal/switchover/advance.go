@@ -33,7 +33,7 @@ func (m *Machine) advance() {
 	case api.Program_PHASE_READY:
 		m.switchTo(p)
 	case api.Program_PHASE_SERVING:
-		m.noteArrived(m.want)
+		m.noteServing(m.want, p)
 	}
 }
 
@@ -148,6 +148,7 @@ type check struct {
 	running      bool
 	began, ended time.Duration
 	err          error
+	retryAt      time.Duration
 }
 
 // maxChecks is more than the releases that a goal and the memory can name.
@@ -169,7 +170,7 @@ func (m *Machine) verify(build, why string) {
 		}
 		c = &check{build: build}
 		m.checks = append(m.checks, c)
-	case c.running, c.err != nil && !m.reached(c.ended+diskRetry):
+	case c.running || !m.reached(c.retryAt):
 		return
 	}
 	c.running, c.began = true, m.now
@@ -180,5 +181,9 @@ func (m *Machine) verify(build, why string) {
 func (m *Machine) Verified(now time.Duration, build string, err error) {
 	if c := m.check(build); c != nil {
 		c.running, c.ended, c.err = false, now, err
+		// Damage is waited out by fetching the chunks again. Any other failure would be repeated at once, for ever.
+		if err != nil && m.Holding(build).Whole {
+			c.retryAt = now + diskRetry
+		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// MaxTries is how many quick failures make a host give up on a release.
 	MaxTries = 3
-	// A program that ran for this long wipes out the failures before it.
+	// A program that runs for this long wipes out the failures before it.
 	forgivenAfter = 5 * time.Minute
 	quickRetry    = 100 * time.Millisecond
 
@@ -111,13 +111,10 @@ func (m *Machine) damagedAt(build string, failure time.Duration) (damaged, known
 
 func (m *Machine) strike(r *api.Release, p *api.Program) {
 	record := m.edit(r)
-	record.Started, record.LastFailure, record.StartupMs, record.RanMs = true, p.Why, 0, 0
+	record.Started, record.Faltered, record.LastFailure, record.StartupMs, record.RanMs = true, true, p.Why, 0, 0
 	if p.ReadyNs != 0 {
 		record.StartupMs = max(time.Duration(p.ReadyNs-p.StartedNs).Milliseconds(), 1)
 		record.RanMs = time.Duration(p.FaultNs - p.ReadyNs).Milliseconds()
-	}
-	if fleet.Millis(record.RanMs) >= forgivenAfter && !record.GaveUp {
-		record.Strikes = 0
 	}
 	record.Strikes++
 	// Neither a start that used up its time nor a second failure in front of waiting clients is a quick try.
@@ -142,10 +139,14 @@ func (m *Machine) noteStarted(r *api.Release) {
 	}
 }
 
-func (m *Machine) noteArrived(r *api.Release) {
+// noteServing lets a release that is serving soundly live down its past.
+func (m *Machine) noteServing(r *api.Release, p *api.Program) {
 	m.snag = snag{}
 	if m.record(r).GetGaveUp() && r == m.target() {
 		m.edit(r).GaveUp = false
+	}
+	if record := m.record(r); record.GetStrikes() > 0 && !record.GaveUp && m.reached(time.Duration(p.ReadyNs)+forgivenAfter) {
+		m.edit(r).Strikes = 0
 	}
 }
 
@@ -185,7 +186,8 @@ func (m *Machine) probation(r *api.Release) time.Duration {
 func (m *Machine) startTimeout(r *api.Release) time.Duration {
 	limit := fleet.Millis(r.GetRun().GetHealth().GetStartTimeoutMs())
 	last := fleet.Millis(m.record(r).GetStartupMs())
-	if r == m.goal.Candidate && m.assigned.Fallback != nil && last > 0 && !m.served() {
+	_, sinceBoot := m.failedAt[r.Rollout] // with cold caches, the last start-up time is no guide
+	if r == m.goal.Candidate && m.assigned.Fallback != nil && last > 0 && sinceBoot && !m.served() {
 		return min(limit, 2*last+restartSlack)
 	}
 	return limit

@@ -33,7 +33,7 @@ func (m *Machine) Report() *api.ServiceReport {
 	}
 	for _, r := range m.memory.Records {
 		say(r.Started, api.Fact_KIND_STARTED, r.Rollout)
-		say(r.Strikes > 0, api.Fact_KIND_FALTERED, r.Rollout)
+		say(r.Faltered, api.Fact_KIND_FALTERED, r.Rollout)
 		say(r.GaveUp, api.Fact_KIND_GAVE_UP, r.Rollout)
 	}
 	trouble := m.trouble()
