@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -101,7 +102,13 @@ func (a *app) root() *cobra.Command {
 			root.AddCommand(c)
 		}
 	}
-	group("Run a fleet:", a.fleetCommand(), a.tokenCommand(), a.loginCommand(), a.contextCommand())
+	group("Ship:", a.initCommand(), a.planCommand(), a.applyCommand(), a.shipCommand(), a.watchCommand())
+	group("Look:", a.statusCommand(), a.whereCommand(), a.historyCommand(), a.showCommand(), a.commitsCommand(),
+		a.hostsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
+	group("Step in:", slices.Concat([]*cobra.Command{a.rollbackCommand()}, a.steerCommands(),
+		[]*cobra.Command{a.freezeCommand(), a.thawCommand(), a.deleteCommand()})...)
+	group("Run a fleet:", a.fleetCommand(), a.tokenCommand(), a.loginCommand(), a.contextCommand(),
+		a.limitsCommand(), a.overruleCommand())
 	group("Be a node:", a.roleCommands()...)
 	return root
 }

@@ -64,7 +64,15 @@ func printable(text string) string {
 // A table is rows of cells, to be lined up.
 type table [][]string
 
-func newTable(headings ...string) *table { return &table{headings} }
+func newTable(headings ...string) *table {
+	if len(headings) == 0 {
+		return &table{}
+	}
+	return &table{headings}
+}
+
+// addf adds a row of a label and a sentence.
+func (t *table) addf(label, format string, args ...any) { t.add(label, fmt.Sprintf(format, args...)) }
 
 func (t *table) add(cells ...any) {
 	row := make([]string, len(cells))
@@ -113,8 +121,10 @@ func span(d time.Duration) string {
 	}
 }
 
+func millis(ms int64) string { return span(fleet.Millis(ms)) }
+
 func between(from, to *api.Stamp) string {
-	return span(fleet.Millis(to.GetFleetMs() - from.GetFleetMs()))
+	return millis(to.GetFleetMs() - from.GetFleetMs())
 }
 
 func when(at *api.Stamp) string { return time.UnixMilli(at.GetWallUnixMs()).Format(time.DateTime) }

@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// commitPoll is how often `where --wait` asks.
+const commitPoll = 250 * time.Millisecond
+
+func (a *app) whereCommand() *cobra.Command {
+	var (
+		request api.GetCommitRequest
+		wait    time.Duration
+	)
+	c := command("where COMMIT", "Say where a commit is on its way to the fleet", a.connected(func(ctx context.Context, args []string) error {
+		request.Commit = args[0]
+		if wait > 0 {
+			return a.awaitCommit(ctx, &request, wait)
+		}
+		found, err := a.client.GetCommit(ctx, &request)
+		if err != nil {
+			return err
+		}
+		return a.show(found, func() { a.sayCommit(found) })
+	}))
+	a.serviceFlag(c, &request.Service, "look in this `service` only")
+	c.Flags().DurationVar(&wait, "wait", 0, "follow it for up to this long, until it is live (exit code 0) or has failed (3)")
+	return c
+}
+
+func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, wait time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	began, lastStage := time.Now(), "not seen yet"
+	for ctx.Err() == nil {
+		found, err := a.client.GetCommit(ctx, request)
+		if code := connect.CodeOf(err); err != nil && code != connect.CodeNotFound && code != connect.CodeUnavailable {
+			return err
+		}
+		switch stage := found.GetStage(); {
+		case stage == "live":
+			return a.show(found, func() { a.sayCommit(found) })
+		case stage == "failed" || stage == "dropped" || found.GetCommit().GetCulpritBecause() != "":
+			a.show(found, func() { a.sayCommit(found) })
+			return &exitError{code: ExitRolledBack}
+		case err == nil && stage != lastStage:
+			if lastStage = stage; !a.json {
+				a.say("%6.1fs  %s: %s", time.Since(began).Seconds(), stageName(stage), found.Explanation)
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(commitPoll):
+		}
+	}
+	return &exitError{ExitUnknown, fmt.Errorf("stopped waiting for commit %s, which was %s", short(request.Commit), stageName(lastStage))}
+}
+
+func stageName(stage string) string { return strings.ReplaceAll(stage, "_", " ") }
+
+func (a *app) sayCommit(found *api.GetCommitResponse) {
+	commit := found.Commit
+	t := newTable()
+	t.addf("Commit", "%s of %s: %s (%s)", short(commit.GetId()), found.Service, commit.GetSubject(), commit.GetAuthor())
+	t.addf("Stage", "%s: %s", stageName(found.Stage), found.Explanation)
+	if found.Rollout != "" {
+		t.add("Rollout", found.Rollout)
+	}
+	t.addf("Live on", "%d of %s", found.LiveHosts, count(found.HostCount, "host"))
+	t.addf("Time", "%s queued, %s building, %s spreading, %s starting, %s baking",
+		millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
+	a.say("%s", t)
+	if commit.GetBuildFailure() != "" {
+		a.say("\nSee `fleetwave logs build %s`.", short(commit.Id))
+	}
+}
+
+func (a *app) commitsCommand() *cobra.Command {
+	var limit uint32
+	c := command("commits SERVICE", "List a service's newest commits", a.connected(func(ctx context.Context, args []string) error {
+		service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: args[0]})
+		if err != nil {
+			return err
+		}
+		request := &api.ListCommitsRequest{Service: args[0], Limit: limit}
+		if service.Head != "" {
+			head, err := a.client.GetCommit(ctx, &api.GetCommitRequest{Service: args[0], Commit: service.Head})
+			if err != nil {
+				return err
+			}
+			request.AfterSeq = head.Commit.GetSeq() - min(head.Commit.GetSeq(), uint64(limit))
+		}
+		list, err := a.client.ListCommits(ctx, request)
+		if err != nil {
+			return err
+		}
+		t := newTable("COMMIT", "SEEN", "BUILD", "SUBJECT", "STATE")
+		for _, c := range list.Commits {
+			t.add(short(c.Id), when(c.Seen), short(c.Build), fmt.Sprintf("%.50s", c.Subject), commitState(c))
+		}
+		return a.tell(list, "%s", t)
+	}))
+	c.Flags().Uint32VarP(&limit, "limit", "n", 20, "how many to list")
+	return a.onService(c)
+}
+
+func commitState(c *api.Commit) string {
+	switch {
+	case c.Dropped:
+		return "dropped by a force push"
+	case c.CulpritBecause != "":
+		return "culprit: " + c.CulpritBecause
+	case c.ShippedIn != "":
+		return fmt.Sprintf("shipped in %s, after %s", c.ShippedIn, between(c.Seen, c.Shipped))
+	case c.BuildFailure != "":
+		return "did not build"
+	case c.Build != "":
+		return "built"
+	default:
+		return "not built yet"
+	}
+}

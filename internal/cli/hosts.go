@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+const hostsPerPage = 5000
+
+func (a *app) hostsCommand() *cobra.Command {
+	var (
+		request api.ListHostsRequest
+		labels  []string
+		limit   int
+	)
+	c := command("hosts", "List hosts, and change which of them count", a.connected(func(ctx context.Context, _ []string) (err error) {
+		if request.Selector, err = parseSelector(labels); err != nil {
+			return err
+		}
+		list, err := a.allHosts(ctx, &request, limit)
+		if err != nil {
+			return err
+		}
+		return a.show(list, func() {
+			t := newTable("HOST", "REGION", "RACK", "STATE", "SERVICES")
+			for _, h := range list.Hosts {
+				var services []string
+				for _, s := range h.Services {
+					services = append(services, s.Service+": "+describeHostService(s))
+				}
+				t.add(h.Node.Name, h.Node.Region, h.Node.Rack, hostState(h), strings.Join(services, "; "))
+			}
+			a.say("%s", t)
+			if int(list.Total) > len(list.Hosts) {
+				a.note("These are %d of %d. Narrow them with --label, or give --limit 0 for all.", len(list.Hosts), list.Total)
+			}
+		})
+	}))
+	a.serviceFlag(c, &request.Service, "only hosts of this `service`")
+	c.Flags().StringArrayVarP(&labels, "label", "l", nil, "only hosts with `KEY=VALUE[,VALUE]`; name, region and rack count as labels")
+	c.Flags().BoolVar(&request.OnlyTroubled, "troubled", false, "only hosts that are silent, or not healthy on their goal")
+	c.Flags().IntVarP(&limit, "limit", "n", 200, "how many to list; 0 for all")
+	c.AddCommand(
+		a.showHostCommand(),
+		required(a.nodeOrder("exclude HOST", api.ChangeNodeRequest_ACTION_EXCLUDE,
+			"Take a host out of the count", "Excluded %s. It still follows its goal, and no rollout waits for it."), "reason"),
+		a.nodeOrder("include HOST", api.ChangeNodeRequest_ACTION_INCLUDE,
+			"Count an excluded host again", "Included %s."),
+		required(a.nodeOrder("retire NAME", api.ChangeNodeRequest_ACTION_RETIRE,
+			"Remove a host, server or operator from the fleet, and revoke its key", "Retired %s."), "reason"),
+		required(a.nodeOrder("revoke NAME", api.ChangeNodeRequest_ACTION_REVOKE,
+			"Revoke a key; a host still counts, and may enrol again",
+			"Revoked the key of %s. To bring it back, empty its --identity folder and give it a token made with --name %[1]s."), "reason"),
+	)
+	return c
+}
+
+// allHosts pages through up to limit hosts, or all of them if that is zero.
+func (a *app) allHosts(ctx context.Context, request *api.ListHostsRequest, limit int) (*api.ListHostsResponse, error) {
+	all := &api.ListHostsResponse{}
+	for limit <= 0 || len(all.Hosts) < limit {
+		if request.Limit = hostsPerPage; limit > 0 {
+			request.Limit = uint32(min(hostsPerPage, limit-len(all.Hosts)))
+		}
+		page, err := a.client.ListHosts(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		all.Hosts, all.Total = append(all.Hosts, page.Hosts...), max(all.Total, page.Total)
+		if len(page.Hosts) == 0 || len(all.Hosts) >= int(all.Total) {
+			break
+		}
+		request.AfterNumber = page.Hosts[len(page.Hosts)-1].Node.Number
+	}
+	return all, nil
+}
+
+func (a *app) findHost(ctx context.Context, name string) (*api.HostStatus, error) {
+	byName := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{name}}}}
+	list, err := a.client.ListHosts(ctx, &api.ListHostsRequest{Selector: byName, Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	if len(list.Hosts) == 0 {
+		return nil, fmt.Errorf("there is no host %s: see `fleetwave hosts`", name)
+	}
+	return list.Hosts[0], nil
+}
+
+func hostState(h *api.HostStatus) string {
+	state := "silent"
+	if h.Present {
+		state = "present"
+	}
+	if h.Node.ExcludedBecause != "" {
+		state += ", excluded: " + h.Node.ExcludedBecause
+	}
+	return state
+}
+
+func describeHostService(s *api.HostService) string {
+	text := "runs nothing"
+	if s.Healthy && s.ServingBuild != "" {
+		text = "healthy on " + short(s.ServingBuild)
+	} else if s.ServingBuild != "" {
+		text = "runs " + short(s.ServingBuild)
+	}
+	if s.GoalBuild != "" && s.GoalBuild != s.ServingBuild {
+		text += ", and should run " + short(s.GoalBuild)
+	}
+	if s.Trouble != "" {
+		text += " (" + s.Trouble + ")"
+	}
+	return text
+}
+
+func (a *app) showHostCommand() *cobra.Command {
+	return command("show HOST", "Show one host", a.connected(func(ctx context.Context, args []string) error {
+		h, err := a.findHost(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		t := newTable()
+		t.addf("Host", "%s, number %d, at %s", h.Node.Name, h.Node.Number, h.Node.Address)
+		t.add("State", hostState(h))
+		labels := []string{"region=" + h.Node.Region, "rack=" + h.Node.Rack}
+		for _, key := range slices.Sorted(maps.Keys(h.Node.Labels)) {
+			labels = append(labels, key+"="+h.Node.Labels[key])
+		}
+		t.add("Labels", strings.Join(labels, " "))
+		for _, s := range h.Services {
+			t.add("Service "+s.Service, describeHostService(s))
+			for _, build := range s.HeldBuilds {
+				t.add("", "holds "+short(build))
+			}
+		}
+		return a.tell(h, "%s", t)
+	}))
+}
+
+func (a *app) nodeOrder(use string, action api.ChangeNodeRequest_Action, short, outcome string) *cobra.Command {
+	var reason string
+	c := a.order(use, short, func(ctx context.Context, key string, args []string) error {
+		node, err := a.client.ChangeNode(ctx, &api.ChangeNodeRequest{Key: key, Name: args[0], Action: action, Reason: reason})
+		if err != nil {
+			return fateOf(err, key)
+		}
+		return a.tell(node, outcome, args[0])
+	})
+	reasonFlag(c, &reason)
+	return c
+}

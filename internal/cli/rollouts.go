@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func (a *app) historyCommand() *cobra.Command {
+	var limit uint32
+	c := command("history [SERVICE]", "List rollouts, newest first", a.connected(func(ctx context.Context, args []string) error {
+		list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: optional(args), Limit: limit})
+		if err != nil {
+			return err
+		}
+		t := newTable("ROLLOUT", "SERVICE", "BUILD", "COMMIT", "ACCEPTED", "BY", "TOOK", "OUTCOME")
+		for _, r := range list.Rollouts {
+			took := "-"
+			if r.Ending != nil {
+				took = between(r.Accepted, r.Ending.Ended)
+			}
+			t.add(r.Id, r.Service, short(r.Release.GetBuild()), short(r.Release.GetCommit()), when(r.Accepted), r.OrderedBy, took, outcome(r))
+		}
+		return a.tell(list, "%s", t)
+	}))
+	c.Flags().Uint32VarP(&limit, "limit", "n", 20, "how many to list")
+	return a.onService(c)
+}
+
+func outcome(r *api.Rollout) string {
+	switch {
+	case r.Ending == nil:
+		return "running: " + phase(r)
+	case r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED:
+		return "rolled back: " + r.Ending.Reason
+	case r.Withdrawal != nil:
+		return "succeeded, then withdrawn by " + r.Withdrawal.OrderedBy
+	default:
+		return fmt.Sprintf("succeeded on %d/%d", r.Ending.HealthyCount, r.HostCount)
+	}
+}
+
+func (a *app) showCommand() *cobra.Command {
+	return a.onService(command("show SERVICE|ROLLOUT", "Show a rollout's timeline and ending", a.connected(func(ctx context.Context, args []string) error {
+		r, err := a.findRollout(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return a.show(r, func() { a.sayRollout(r) })
+	})))
+}
+
+func (a *app) sayRollout(r *api.Rollout) {
+	t := newTable()
+	t.addf("Rollout", "%s of %s, to %s", r.Id, r.Service, count(r.HostCount, "host"))
+	t.addf("Brings", "%s, %s", describeRelease(r.Release), size(r.Release.GetSizeBytes()))
+	t.add("Replaces", describeRelease(r.Previous))
+	if r.ToSeq > r.FromSeq {
+		t.add("Carries", count(int(r.ToSeq-r.FromSeq), "commit"))
+	}
+	if r.ChosenBecause != "" {
+		t.add("Chosen because", r.ChosenBecause)
+	}
+	t.addf("Accepted", "%s, from %s", when(r.Accepted), r.OrderedBy)
+	at := func(stamp *api.Stamp, format string, args ...any) {
+		if stamp != nil {
+			t.addf("  +"+between(r.Accepted, stamp), format, args...)
+		}
+	}
+	for i, w := range r.Waves {
+		at(w.Opened, "wave %d opened, for %s", i+1, count(w.Size, "host"))
+		if w.PromotedBy != "" {
+			at(w.Reached, "wave %d healthy; %s cut its bake short", i+1, w.PromotedBy)
+		} else {
+			at(w.Reached, "wave %d healthy, and baking", i+1)
+		}
+	}
+	at(r.Ending.GetEnded(), "ended")
+	at(r.Withdrawal.GetCommitted(), "withdrawn")
+	a.say("%s\n", t)
+	if r.Ending == nil {
+		a.say("It is running: %s.", phase(r))
+		return
+	}
+	a.say("%s", describeEnding(r))
+	for _, host := range r.Ending.Missing {
+		a.say("  missing: %s (%s)", host.Name, host.Reason)
+	}
+}
+
+func (a *app) rollbackCommand() *cobra.Command {
+	var request api.RollbackRequest
+	c := a.order("rollback SERVICE", "End the running rollout, or else undo the last success, and bar its build",
+		func(ctx context.Context, key string, args []string) error {
+			request.Key, request.Service = key, args[0]
+			r, err := a.client.Rollback(ctx, &request)
+			if err != nil {
+				return fateOf(err, key)
+			}
+			return a.show(r, func() {
+				if r.GetEnding().GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+					a.say("Rolled back rollout %s. Hosts are returning to %s.", r.Id, describeRelease(r.Previous))
+					return
+				}
+				a.say("Withdrew %s, from rollout %s. Hosts are returning to %s.", describeRelease(r.Release), r.Id, describeRelease(r.Previous))
+				a.say("%s is frozen, so that the next commit does not bring the fault back. Then run `fleetwave thaw %[1]s`.", r.Service)
+			})
+		})
+	reasonFlag(c, &request.Reason)
+	c.Flags().StringVar(&request.Rollout, "rollout", "", "refuse unless this is the `rollout` that would be undone")
+	return a.onService(c)
+}
+
+func (a *app) steerCommands() []*cobra.Command {
+	steer := func(action api.SteerRequest_Action, short, outcome string) *cobra.Command {
+		var reason string
+		verb := strings.ToLower(strings.TrimPrefix(action.String(), "ACTION_"))
+		c := a.order(verb+" SERVICE|ROLLOUT", short, func(ctx context.Context, key string, args []string) error {
+			r, err := a.findRollout(ctx, args[0])
+			if err != nil {
+				return notOrdered(err)
+			}
+			if r, err = a.client.Steer(ctx, &api.SteerRequest{Key: key, Rollout: r.Id, Action: action, Reason: reason}); err != nil {
+				return fateOf(err, key)
+			}
+			return a.tell(r, outcome, r.Id)
+		})
+		reasonFlag(c, &reason)
+		return a.onService(c)
+	}
+	return []*cobra.Command{
+		steer(api.SteerRequest_ACTION_PAUSE, "Open no further wave", "Paused rollout %s. Its deadline still runs."),
+		steer(api.SteerRequest_ACTION_RESUME, "Let a paused rollout go on", "Resumed rollout %s."),
+		steer(api.SteerRequest_ACTION_PROMOTE, "Cut the present bake short, unless it is the last", "Promoted rollout %s."),
+		steer(api.SteerRequest_ACTION_ABORT, "Roll a rollout back without barring its build", "Aborted rollout %s. Its build may be shipped again."),
+	}
+}

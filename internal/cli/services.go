@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/servicefile"
+)
+
+func (a *app) initCommand() *cobra.Command {
+	var path string
+	c := command("init NAME", "Write a commented service file to start from", func(_ context.Context, args []string) error {
+		if err := fleet.CheckName("the name", args[0]); err != nil {
+			return usageError("%w", err)
+		}
+		path = cmp.Or(path, args[0]+".yaml")
+		f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+		if errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%s exists: edit it, or choose another with --output", path)
+		} else if err != nil {
+			return err
+		}
+		_, err = f.WriteString(servicefile.Template(args[0]))
+		if err = errors.Join(err, f.Close()); err != nil {
+			return err
+		}
+		return a.tell(map[string]string{"file": path}, "Wrote %s. Edit it, and then run `fleetwave apply %[1]s`.", path)
+	})
+	c.Flags().StringVarP(&path, "output", "o", "", "the `file` to write (default: NAME.yaml)")
+	return c
+}
+
+func (a *app) applyCommand() *cobra.Command {
+	return a.order("apply FILE", "Create or change a service", func(ctx context.Context, key string, args []string) error {
+		service, err := servicefile.Read(args[0])
+		if err != nil {
+			return err
+		}
+		applied, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key, Service: service})
+		if err != nil {
+			return fateOf(err, key)
+		}
+		return a.show(applied, func() {
+			a.say("Applied %s, for %s.", service.Name, count(applied.HostCount, "host"))
+			if applied.HostCount == 0 {
+				a.say("No host matches yet: compare its hosts section with `fleetwave hosts`.")
+			}
+			if applied.NeedsRollout {
+				a.say("The run section has changed. Hosts take it up with the next rollout.")
+			}
+		})
+	})
+}
+
+type serviceCall func(context.Context, *api.ServiceOrder) (*api.Done, error)
+
+// serviceOrder makes a command for one of the calls that take a ServiceOrder. The client exists only once it runs.
+func (a *app) serviceOrder(verb, short, outcome string, call func() serviceCall) *cobra.Command {
+	var reason string
+	c := a.order(verb+" SERVICE", short, func(ctx context.Context, key string, args []string) error {
+		done, err := call()(ctx, &api.ServiceOrder{Key: key, Service: args[0], Reason: reason})
+		if err != nil {
+			return fateOf(err, key)
+		}
+		return a.tell(done, outcome, args[0])
+	})
+	reasonFlag(c, &reason)
+	return a.onService(c)
+}
+
+func reasonFlag(c *cobra.Command, into *string) {
+	c.Flags().StringVarP(into, "reason", "m", "", "why, for the record")
+}
+
+func (a *app) freezeCommand() *cobra.Command {
+	return required(a.serviceOrder("freeze", "Stop a service's commits from rolling out",
+		"Froze %s. Commits queue until `fleetwave thaw %[1]s`.", func() serviceCall { return a.client.Freeze }), "reason")
+}
+
+func (a *app) thawCommand() *cobra.Command {
+	return a.serviceOrder("thaw", "Let a service's commits roll out again",
+		"Thawed %s.", func() serviceCall { return a.client.Thaw })
+}
+
+func (a *app) deleteCommand() *cobra.Command {
+	return required(a.serviceOrder("delete", "Stop a service on every host, and forget it",
+		"Deleted %s. Its hosts are stopping it.", func() serviceCall { return a.client.DeleteService }), "reason")
+}
