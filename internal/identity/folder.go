@@ -200,6 +200,7 @@ func (r *folderReader) key(name string) ed25519.PrivateKey {
 }
 
 func (r *folderReader) roots() (roots []*x509.Certificate) {
+	r.block(RootsFile, certificateBlock) // There must be one at least.
 	for _, der := range r.blocks(RootsFile, certificateBlock) {
 		root, err := x509.ParseCertificate(der)
 		r.note(RootsFile, err)

@@ -54,9 +54,11 @@ func Listen(address string, id *identity.Identity) (*Server, error) {
 }
 
 // Serve is Listen for a port that is already open.
-func Serve(tcp *net.TCPListener, id *identity.Identity) *Server {
+func Serve(tcp *net.TCPListener, id *identity.Identity) *Server { return serve(tcp, id, maxHandshakes) }
+
+func serve(tcp *net.TCPListener, id *identity.Identity, handshakes int) *Server {
 	s := &Server{id: id, tcp: tcp, listeners: map[string]*Listener{}, sockets: map[*socket]struct{}{}}
-	go s.accept()
+	go s.accept(handshakes)
 	return s
 }
 
@@ -100,8 +102,8 @@ func (s *Server) register(l *Listener, protocols ...string) *Listener {
 	return l
 }
 
-func (s *Server) accept() {
-	handshakes := make(chan struct{}, maxHandshakes)
+func (s *Server) accept(handshakes int) {
+	lobby := newLobby(handshakes)
 	for {
 		tcp, err := s.tcp.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -112,10 +114,10 @@ func (s *Server) accept() {
 		}
 		sock := newSocket(tcp.(*net.TCPConn))
 		s.track(sock)
-		handshakes <- struct{}{}
+		ctx, leave := lobby.enter()
 		go func() {
-			defer func() { <-handshakes }()
-			if err := s.greet(sock); err != nil {
+			defer leave()
+			if err := s.greet(ctx, sock); err != nil {
 				slog.Debug("turned a connection away", "from", sock.RemoteAddr(), "error", err)
 				sock.Close()
 			}
@@ -139,7 +141,7 @@ func (s *Server) track(sock *socket) {
 }
 
 // greet shakes hands, and passes the connection to its protocol's listener.
-func (s *Server) greet(sock *socket) error {
+func (s *Server) greet(ctx context.Context, sock *socket) error {
 	var (
 		l    *Listener
 		peer *api.Node
@@ -170,8 +172,6 @@ func (s *Server) greet(sock *socket) error {
 		return checkRole(peer, l.roles)
 	}
 
-	ctx, cancel := context.WithTimeout(context.Background(), HandshakeTimeout)
-	defer cancel()
 	conn := tls.Server(sock, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return err
