@@ -1,9 +1,12 @@
 export CGO_ENABLED ?= 0
 
-.PHONY: build test race lint generate clean
+.PHONY: build demo test race lint generate clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
+
+demo: build
+	bin/fleetwave dev -- examples/hello/demo.sh
 
 test:
 	go test ./...

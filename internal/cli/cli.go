@@ -107,7 +107,7 @@ func (a *app) root() *cobra.Command {
 		a.hostsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
 	group("Step in:", slices.Concat([]*cobra.Command{a.rollbackCommand()}, a.steerCommands(),
 		[]*cobra.Command{a.freezeCommand(), a.thawCommand(), a.deleteCommand()})...)
-	group("Run a fleet:", a.fleetCommand(), a.tokenCommand(), a.loginCommand(), a.contextCommand(),
+	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.loginCommand(), a.contextCommand(),
 		a.limitsCommand(), a.overruleCommand())
 	group("Be a node:", a.roleCommands()...)
 	return root

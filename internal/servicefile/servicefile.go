@@ -148,7 +148,7 @@ func command(into *[]string) func(value) {
 	return func(v value) {
 		if v.isList() {
 			*into = v.texts()
-		} else if line := strings.TrimSpace(v.text()); line == "" || plainWords.MatchString(line) {
+		} else if line := strings.TrimSpace(v.text()); line == "" || plainWords.MatchString(line) && !strings.HasPrefix(line, "exec ") {
 			*into = strings.Fields(line)
 		} else {
 			*into = []string{"/bin/sh", "-c", line}

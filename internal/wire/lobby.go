@@ -35,7 +35,8 @@ func (l *lobby) enter() (ctx context.Context, leave func()) {
 		l.mu.Lock()
 		if front := l.guests.Front(); front != nil {
 			oldest := front.Value.(guest)
-			defer time.AfterFunc(crowdedTimeout-time.Since(oldest.came), oldest.putOut).Stop()
+			timer := time.AfterFunc(crowdedTimeout-time.Since(oldest.came), oldest.putOut)
+			defer timer.Stop()
 		}
 		l.mu.Unlock()
 		l.places <- struct{}{}
