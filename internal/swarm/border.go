@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -18,6 +19,8 @@ type border struct {
 	// seat is how many would if all were there. Pieces are taken in this order, which keeps importers apart even
 	// when each thinks that it is alone.
 	seat [lanes]uint8
+	// backlog is how many pieces are inside or on their way in, and missing here.
+	backlog int
 	// sightedAt says when each piece was first seen outside, in milliseconds from the download's start, plus one.
 	sightedAt []uint32
 }
@@ -30,7 +33,7 @@ func (n *Node) border(d *download, beyond tier) *border {
 	if b.fresh {
 		return b
 	}
-	*b = border{fresh: true, sightedAt: b.sightedAt}
+	*b = border{fresh: true, backlog: b.backlog, sightedAt: b.sightedAt}
 	seats, role := d.service.place.GetDoors(), uint64(isDoor)
 	if beyond == far {
 		seats, role = d.service.place.GetGateways(), isGateway
@@ -75,6 +78,23 @@ func (n *Node) border(d *download, beyond tier) *border {
 	return b
 }
 
+// countBacklogs corrects the borders' running counts.
+func (d *download) countBacklogs() {
+	rack, region := &d.borders[sameRegion], &d.borders[far]
+	for w, missing := range d.missing {
+		var inside [tiers]uint64
+		for _, s := range d.sources {
+			if s.trusted {
+				inside[s.peer.tier] |= s.has.word(uint32(w)) | s.claimed.word(uint32(w))
+			}
+		}
+		asked := d.asked.word(uint32(w))
+		inRack := inside[sameRack] | asked
+		rack.backlog += bits.OnesCount64(missing & inRack)
+		region.backlog += bits.OnesCount64(missing & (inRack | inside[sameRegion]))
+	}
+}
+
 // sighted notes that pieces can be had from the tier.
 func (d *download) sighted(now Time, beyond tier, span Span) {
 	if beyond == sameRack {
@@ -98,6 +118,7 @@ func (d *download) waited(now Time, b *border, piece int) time.Duration {
 
 // claim tells the other importers on this side of the border that the pieces are on their way.
 func (d *download) claim(now Time, beyond tier, span Span) {
+	d.borders[beyond].backlog += bits.OnesCount64(span.Bits)
 	for _, w := range d.watchers {
 		if t := w.peer.tier; t == sameRack && w.standing&isDoor != 0 || t == sameRegion && beyond == far && w.standing&isGateway != 0 {
 			w.peer.send(now, Note{Kind: Claim, Slot: w.slot, Span: span})

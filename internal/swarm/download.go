@@ -173,6 +173,8 @@ func (d *download) hear(now Time, s *source, note Note) {
 func (d *download) changed(now Time, gained bool) {
 	if gained {
 		d.movedAt = now
+		d.borders[sameRegion].backlog--
+		d.borders[far].backlog--
 	} else {
 		d.refresh()
 	}
@@ -219,6 +221,7 @@ func (n *Node) review(now Time) {
 		}
 		d.refresh()
 		d.linesStale()
+		d.countBacklogs()
 	}
 	if resumed {
 		n.replan(now)

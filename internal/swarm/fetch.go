@@ -104,14 +104,14 @@ func (n *Node) settle(p *Peer) ask {
 	p.asks = p.asks[:copy(p.asks, p.asks[1:])]
 	p.askedBytes -= int(a.bytes)
 	if !a.late {
-		n.release(a)
+		n.release(p, a)
 	}
 	return a
 }
 
 // release lets others be asked for the piece.
-func (n *Node) release(a ask) {
-	n.pace.askedBytes -= int(a.bytes)
+func (n *Node) release(p *Peer, a ask) {
+	n.pace.askedBytes[p.tier] -= int(a.bytes)
 	if a.piece == Manifest {
 		a.download.askedManifest = false
 	} else {
@@ -131,7 +131,7 @@ func (n *Node) chase(now Time, p *Peer) {
 			return
 		}
 		a.late = true
-		n.release(*a)
+		n.release(p, *a)
 		n.pace.overdue(now, p, *a)
 	}
 }
@@ -229,7 +229,7 @@ func (n *Node) expect(p *Peer, a ask) {
 	a.received = n.pace.received
 	p.asks = append(p.asks, a)
 	p.askedBytes += int(a.bytes)
-	n.pace.askedBytes += int(a.bytes)
+	n.pace.askedBytes[p.tier] += int(a.bytes)
 	n.intake.spend(a.at, int(a.bytes))
 	p.wan.spend(a.at, int(a.bytes))
 }

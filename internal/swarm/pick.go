@@ -80,9 +80,10 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 // myTurn narrows an offer from beyond a border to the pieces that this node may import, and has the best seat for.
 func (n *Node) myTurn(now Time, d *download, beyond tier, offer Span) (mine uint64, score int) {
 	line, moment, bestSeat := &d.borders[beyond], n.pace.moment(beyond), uint8(math.MaxUint8)
+	short := n.isStore() || line.backlog < n.lead(d, beyond)/2
 	for lane := range lanes {
 		due := offer.Bits & laneBits(lane)
-		if due == 0 || line.seat[lane] > bestSeat {
+		if due == 0 || line.seat[lane] > bestSeat || line.turn[lane] > 0 && !short {
 			continue
 		}
 		if turn := min(line.turn[lane], lanes); turn > 0 {

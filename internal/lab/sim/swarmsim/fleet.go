@@ -1,0 +1,139 @@
+// Package swarmsim runs package swarm's own deciding code over a model of a scenario's links, in virtual time. The same
+// calls give the same run.
+//
+// Links are queues that drain at their rate, and connections are a sketch of TCP. Nothing is charged for the CPU or the
+// disk but a fixed moment for each piece, and connections are made in no time.
+package swarmsim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/swarm"
+)
+
+// tendEvery is how often a machine calls the neighbours that it is not connected to.
+const tendEvery = 500 * time.Millisecond
+
+// A Fleet is the hosts and stores of a scenario, and the network between them.
+type Fleet struct {
+	*Clock
+	Hosts, Stores []*Machine
+	// SegmentBytes is the most that crosses a link as one event. Set it before any time passes.
+	SegmentBytes int
+	// OnWhole, if set, is called when a machine has gained the last piece of a build.
+	OnWhole func(*Machine, *Build)
+
+	spec     *scenario.Fleet
+	machines map[string]*Machine
+	builds   map[string]*Build
+	uplinks  map[[2]string]*duplex // by region and rack
+	wan      map[[2]string]*wire   // by the regions from and to
+}
+
+type duplex struct{ out, in *wire }
+
+func newDuplex(mbit float64) *duplex {
+	return &duplex{newWire(mbit, hopDelay), newWire(mbit, hopDelay)}
+}
+
+// New builds the fleet, with its stores connected to each other and its hosts in no service.
+func New(clock *Clock, spec *scenario.Fleet) *Fleet {
+	f := &Fleet{
+		Clock: clock, SegmentBytes: 32 << 10, spec: spec, machines: map[string]*Machine{}, builds: map[string]*Build{},
+		uplinks: map[[2]string]*duplex{}, wan: map[[2]string]*wire{},
+	}
+	for _, n := range spec.Nodes() {
+		if n.Role == scenario.Host || n.Role == scenario.Store {
+			f.Add(n)
+		}
+	}
+	return f
+}
+
+// Add starts a new, empty host or store.
+func (f *Fleet) Add(n scenario.Node) *Machine {
+	m := &Machine{fleet: f, Node: &api.Node{Name: n.Name, Region: n.Region}, copies: map[string]*copyOf{}}
+	if n.Role == scenario.Store {
+		m.Node.Role, m.link = api.Role_ROLE_STORE, newDuplex(f.spec.StoreMbit)
+		f.Stores = append(f.Stores, m)
+	} else {
+		region, rack := f.spec.Region(n.Region), [2]string{n.Region, n.RackName()}
+		if f.uplinks[rack] == nil {
+			f.uplinks[rack] = newDuplex(region.RackUplinkMbit)
+		}
+		m.Node.Role, m.Node.Rack, m.link, m.uplink = api.Role_ROLE_HOST, n.RackName(), newDuplex(region.HostMbit), f.uplinks[rack]
+		f.Hosts = append(f.Hosts, m)
+	}
+	f.machines[n.Name] = m
+	m.Start()
+	return m
+}
+
+// Machine returns the host or store of that name, or nil.
+func (f *Fleet) Machine(name string) *Machine { return f.machines[name] }
+
+// Arrange gives the hosts their places in a service, as relays do.
+func (f *Fleet) Arrange(service string, hosts []*Machine) {
+	layout := swarm.NewLayout(service, nodesOf(hosts), nodesOf(f.Stores))
+	for _, h := range hosts {
+		h.SetNeighbourhood(layout.Neighbourhood(h.Node.Name))
+	}
+}
+
+// Cut stops or restores what one region sends to another.
+func (f *Fleet) Cut(from, to string, cut bool) { f.wanWire(from, to).cut = cut }
+
+// WANBytes is all that has passed between regions.
+func (f *Fleet) WANBytes() (sum int64) {
+	for _, w := range f.wan {
+		sum += w.carried
+	}
+	return sum
+}
+
+// BytesBetween is all that one region has sent to another.
+func (f *Fleet) BytesBetween(from, to string) int64 { return f.wanWire(from, to).carried }
+
+// RackBytes is all that has entered each rack.
+func (f *Fleet) RackBytes() (each []int64) {
+	for _, rack := range slices.SortedFunc(maps.Keys(f.uplinks), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
+		each = append(each, f.uplinks[rack].in.carried)
+	}
+	return each
+}
+
+func (f *Fleet) wanWire(from, to string) *wire {
+	key := [2]string{from, to}
+	if f.wan[key] == nil {
+		link := f.spec.Link(from, to)
+		f.wan[key] = newWire(link.Mbit, time.Duration(link.RTTMs/2*float64(time.Millisecond)))
+		f.wan[key].loss = link.LossPercent / 100
+	}
+	return f.wan[key]
+}
+
+func (f *Fleet) stream(from, to *Machine) *stream {
+	path := []*wire{from.link.out}
+	if from.uplink != to.uplink && from.uplink != nil {
+		path = append(path, from.uplink.out)
+	}
+	if from.Node.Region != to.Node.Region {
+		path = append(path, f.wanWire(from.Node.Region, to.Node.Region))
+	}
+	if from.uplink != to.uplink && to.uplink != nil {
+		path = append(path, to.uplink.in)
+	}
+	return newStream(f.Clock, append(path, to.link.in), f.SegmentBytes)
+}
+
+func nodesOf(machines []*Machine) []*api.Node {
+	nodes := make([]*api.Node, len(machines))
+	for i, m := range machines {
+		nodes[i] = m.Node
+	}
+	return nodes
+}

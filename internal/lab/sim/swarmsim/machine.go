@@ -1,0 +1,293 @@
+package swarmsim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/swarm"
+)
+
+// storeTime is how long a piece takes to be checked and written.
+const storeTime = 300 * time.Microsecond
+
+// A Build has no bytes, only sizes.
+type Build struct {
+	ID, Base           string
+	Pieces, ChunkBytes int
+	// DeltaBytes, if set, is the size of each piece for a machine that holds Base.
+	DeltaBytes func(piece int) int
+}
+
+// Bytes is the build's plain size.
+func (b *Build) Bytes() int64 { return int64(b.Pieces) * int64(b.ChunkBytes) }
+
+// A Machine is a host or a store. It stands where package transfer does in the product.
+type Machine struct {
+	Node *api.Node
+	// Lies makes every piece that it sends wrong.
+	Lies bool
+
+	fleet        *Fleet
+	link, uplink *duplex
+	copies       map[string]*copyOf // its disk
+
+	core    *swarm.Node // nil while it is dead
+	links   []*link
+	alarmAt swarm.Time
+	frozen  bool
+	backlog []func() // what came while it was frozen
+}
+
+type copyOf struct {
+	have    []bool
+	lacks   int
+	wholeAt time.Duration
+}
+
+// A link is one end of the pair of connections between two machines.
+type link struct {
+	owner         *Machine
+	peer          *swarm.Peer // nil once this end knows that it is closed
+	other         *link
+	control, data *stream
+}
+
+// Start runs the machine on whatever its disk holds. It has forgotten its places and its wants.
+func (m *Machine) Start() {
+	core := swarm.NewNode(m.Node)
+	m.core, m.alarmAt = core, swarm.Never
+	for _, id := range slices.Sorted(maps.Keys(m.copies)) {
+		m.open(m.fleet.builds[id])
+	}
+	var tend func()
+	tend = func() {
+		if m.core == core {
+			m.do(m.callNeighbours)
+			m.fleet.After(tendEvery, tend)
+		}
+	}
+	m.fleet.After(0, tend)
+}
+
+// Kill ends the process. Its peers soon find their connections closed.
+func (m *Machine) Kill() {
+	for _, l := range m.links {
+		l.peer = nil
+		l.data.unsent = nil
+		l.control.send(1, func() { l.other.do(l.other.close) })
+	}
+	m.core, m.links, m.frozen, m.backlog = nil, nil, false, nil
+}
+
+// Wipe empties the disk of a machine that is dead.
+func (m *Machine) Wipe() { clear(m.copies) }
+
+// Freeze stops or resumes the process. Its connections stay open.
+func (m *Machine) Freeze(frozen bool) {
+	backlog := m.backlog
+	m.frozen, m.backlog = frozen, nil
+	for _, event := range backlog {
+		m.do(event)
+	}
+}
+
+// SetRate changes the speed of the machine's link.
+func (m *Machine) SetRate(mbit float64) { m.link.in.rate, m.link.out.rate = mbit*1e6/8, mbit*1e6/8 }
+
+// Traffic is the bytes that have crossed the machine's link.
+func (m *Machine) Traffic() (in, out int64) { return m.link.in.carried, m.link.out.carried }
+
+// LongestWait is the worst queue that a packet has met on the machine's link.
+func (m *Machine) LongestWait() time.Duration { return max(m.link.in.longest, m.link.out.longest) }
+
+// SetNeighbourhood is as in package transfer.
+func (m *Machine) SetNeighbourhood(place *api.Neighbourhood) {
+	m.do(func() { m.core.SetNeighbourhood(m.fleet.now, place) })
+}
+
+// SetLimits is as in package transfer, but uploads are not throttled.
+func (m *Machine) SetLimits(limits *api.Limits) {
+	m.do(func() { m.core.SetLimits(m.fleet.now, limits) })
+}
+
+// Want is as in package transfer.
+func (m *Machine) Want(service string, builds ...*Build) {
+	var stages []*api.Stage
+	for _, b := range builds {
+		m.fleet.builds[b.ID] = b
+		stages = append(stages, &api.Stage{Build: b.ID, SizeBytes: b.Bytes(), Base: b.Base})
+	}
+	m.do(func() { m.core.Want(m.fleet.now, service, stages) })
+}
+
+// Put stores the pieces from first up to end, as an upload does.
+func (m *Machine) Put(b *Build, first, end int) {
+	m.fleet.builds[b.ID] = b
+	m.do(func() {
+		if m.copies[b.ID] == nil {
+			m.open(b)
+		}
+		for piece := first; piece < end; piece++ {
+			m.set(b, piece, true)
+		}
+	})
+}
+
+// Damage drops a piece, as the depot does on finding it changed.
+func (m *Machine) Damage(b *Build, piece int) { m.do(func() { m.set(b, piece, false) }) }
+
+// Lacks is how many of the build's pieces are not on the disk.
+func (m *Machine) Lacks(b *Build) int {
+	if c := m.copies[b.ID]; c != nil {
+		return c.lacks
+	}
+	return b.Pieces
+}
+
+// WholeAt is when the machine gained the build's last piece, if it has them all.
+func (m *Machine) WholeAt(b *Build) (time.Duration, bool) {
+	if m.Lacks(b) > 0 {
+		return 0, false
+	}
+	return m.copies[b.ID].wholeAt, true
+}
+
+// do makes a change if the machine runs, and carries out what its core then decides.
+func (m *Machine) do(change func()) {
+	if m.frozen {
+		m.backlog = append(m.backlog, change)
+	}
+	if m.core == nil || m.frozen {
+		return
+	}
+	change()
+	now := m.fleet.now
+	effects := m.core.Step(now)
+	for _, s := range effects.Sends {
+		s.To.Link.(*link).sendNotes(slices.Clone(s.Notes))
+	}
+	for _, u := range effects.Uploads {
+		u.To.Link.(*link).answer(u)
+	}
+	if at := effects.Wake; at < m.alarmAt {
+		m.alarmAt = at
+		m.fleet.After(at-now, func() {
+			if m.alarmAt == at {
+				m.do(func() { m.alarmAt = swarm.Never })
+			}
+		})
+	}
+}
+
+func (m *Machine) callNeighbours() {
+	f := m.fleet
+	m.core.SetStores(nodesOf(f.Stores))
+	for _, neighbour := range m.core.Neighbours() {
+		o := f.machines[neighbour.Name]
+		if o.core == nil || o.frozen || m.isLinkedTo(o) || o.isLinkedTo(m) {
+			continue
+		}
+		near := &link{owner: m, control: f.stream(m, o), data: f.stream(m, o)}
+		near.other = &link{owner: o, control: f.stream(o, m), data: f.stream(o, m), other: near}
+		near.open()
+		o.do(near.other.open)
+	}
+}
+
+func (m *Machine) isLinkedTo(o *Machine) bool {
+	return slices.ContainsFunc(m.links, func(l *link) bool { return l.other.owner == o })
+}
+
+func (m *Machine) open(b *Build) {
+	if m.copies[b.ID] == nil {
+		m.copies[b.ID] = &copyOf{have: make([]bool, b.Pieces), lacks: b.Pieces}
+	}
+	base := ""
+	if c := m.copies[b.Base]; c != nil && c.lacks == 0 {
+		base = b.Base
+	}
+	m.core.Described(m.fleet.now, b.ID, b.Pieces, b.ChunkBytes)
+	m.core.Opened(m.fleet.now, b.ID, base, m.copies[b.ID].have)
+}
+
+func (m *Machine) set(b *Build, piece int, held bool) {
+	c := m.copies[b.ID]
+	if c.have[piece] == held {
+		return
+	}
+	c.have[piece] = held
+	m.core.Holds(m.fleet.now, b.ID, piece, held)
+	if !held {
+		c.lacks++
+	} else if c.lacks--; c.lacks == 0 {
+		c.wholeAt = m.fleet.now
+		if m.fleet.OnWhole != nil {
+			m.fleet.After(0, func() { m.fleet.OnWhole(m, b) })
+		}
+	}
+}
+
+func (l *link) open() {
+	l.peer = l.owner.core.Connected(l.owner.fleet.now, l.other.owner.Node)
+	l.peer.Link = l
+	l.peer.Measured(l.control.roundTrip)
+	l.owner.links = append(l.owner.links, l)
+}
+
+func (l *link) close() {
+	l.owner.core.Disconnected(l.owner.fleet.now, l.peer)
+	l.owner.links = slices.DeleteFunc(l.owner.links, func(o *link) bool { return o == l })
+	l.peer = nil
+}
+
+// do is the owner's do, for as long as the link is open.
+func (l *link) do(change func()) {
+	l.owner.do(func() {
+		if l.peer != nil {
+			change()
+		}
+	})
+}
+
+func (l *link) sendNotes(notes []swarm.Note) {
+	to := l.other
+	l.control.send(len(notes)*swarm.NoteBytes, func() {
+		to.do(func() {
+			for _, note := range notes {
+				if err := to.owner.core.Receive(to.owner.fleet.now, to.peer, note); err != nil {
+					panic("swarmsim: " + l.owner.Node.Name + " broke the protocol: " + err.Error())
+				}
+			}
+		})
+	})
+}
+
+func (l *link) answer(u swarm.Upload) {
+	m, to := l.owner, l.other
+	b, c := m.fleet.builds[u.Build], m.copies[u.Build]
+	outcome, bytes := swarm.Stored, 0
+	switch {
+	case c == nil || u.Piece != swarm.Manifest && !c.have[u.Piece]:
+		outcome = swarm.Refused
+	case u.Piece == swarm.Manifest:
+		bytes = 32 * b.Pieces
+	case u.Base != "" && b.DeltaBytes != nil && m.copies[u.Base] != nil:
+		bytes = b.DeltaBytes(u.Piece)
+	default:
+		bytes = b.ChunkBytes
+	}
+	if m.Lies && outcome == swarm.Stored {
+		outcome = swarm.Wrong
+	}
+	arrive := func() {
+		if outcome == swarm.Stored && u.Piece == swarm.Manifest {
+			to.owner.open(b)
+		} else if outcome == swarm.Stored {
+			to.owner.set(b, u.Piece, true)
+		}
+		to.owner.core.Answered(m.fleet.now, to.peer, outcome, bytes)
+	}
+	l.data.send(4+bytes, func() { m.fleet.After(storeTime, func() { to.do(arrive) }) })
+}
