@@ -21,6 +21,9 @@ const (
 
 const hostsPerRelay = 8000
 
+// FirstStore is the store beside which the builders and whoever ships sit.
+const FirstStore = "store-0"
+
 // A Node is one machine.
 type Node struct {
 	Name   string `json:"name"`

@@ -1,0 +1,201 @@
+// Package machine makes one computer behave as many. A Machine is a node's processes under a small init of their own,
+// so that they can be frozen, killed and measured together, and none outlives the lab.
+package machine
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// A Config describes a machine.
+type Config struct {
+	// Command is the main process. Env is added to the lab's own environment.
+	Command []string
+	Env     []string
+	Log     *os.File
+	// Within starts a process inside the machine's network.
+	Within func(func() error) error
+	// Exited, if set, hears of the main process ending by itself.
+	Exited func(status string)
+}
+
+// A Machine is safe for concurrent use.
+type Machine struct {
+	init   *exec.Cmd
+	orders io.WriteCloser
+	binary os.FileInfo
+
+	starting sync.Mutex
+	started  chan struct{}
+
+	mu           sync.Mutex
+	main         int // 0 while there is none
+	cpu          map[life]time.Duration
+	peakRSSBytes int64
+}
+
+// Boot starts a machine's init, but not yet its main process.
+func Boot(c Config) (*Machine, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{started: make(chan struct{}, 1), cpu: map[life]time.Duration{}}
+	if m.binary, err = os.Stat(c.Command[0]); err != nil {
+		return nil, err
+	}
+	m.init = exec.Command(self, append([]string{InitCommand}, c.Command...)...)
+	m.init.Env, m.init.Stderr = append(os.Environ(), c.Env...), c.Log
+	// A Ctrl-C is for the lab, which ends its machines in its own time.
+	m.init.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if m.orders, err = m.init.StdinPipe(); err != nil {
+		return nil, err
+	}
+	news, err := m.init.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Within(m.init.Start); err != nil {
+		return nil, err
+	}
+	go m.listen(news, c.Exited)
+	return m, nil
+}
+
+func (m *Machine) listen(news io.Reader, exited func(string)) {
+	defer close(m.started)
+	for lines := bufio.NewScanner(news); lines.Scan(); {
+		number, status, ended := strings.Cut(lines.Text(), " ")
+		pid, _ := strconv.Atoi(number)
+		m.mu.Lock()
+		switch {
+		case !ended:
+			m.main = pid
+			m.started <- struct{}{}
+		case m.main == pid:
+			m.main = 0
+			if exited != nil {
+				go exited(status)
+			}
+		}
+		m.mu.Unlock()
+	}
+}
+
+// Start starts the main process, unless it is running.
+func (m *Machine) Start() error {
+	m.starting.Lock()
+	defer m.starting.Unlock()
+	if len(m.PIDs(Main)) > 0 {
+		return nil
+	}
+	fmt.Fprintln(m.orders)
+	if _, ok := <-m.started; !ok {
+		return errors.New("its init has ended: see its log")
+	}
+	return nil
+}
+
+// A Scope is some of a machine's processes.
+type Scope bool
+
+const (
+	Everything Scope = false
+	Main       Scope = true
+)
+
+// PIDs lists the processes of a scope, parents first.
+func (m *Machine) PIDs(s Scope) []int {
+	if s == Everything {
+		return descendants(m.init.Process.Pid)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.main == 0 {
+		return nil
+	}
+	return []int{m.main}
+}
+
+// InitPID is the process that all the others descend from.
+func (m *Machine) InitPID() int { return m.init.Process.Pid }
+
+// Freeze stops processes where they are.
+func (m *Machine) Freeze(s Scope) { freeze(func() []int { return m.PIDs(s) }) }
+
+// Thaw lets them go on, except for the main process if it is to stay frozen.
+func (m *Machine) Thaw(exceptMain bool) {
+	main := m.PIDs(Main)
+	for _, pid := range m.PIDs(Everything) {
+		if !exceptMain || len(main) == 0 || pid != main[0] {
+			syscall.Kill(pid, syscall.SIGCONT)
+		}
+	}
+}
+
+// Kill ends processes at once, and waits until they are gone. They are frozen first, so none sees another die.
+func (m *Machine) Kill(s Scope) error {
+	m.Freeze(s)
+	m.Usage()
+	m.mu.Lock()
+	main := m.main
+	m.main = 0
+	m.mu.Unlock()
+	return kill(func() (pids []int) {
+		for _, pid := range m.PIDs(Everything) {
+			if s == Everything || pid == main {
+				pids = append(pids, pid)
+			}
+		}
+		return pids
+	})
+}
+
+// Usage is what a machine has used since it was booted.
+type Usage struct {
+	// CPU is user and system time of the processes that run the main process's binary, and so not that of the programs
+	// and build commands that they start.
+	CPU time.Duration
+	// PeakRSSBytes is that of the main process.
+	PeakRSSBytes int64
+}
+
+// Usage looks at the living processes, and remembers them for when they are gone.
+func (m *Machine) Usage() (u Usage) {
+	pids := m.PIDs(Everything)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, pid := range pids {
+		binary, err := os.Stat(fmt.Sprintf("/proc/%d/exe", pid))
+		if err != nil || !os.SameFile(binary, m.binary) {
+			continue
+		}
+		if s, ok := readStat(pid); ok {
+			m.cpu[s.life] = s.cpu
+		}
+	}
+	m.peakRSSBytes = max(m.peakRSSBytes, peakRSSBytes(m.main))
+	for _, cpu := range m.cpu {
+		u.CPU += cpu
+	}
+	u.PeakRSSBytes = m.peakRSSBytes
+	return u
+}
+
+// Close ends everything on the machine.
+func (m *Machine) Close() {
+	m.mu.Lock()
+	m.main = 0
+	m.mu.Unlock()
+	m.orders.Close()
+	m.init.Wait()
+}

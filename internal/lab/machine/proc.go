@@ -1,0 +1,102 @@
+package machine
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	tick = 10 * time.Millisecond
+	// A process that waits for a disk takes no signal until it is served.
+	freezeWait = 200 * time.Millisecond
+	killWait   = 2 * time.Minute
+)
+
+// descendants lists all that is under a process, parents first.
+func descendants(root int) []int {
+	found := []int{root}
+	for i := 0; i < len(found); i++ {
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", found[i]))
+		for _, thread := range threads {
+			children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", found[i], thread.Name()))
+			for child := range strings.FieldsSeq(string(children)) {
+				if pid, err := strconv.Atoi(child); err == nil {
+					found = append(found, pid)
+				}
+			}
+		}
+	}
+	return found[1:]
+}
+
+// freeze goes on until a look finds nobody running, since a process can fork before its signal arrives.
+func freeze(list func() []int) {
+	for began := time.Now(); time.Since(began) < freezeWait; time.Sleep(200 * time.Microsecond) {
+		running := slices.DeleteFunc(list(), func(pid int) bool {
+			s, ok := readStat(pid)
+			return !ok || s.state == "T" || s.state == "Z"
+		})
+		if len(running) == 0 {
+			return
+		}
+		for _, pid := range running {
+			syscall.Kill(pid, syscall.SIGSTOP)
+		}
+	}
+}
+
+func kill(list func() []int) error {
+	for began := time.Now(); ; time.Sleep(2 * time.Millisecond) {
+		pids := list()
+		if len(pids) == 0 {
+			return nil
+		}
+		if time.Since(began) > killWait {
+			return fmt.Errorf("processes %v are still there %v after SIGKILL", pids, killWait)
+		}
+		for _, pid := range pids {
+			syscall.Kill(pid, syscall.SIGKILL)
+		}
+	}
+}
+
+// A life names a process even after its PID is used again.
+type life struct {
+	pid   int
+	began string
+}
+
+type stat struct {
+	life  life
+	state string
+	cpu   time.Duration
+}
+
+func readStat(pid int) (s stat, ok bool) {
+	// These are the positions after the name, which may hold anything.
+	const state, user, system, began = 0, 11, 12, 19
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:]))
+	if len(fields) <= began {
+		return s, false
+	}
+	s = stat{life: life{pid, fields[began]}, state: fields[state]}
+	for _, field := range []int{user, system} {
+		ticks, _ := strconv.ParseInt(fields[field], 10, 64)
+		s.cpu += time.Duration(ticks) * tick
+	}
+	return s, true
+}
+
+func peakRSSBytes(pid int) int64 {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	var kib int64
+	fmt.Sscan(rest, &kib)
+	return kib << 10
+}

@@ -1,0 +1,180 @@
+package program
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+const (
+	payloadFile = "payload"
+	cardFile    = "program.json"
+	// Command starts a build, in its folder.
+	Command = "./server"
+	script  = "#!/bin/sh\nexec \"$" + EnvLab + "\" serve \"${0%/*}\"\n"
+
+	// A build starts from the last checkpoint, so that the thousandth commit costs no more than the tenth.
+	checkpointEvery = 8
+	checkpointsKept = 4
+
+	sampleCount = 64
+	sampleBytes = 4096
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A card is what a build knows about itself.
+type card struct {
+	ID        string             `json:"id"`
+	Behaviour scenario.Behaviour `json:"behaviour"`
+	Hosts     []string           `json:"hosts,omitempty"`
+	SizeBytes int64              `json:"size_bytes"`
+	WholeCRC  uint32             `json:"whole_crc"`
+	SampleCRC uint32             `json:"sample_crc"`
+}
+
+// Make writes the build into dir, and returns the size of its payload. The cache is a folder that builders may share.
+// It saves time, and changes no byte.
+func (r Recipe) Make(dir, cache string) (sizeBytes int64, err error) {
+	if err := errors.Join(os.MkdirAll(dir, 0o755), os.MkdirAll(cache, 0o755)); err != nil {
+		return 0, err
+	}
+	file, err := os.Create(filepath.Join(dir, payloadFile))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	whole := crc32.New(castagnoli)
+	c := card{ID: r.ID(), Behaviour: r.Behaviour, Hosts: r.Hosts}
+	if c.SizeBytes, err = r.Payload.write(io.MultiWriter(file, whole), cache); err != nil {
+		return 0, fmt.Errorf("making a payload: %w", err)
+	}
+	c.WholeCRC = whole.Sum32()
+	if c.SampleCRC, err = sample(file, c.SizeBytes); err != nil {
+		return 0, err
+	}
+	text, _ := json.Marshal(c)
+	return c.SizeBytes, errors.Join(
+		os.WriteFile(filepath.Join(dir, cardFile), text, 0o644),
+		os.WriteFile(filepath.Join(dir, Command), []byte(script), 0o755))
+}
+
+// write writes the payload, by way of its last checkpoint.
+func (p Payload) write(w io.Writer, cache string) (int64, error) {
+	edits := p.edits()
+	done := max(len(edits)-1, 0) / checkpointEvery * checkpointEvery
+	stream, size := io.Reader(io.LimitReader(newNoise(p.Key, 0), p.SizeBytes)), p.SizeBytes
+	if done > 0 || p.Path != "" {
+		file, err := p.open(done, cache)
+		if err != nil {
+			return 0, err
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		if err != nil {
+			return 0, err
+		}
+		stream, size = file, info.Size()
+	}
+	for n := done; n < len(edits); n++ {
+		stream, size = p.edit(n+1, edits[n], stream, size)
+	}
+	// The wrapping keeps io.Copy to large blocks.
+	return io.CopyBuffer(struct{ io.Writer }{w}, struct{ io.Reader }{stream}, make([]byte, blockBytes))
+}
+
+// open returns the payload as it is after some edits, from the cache if it can.
+func (p Payload) open(edits int, cache string) (*os.File, error) {
+	if edits == 0 {
+		return os.Open(p.Path)
+	}
+	path := func(edits int) string { return filepath.Join(cache, digest(p.after(edits))) }
+	if file, err := os.Open(path(edits)); err == nil {
+		return file, nil
+	}
+	file, err := os.CreateTemp(cache, "part")
+	if err != nil {
+		return nil, err
+	}
+	if _, err = p.after(edits).write(file, cache); err == nil {
+		err = os.Rename(file.Name(), path(edits))
+	}
+	if err != nil {
+		file.Close()
+		os.Remove(file.Name())
+		return nil, err
+	}
+	if old := edits - checkpointsKept*checkpointEvery; old > 0 {
+		os.Remove(path(old))
+	}
+	_, err = file.Seek(0, io.SeekStart)
+	return file, err
+}
+
+// sample sums blocks from all over a file, the first and the last among them.
+func sample(file *os.File, size int64) (sum uint32, err error) {
+	block := make([]byte, min(size, sampleBytes))
+	for i := range int64(sampleCount) {
+		if _, err := file.ReadAt(block, (size-int64(len(block)))*i/(sampleCount-1)); err != nil {
+			return 0, err
+		}
+		sum = crc32.Update(sum, castagnoli, block)
+	}
+	return sum, nil
+}
+
+// check compares an open payload with the card: all of it, or its size and a sample.
+func (c *card) check(file *os.File, whole bool) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() != c.SizeBytes {
+		return fmt.Errorf("it has %d bytes, not %d", info.Size(), c.SizeBytes)
+	}
+	got, want := uint32(0), c.SampleCRC
+	if whole {
+		sum := crc32.New(castagnoli)
+		_, err = io.CopyBuffer(sum, io.NewSectionReader(file, 0, c.SizeBytes), make([]byte, blockBytes))
+		got, want = sum.Sum32(), c.WholeCRC
+	} else {
+		got, err = sample(file, c.SizeBytes)
+	}
+	if err == nil && got != want {
+		err = fmt.Errorf("its checksum is %08x, not %08x", got, want)
+	}
+	return err
+}
+
+// A Source is the one file of a service's repository.
+type Source struct {
+	Recipe Recipe `json:"recipe"`
+	// Takes is how long the build lasts at least.
+	Takes scenario.Seconds `json:"takes_s"`
+}
+
+// Build is a service's build command: it makes the program of a source file in dir.
+func Build(sourcePath, dir, cache string) error {
+	began := time.Now()
+	text, err := os.ReadFile(sourcePath)
+	if err != nil {
+		return err
+	}
+	var source Source
+	if err := json.Unmarshal(text, &source); err != nil {
+		return fmt.Errorf("%s: %w", sourcePath, err)
+	}
+	defer func() { time.Sleep(source.Takes.Duration() - time.Since(began)) }()
+	if source.Recipe.Behaviour.Kind == scenario.BuildFails {
+		return fmt.Errorf("%s: this commit does not compile, as the scenario says", sourcePath)
+	}
+	_, err = source.Recipe.Make(dir, cache)
+	return err
+}

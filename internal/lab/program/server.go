@@ -1,0 +1,222 @@
+package program
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+// What a service must put in the server's environment.
+const (
+	// EnvLab is the path of the lab's binary.
+	EnvLab = "LAB_BINARY"
+	// EnvLog is a file, on no host's disk, to which the server appends history.Process events.
+	EnvLog = "LAB_PROCESS_LOG"
+	// EnvCheck is "whole" to have every byte of the payload checked at each start, and not a sample.
+	EnvCheck = "LAB_CHECK"
+)
+
+// The server's paths. Any other answers with the headers below.
+const (
+	HealthPath = "/healthz"
+	// CheckPath checks every byte of the payload.
+	CheckPath = "/check"
+
+	ProgramHeader = "Lab-Program"
+	BuildHeader   = "Lab-Build"
+	PIDHeader     = "Lab-Pid"
+)
+
+// firstListenFD is where systemd's protocol puts the first socket.
+const firstListenFD = 3
+
+// ErrCrashed ends a server whose behaviour is to crash.
+var ErrCrashed = errors.New("crashing, as the scenario says")
+
+type server struct {
+	card
+	payload *os.File
+	self    history.Process
+	sick    atomic.Bool
+}
+
+// Serve runs the build in dir, on $PORT or on the socket that it inherits, until it is told to stop.
+func Serve(dir string) error {
+	started := clock.Boot()
+	term := make(chan os.Signal, 1)
+	signal.Notify(term, syscall.SIGTERM)
+	s := load(dir, started)
+
+	b := s.Behaviour
+	if !Applies(b, s.Hosts, s.self.Host, os.Getenv("FLEETWAVE_REGION")) {
+		b = scenario.Behaviour{Kind: scenario.Healthy}
+	}
+	var ready, turn <-chan time.Time
+	switch b.Kind {
+	case scenario.CrashOnStart:
+		turn = time.After(b.Start.Duration())
+	case scenario.NeverReady:
+	default:
+		ready = time.After(b.Start.Duration())
+	}
+
+	stop := func() error { return nil }
+	for {
+		select {
+		case <-ready:
+			var err error
+			if stop, err = s.listen(); err != nil {
+				return err
+			}
+			if b.Kind == scenario.CrashAfter || b.Kind == scenario.UnhealthyAfter {
+				turn = time.After(b.S.Duration())
+			}
+		case <-turn:
+			if b.Kind != scenario.UnhealthyAfter {
+				s.log(clock.Boot(), history.Crashed, nil)
+				return ErrCrashed
+			}
+			s.log(clock.Boot(), history.Unhealthy, nil)
+			s.sick.Store(true)
+		case <-term:
+			s.log(clock.Boot(), history.Terminated, nil)
+			if b.Kind != scenario.IgnoresSigterm {
+				return stop()
+			}
+		}
+	}
+}
+
+// load reads the build and logs its start. A damaged build runs on, as a real one might, and says so in the log.
+func load(dir string, started time.Duration) *server {
+	s := &server{self: history.Process{
+		Host:    os.Getenv("FLEETWAVE_HOST"),
+		Service: os.Getenv("FLEETWAVE_SERVICE"),
+		Build:   os.Getenv("FLEETWAVE_BUILD"),
+		PID:     os.Getpid(),
+		Forked:  forked(),
+	}}
+	text, err := os.ReadFile(filepath.Join(dir, cardFile))
+	if err == nil {
+		err = json.Unmarshal(text, &s.card)
+	}
+	s.self.Program = s.ID
+	s.log(started, history.Started, nil)
+	if err == nil {
+		// It stays open, so that a later check reads the very file that was started.
+		s.payload, err = os.Open(filepath.Join(dir, payloadFile))
+	}
+	if err == nil {
+		err = s.check(s.payload, os.Getenv(EnvCheck) == "whole")
+	}
+	if err != nil {
+		s.log(clock.Boot(), history.BadPayload, err)
+	}
+	return s
+}
+
+// forked is when the kernel made this process, on the boot clock.
+func forked() time.Duration {
+	const tick, startTimeField = 10 * time.Millisecond, 19
+	stat, _ := os.ReadFile("/proc/self/stat")
+	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
+	if len(fields) <= startTimeField {
+		return 0
+	}
+	ticks, _ := strconv.ParseInt(fields[startTimeField], 10, 64)
+	return time.Duration(ticks) * tick
+}
+
+func (s *server) log(at time.Duration, what string, detail error) {
+	p := s.self
+	p.What = what
+	if detail != nil {
+		p.Detail = detail.Error()
+	}
+	line, _ := json.Marshal(history.Event{At: at, Process: &p})
+	file, err := os.OpenFile(os.Getenv(EnvLog), os.O_WRONLY|os.O_APPEND, 0)
+	if err == nil {
+		_, err = file.Write(append(line, '\n'))
+		file.Close()
+	}
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "cannot log %s: %v\n", line, err)
+	}
+}
+
+// listen starts serving. Its stop function answers every connection that has been accepted: http.Server.Shutdown would
+// drop one whose request has not been read yet, and the failure would be blamed on the switch.
+func (s *server) listen() (stop func() error, err error) {
+	var l net.Listener
+	if os.Getenv("LISTEN_FDS") != "" {
+		socket := os.NewFile(firstListenFD, "inherited socket")
+		defer socket.Close()
+		l, err = net.FileListener(socket)
+	} else {
+		l, err = net.Listen("tcp4", "127.0.0.1:"+os.Getenv("PORT"))
+	}
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	busy := map[net.Conn]bool{}
+	web := &http.Server{Handler: s, ConnState: func(c net.Conn, state http.ConnState) {
+		mu.Lock()
+		defer mu.Unlock()
+		if busy[c] = true; state != http.StateNew && state != http.StateActive {
+			delete(busy, c)
+		}
+	}}
+	s.log(clock.Boot(), history.Ready, nil)
+	served, done := context.WithCancel(context.Background())
+	go func() {
+		defer done()
+		web.Serve(l)
+	}()
+	daemon.SdNotify(false, daemon.SdNotifyReady)
+	return func() error {
+		l.Close()
+		<-served.Done()
+		for ; ; time.Sleep(time.Millisecond) {
+			mu.Lock()
+			n := len(busy)
+			mu.Unlock()
+			if n == 0 {
+				return nil
+			}
+		}
+	}, nil
+}
+
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set(ProgramHeader, s.ID)
+	w.Header().Set(BuildHeader, s.self.Build)
+	w.Header().Set(PIDHeader, strconv.Itoa(s.self.PID))
+	if r.URL.Path == CheckPath {
+		if err := s.check(s.payload, true); err != nil {
+			s.log(clock.Boot(), history.BadPayload, err)
+		}
+	}
+	if s.sick.Load() {
+		w.WriteHeader(http.StatusInternalServerError)
+	}
+	fmt.Fprintln(w, s.ID)
+}
