@@ -53,6 +53,9 @@ type Client struct {
 	// Patience is how long new rounds of attempts are begun. With none, each controller is asked once. Set it before the
 	// first call.
 	Patience time.Duration
+	// Observe, if set, is told of each attempt as it begins, and returns a function that hears how it ended. The error is
+	// for that attempt alone. Set it before the first call.
+	Observe func(to *api.Node, procedure string, request proto.Message) func(response proto.Message, err error)
 
 	id        *identity.Identity // nil while enrolling
 	http      *http.Client
@@ -140,7 +143,7 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 		telling := &failure{code: connect.CodeUnavailable, err: errors.New("the roster names no controller")}
 		for round := 0; ; round++ {
 			for _, to := range c.candidates() {
-				response, f := attempt(ctx, send, request, to, round)
+				response, f := c.observedAttempt(ctx, send, request, to, round)
 				if f == nil {
 					c.favourite.Store(to)
 					return response, nil
@@ -167,6 +170,21 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 			}
 		}
 	}
+}
+
+func (c *Client) observedAttempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyRequest, to *api.Node,
+	round int) (connect.AnyResponse, *failure) {
+	if c.Observe == nil {
+		return attempt(ctx, send, request, to, round)
+	}
+	ended := c.Observe(to, request.Spec().Procedure, request.Any().(proto.Message))
+	response, f := attempt(ctx, send, request, to, round)
+	if f != nil {
+		ended(nil, f.verdict(!f.refused))
+	} else {
+		ended(response.Any().(proto.Message), nil)
+	}
+	return response, f
 }
 
 func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyRequest, to *api.Node, round int) (connect.AnyResponse, *failure) {
