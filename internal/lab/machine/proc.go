@@ -100,3 +100,30 @@ func peakRSSBytes(pid int) int64 {
 	fmt.Sscan(rest, &kib)
 	return kib << 10
 }
+
+// CPU is the user and system time of one living process.
+func CPU(pid int) time.Duration {
+	s, _ := readStat(pid)
+	return s.cpu
+}
+
+// MeterCores returns a function that says what percentage of all the computer's cores has been in use since.
+func MeterCores() (busyPercent func() float64) {
+	read := func() (idle, all float64) {
+		const idleField, waitField, fields = 3, 4, 8
+		text, _ := os.ReadFile("/proc/stat")
+		words := strings.Fields(string(text))
+		for i := 0; i < fields && i+1 < len(words); i++ {
+			ticks, _ := strconv.ParseFloat(words[i+1], 64)
+			if all += ticks; i == idleField || i == waitField {
+				idle += ticks
+			}
+		}
+		return idle, all
+	}
+	idleBefore, allBefore := read()
+	return func() float64 {
+		idle, all := read()
+		return 100 * (1 - (idle-idleBefore)/(all-allBefore))
+	}
+}

@@ -197,7 +197,9 @@ func (n *shaped) segment(r *region, name string, model segment) (s *segment, err
 	return s, errors.Join(s.uplink.far.address(s.gateway), s.uplink.limit(s.uplink.mbit*n.speed))
 }
 
-func (l link) limit(mbit float64) error { return errors.Join(l.onBridge.limit(mbit), l.far.limit(mbit)) }
+func (l link) limit(mbit float64) error {
+	return errors.Join(l.onBridge.limit(mbit), l.far.limit(mbit))
+}
 
 func (p *port) shape(speed float64) error {
 	mbit := p.mbit * speed

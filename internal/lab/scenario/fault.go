@@ -133,3 +133,31 @@ func (t Target) Draw(nodes []Node, now Situation, rng *rand.Rand) []Node {
 func Share(count int, percent float64) int {
 	return min(count, int(math.Ceil(float64(count)*percent/100-1e-9)))
 }
+
+// StopsHost reports whether the fault stops the whole of each node that it strikes, programs and all.
+func (f Fault) StopsHost() bool {
+	switch f.Do {
+	case Kill, Pause:
+		return f.Target.Role != Agent
+	case PowerLoss, Wipe, OldDisk:
+		return true
+	}
+	return false
+}
+
+// CutsOff reports whether the fault, having struck these nodes, puts a host beyond the controllers' reach.
+func (f Fault) CutsOff(fleet *Fleet, struck []string, host Node) bool {
+	if f.Do != Partition {
+		return (f.StopsHost() || f.Do == Kill || f.Do == Pause || f.Do == Isolate) && slices.Contains(struck, host.Name)
+	}
+	side := func(region string) int {
+		return slices.IndexFunc(f.Sides, func(side []string) bool { return slices.Contains(side, region) })
+	}
+	reached := 0
+	for _, region := range fleet.Controllers {
+		if a, b := side(host.Region), side(region); a == b || a < 0 || b < 0 {
+			reached++
+		}
+	}
+	return reached <= len(fleet.Controllers)/2
+}

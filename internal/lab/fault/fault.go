@@ -1,0 +1,189 @@
+// Package fault makes things go wrong in a testbed, puts them right again, and records both. Faults may overlap, also
+// on one node. When a fault strikes is its caller's business.
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+)
+
+// An Injector is safe for concurrent use.
+type Injector struct {
+	bed *testbed.Bed
+
+	mu       sync.Mutex
+	applied  int
+	active   []*Active
+	settings map[setting][]*scenario.Fault
+}
+
+// New returns the injector of a bed, which should have only one.
+func New(bed *testbed.Bed) *Injector {
+	return &Injector{bed: bed, settings: map[setting][]*scenario.Fault{}}
+}
+
+// An Active is a fault that is in place.
+type Active struct {
+	history.Fault
+	// Undo puts it right. Calling it again does nothing more.
+	Undo func() error
+
+	mu    sync.Mutex
+	undos []func() error
+}
+
+// Draw picks the nodes that a fault is to strike now, preferring those that are under no fault yet.
+func (in *Injector) Draw(ctx context.Context, spec scenario.Fault, rng *rand.Rand) ([]scenario.Node, error) {
+	if spec.Do == scenario.Partition || spec.Do == scenario.Join {
+		return nil, nil
+	}
+	now := scenario.Situation{Struck: in.Struck}
+	if spec.Target.Leader != nil {
+		leader, err := in.bed.Leader(ctx)
+		if err != nil {
+			return nil, err
+		}
+		now.Leader = leader.Name
+	}
+	if spec.Target.Busiest {
+		traffic, err := in.bed.Network.Traffic()
+		if err != nil {
+			return nil, fmt.Errorf("finding the busiest: %w", err)
+		}
+		sent := traffic.Since(in.bed.WarmUpTraffic).OutOf
+		now.SentBytes = func(name string) int64 { return sent[name] }
+	}
+	var nodes []scenario.Node
+	for _, n := range in.bed.Nodes() {
+		nodes = append(nodes, n.Node)
+	}
+	return spec.Target.Draw(nodes, now, rng), nil
+}
+
+// Strike puts a fault in place, on all its nodes at once. After an error, nothing is left of it to undo.
+func (in *Injector) Strike(spec scenario.Fault, nodes []scenario.Node) (*Active, error) {
+	in.mu.Lock()
+	in.applied++
+	a := &Active{Fault: history.Fault{ID: in.applied, Began: clock.Boot(), Spec: spec}}
+	in.mu.Unlock()
+	for _, n := range nodes {
+		a.Nodes = append(a.Nodes, n.Name)
+	}
+	a.Undo = sync.OnceValue(func() error { return in.undo(a) })
+	err := in.apply(a)
+
+	in.bed.Recorder.Record(history.Event{Fault: &a.Fault})
+	in.mu.Lock()
+	in.active = append(in.active, a)
+	in.mu.Unlock()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", spec.Do, err), a.Undo())
+	}
+	in.bed.Log.Info("fault", "do", spec.Do, "on", a.where())
+	return a, nil
+}
+
+func (in *Injector) apply(a *Active) error {
+	switch a.Spec.Do {
+	case scenario.Partition:
+		return a.keep(in.bed.Network.Partition(a.Spec.Sides, a.Spec.OneWay))
+	case scenario.Join:
+		joined, err := in.bed.Join(a.Spec.Region, a.Spec.Count)
+		for _, n := range joined {
+			a.Nodes = append(a.Nodes, n.Name)
+		}
+		return err
+	}
+	if len(a.Nodes) == 0 {
+		return errors.New("no node matches its target")
+	}
+	return atOnce(a.Nodes, func(name string) error { return in.strikeNode(a, in.bed.Node(name)) })
+}
+
+func (in *Injector) undo(a *Active) error {
+	undone := a.Fault
+	undone.Began, undone.Undone = clock.Boot(), true
+	err := atOnce(a.undos, func(undo func() error) error { return undo() })
+	in.bed.Recorder.Record(history.Event{Fault: &undone})
+	in.mu.Lock()
+	in.active = slices.DeleteFunc(in.active, func(other *Active) bool { return other == a })
+	in.mu.Unlock()
+	if err != nil {
+		return fmt.Errorf("undoing %s: %w", a.Spec.Do, err)
+	}
+	if len(a.undos) > 0 {
+		in.bed.Log.Info("undone", "do", a.Spec.Do, "on", a.where())
+	}
+	return nil
+}
+
+// UndoAll puts everything right.
+func (in *Injector) UndoAll() error {
+	return atOnce(in.Active(), func(a *Active) error { return a.Undo() })
+}
+
+// Active lists the faults that are in place.
+func (in *Injector) Active() []*Active {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.Clone(in.active)
+}
+
+// Struck reports whether a node is under a fault.
+func (in *Injector) Struck(name string) bool {
+	return slices.ContainsFunc(in.Active(), func(a *Active) bool { return len(a.undos) > 0 && slices.Contains(a.Nodes, name) })
+}
+
+// CutOff reports whether a fault keeps a host from the controllers.
+func (in *Injector) CutOff(host scenario.Node) bool {
+	return slices.ContainsFunc(in.Active(), func(a *Active) bool { return a.Spec.CutsOff(&in.bed.Scenario.Fleet, a.Nodes, host) })
+}
+
+// keep holds on to the way to undo something, if that was done.
+func (a *Active) keep(undo func() error, err error) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if undo != nil {
+		a.undos = append(a.undos, undo)
+	}
+	return err
+}
+
+func (a *Active) note(format string, args ...any) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if text := fmt.Sprintf(format, args...); !strings.Contains(a.Note, text) {
+		a.Note = strings.TrimPrefix(a.Note+"; "+text, "; ")
+	}
+}
+
+func (a *Active) where() string {
+	const shown = 6
+	switch {
+	case a.Spec.Do == scenario.Partition:
+		return fmt.Sprint(a.Spec.Sides)
+	case len(a.Nodes) > shown:
+		return fmt.Sprintf("%s and %d more", strings.Join(a.Nodes[:shown], ","), len(a.Nodes)-shown)
+	}
+	return strings.Join(a.Nodes, ",")
+}
+
+func atOnce[T any](items []T, f func(T) error) error {
+	errs := make([]error, len(items))
+	var all sync.WaitGroup
+	for i, item := range items {
+		all.Go(func() { errs[i] = f(item) })
+	}
+	all.Wait()
+	return errors.Join(errs...)
+}

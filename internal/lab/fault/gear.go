@@ -1,0 +1,62 @@
+package fault
+
+import (
+	"slices"
+
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+)
+
+// Fit adds to a node's gear what a fault needs.
+func Fit(g testbed.Gear, f scenario.Fault) testbed.Gear {
+	switch f.Do {
+	case scenario.PowerLoss, scenario.SlowDisk, scenario.DiskFull:
+		g.Disk = true
+	case scenario.OldDisk:
+		g.Past = max(g.Past, f.Age.Duration())
+	case scenario.ClockSkew:
+		g.Clock = true
+	case scenario.Lie:
+		g.Liar = true
+	}
+	return g
+}
+
+// Foreseen returns the nodes of one firing of a scenario's fault, if they are drawn before the run. That is done for a
+// fault that needs gear and whose target depends on the seed alone, so that the other nodes run without.
+func Foreseen(s *scenario.Scenario, index, firing int) (nodes []scenario.Node, ok bool) {
+	f := s.Faults[index]
+	t := f.Target
+	if Fit(testbed.Gear{}, f) == (testbed.Gear{}) || t.Leader != nil || t.Busiest || t.Count == 0 && t.Percent == 0 {
+		return nil, false
+	}
+	return t.Draw(s.Fleet.Nodes(), scenario.Situation{}, s.Rand("fault", index, firing)), true
+}
+
+// Gear says what each node needs for the faults of a scenario.
+func Gear(s *scenario.Scenario) func(scenario.Node) testbed.Gear {
+	mayStrike := make([]func(scenario.Node) bool, len(s.Faults))
+	for i, f := range s.Faults {
+		mayStrike[i] = f.Target.Matches
+		var all []scenario.Node
+		for firing := range f.When.Times {
+			if nodes, ok := Foreseen(s, i, firing); ok {
+				all = append(all, nodes...)
+				mayStrike[i] = func(n scenario.Node) bool { return slices.Contains(all, n) }
+			}
+		}
+	}
+	return func(n scenario.Node) (g testbed.Gear) {
+		for i, f := range s.Faults {
+			if mayStrike[i](n) {
+				g = Fit(g, f)
+			}
+		}
+		return g
+	}
+}
+
+// Damages reports whether a fault can leave wrong bytes on a disk.
+func Damages(f scenario.Fault) bool {
+	return slices.Contains([]string{scenario.PowerLoss, scenario.OldDisk, scenario.DiskFull, scenario.Corrupt, scenario.Lie}, f.Do)
+}

@@ -1,0 +1,169 @@
+package fault
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+)
+
+const (
+	// Corrupt flips this many bytes in every file of at least this size or, if there is none, in the largest.
+	flipsPerFile     = 8
+	corruptFromBytes = 64 << 10
+)
+
+func (in *Injector) strikeNode(a *Active, n *testbed.Node) error {
+	spec, network := a.Spec, in.bed.Network
+	scope := machine.Scope(spec.Target.Role == scenario.Agent)
+	switch spec.Do {
+	case scenario.Kill:
+		return a.keep(n.Kill(scope, nil, nil))
+	case scenario.Pause:
+		return a.keep(n.Pause(scope))
+	case scenario.Isolate:
+		return a.keep(network.Isolate(n.Name))
+	case scenario.Slow:
+		return a.keep(network.Slow(n.Name, spec.Mbit))
+	case scenario.PowerLoss:
+		return in.cutPower(a, n)
+	case scenario.Wipe:
+		return a.keep(n.Kill(machine.Everything, nil, n.Wipe))
+	case scenario.OldDisk:
+		return a.keep(n.Kill(machine.Everything, nil, func() error {
+			age, err := n.Rewind(spec.Age.Duration())
+			if age < spec.Age.Duration() {
+				a.note("%s was only %.1f s old, so its disk came back empty", n.Name, age.Seconds())
+			}
+			return err
+		}))
+	case scenario.Corrupt:
+		return n.Frozen(func() error { return corrupt(a, n, in.bed.Scenario.Rand("corrupt", a.ID, n.Name)) })
+	case scenario.Lie:
+		return a.keep(n.Lie())
+	case scenario.ClockSkew:
+		if n.ClockFile == "" {
+			return fmt.Errorf("%s was not given a clock of its own", n.Name)
+		}
+	case scenario.DiskFull, scenario.SlowDisk:
+		if n.Disk == nil {
+			return fmt.Errorf("%s: %w", n.Name, n.DiskTrouble)
+		}
+	default:
+		return errors.New("the lab knows no such fault")
+	}
+	return a.keep(in.adjust(n, &a.Spec))
+}
+
+// cutPower takes the node off the network first, since a machine without power closes no connection.
+func (in *Injector) cutPower(a *Active, n *testbed.Node) error {
+	reconnect, err := in.bed.Network.Isolate(n.Name)
+	if err != nil {
+		a.note("on loopback the kernel closes the connections of a node that loses power")
+		reconnect = func() error { return nil }
+	}
+	var before, after func() error
+	if n.Disk != nil {
+		before, after = n.Disk.CutPower, n.Disk.Recover
+	} else {
+		a.note("unsynced writes survived the power loss: %v", n.DiskTrouble)
+	}
+	restart, err := n.Kill(machine.Everything, before, after)
+	return a.keep(func() error { return errors.Join(reconnect(), restart()) }, err)
+}
+
+// adjust applies a fault that is a setting of the node. Where several overlap, skews add up and the slowest disk wins.
+func (in *Injector) adjust(n *testbed.Node, spec *scenario.Fault) (undo func() error, err error) {
+	set := func(change func([]*scenario.Fault) []*scenario.Fault) error {
+		return n.Locked(func(m *machine.Machine) error {
+			key := setting{n.Name, spec.Do}
+			in.mu.Lock()
+			specs := change(slices.Clone(in.settings[key]))
+			in.settings[key] = specs
+			in.mu.Unlock()
+			var skew time.Duration
+			var bytesPerS int64
+			for _, s := range specs {
+				skew += s.S.Duration()
+				if rate := max(int64(s.MBPerS*1e6), 2); bytesPerS == 0 || rate < bytesPerS {
+					bytesPerS = rate
+				}
+			}
+			switch spec.Do {
+			case scenario.DiskFull:
+				return n.Disk.SetFull(len(specs) > 0)
+			case scenario.SlowDisk:
+				return n.Disk.Throttle(in.bed.Sandbox, m, bytesPerS)
+			}
+			return errors.Join(os.WriteFile(n.ClockFile+".new", []byte(skew.String()), 0o644), os.Rename(n.ClockFile+".new", n.ClockFile))
+		})
+	}
+	undo = func() error {
+		return set(func(all []*scenario.Fault) []*scenario.Fault {
+			return slices.DeleteFunc(all, func(s *scenario.Fault) bool { return s == spec })
+		})
+	}
+	return undo, set(func(all []*scenario.Fault) []*scenario.Fault { return append(all, spec) })
+}
+
+type setting struct{ node, do string }
+
+// corrupt flips bytes as a failing disk would: sizes, modes and times stay as they were.
+func corrupt(a *Active, n *testbed.Node, rng *rand.Rand) error {
+	type file struct {
+		path string
+		fs.FileInfo
+	}
+	var files []file
+	largest := int64(1)
+	filepath.WalkDir(n.DataDir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			if info, err := entry.Info(); err == nil {
+				files, largest = append(files, file{path, info}), max(largest, info.Size())
+			}
+		}
+		return nil
+	})
+	files = slices.DeleteFunc(files, func(f file) bool { return f.Size() < min(largest, corruptFromBytes) })
+	if len(files) == 0 {
+		a.note("%s stores nothing to corrupt", n.Name)
+	}
+	for _, f := range files {
+		os.Chmod(f.path, f.Mode()|0o600)
+		err := flip(f.path, f.Size(), rng)
+		if err = errors.Join(err, os.Chmod(f.path, f.Mode()), os.Chtimes(f.path, time.Time{}, f.ModTime())); err != nil {
+			return err
+		}
+		name, _ := filepath.Rel(n.DataDir, f.path)
+		a.mu.Lock()
+		a.Files = append(a.Files, n.Name+"/"+name)
+		a.mu.Unlock()
+	}
+	return nil
+}
+
+func flip(path string, size int64, rng *rand.Rand) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for range flipsPerFile {
+		at, b := rng.Int64N(size), []byte{0}
+		if _, err := file.ReadAt(b, at); err != nil {
+			return err
+		}
+		if _, err := file.WriteAt([]byte{b[0] ^ byte(1+rng.IntN(255))}, at); err != nil {
+			return err
+		}
+	}
+	return nil
+}

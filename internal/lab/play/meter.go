@@ -1,0 +1,161 @@
+package play
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/lab/network"
+	"github.com/fleetwave/fleetwave/internal/lab/result"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+)
+
+const hostsPage = 1000
+
+// A meter counts a step's bytes until the last reachable host holds its build, and CPU time until its ending too. It
+// stops sooner if the next step starts.
+type meter struct {
+	*step
+	ctx    context.Context
+	cancel context.CancelFunc
+	done   chan struct{}
+
+	// hosts are those that the service had when the step began.
+	hosts     []scenario.Node
+	traffic   network.Traffic
+	cpu       time.Duration
+	allStaged time.Duration
+	stopped   time.Duration
+	doubted   bool
+}
+
+func newMeter(ctx context.Context, st *step) *meter {
+	m := &meter{step: st, done: make(chan struct{}), cpu: st.Usage().CPU}
+	m.ctx, m.cancel = context.WithCancel(ctx)
+	for _, n := range st.service.Hosts() {
+		m.hosts = append(m.hosts, n.Node)
+	}
+	m.traffic = m.readTraffic()
+	return m
+}
+
+func (m *meter) readTraffic() network.Traffic {
+	traffic, err := m.Network.Traffic()
+	if err != nil && m.Network.Shaped() {
+		m.abort(err)
+	}
+	return traffic
+}
+
+func (m *meter) run() {
+	defer close(m.done)
+	if m.spec.Rollback != nil {
+		testbed.Await(m.ctx, func() bool { return m.ended() > 0 })
+	} else {
+		m.awaitAllStaged()
+	}
+	m.traffic = m.readTraffic().Since(m.traffic)
+	testbed.Await(m.ctx, func() bool { return m.ended() > 0 })
+	m.cpu = m.Usage().CPU - m.cpu
+}
+
+// stop ends the counting, if it has not ended by itself after a grace.
+func (m *meter) stop(grace time.Duration) {
+	if m == nil || m.stopped > 0 {
+		return
+	}
+	defer time.AfterFunc(grace, m.cancel).Stop()
+	<-m.done
+	m.cancel()
+	m.stopped = clock.Boot()
+}
+
+func (m *meter) holdings() []testbed.Holding {
+	if builds := m.builds(); len(builds) > 0 {
+		return m.service.Holdings(builds[0], m.began())
+	}
+	return nil
+}
+
+func (m *meter) awaitAllStaged() {
+	for {
+		var reachable []string
+		var counted time.Duration
+		testbed.Await(m.ctx, func() bool {
+			reachable = reachable[:0]
+			for _, n := range m.service.Hosts() {
+				if !m.faults.CutOff(n.Node) {
+					reachable = append(reachable, n.Name)
+				}
+			}
+			holdings := m.holdings()
+			i := slices.IndexFunc(holdings, func(h testbed.Holding) bool { return h.Hosts >= max(len(reachable), 1) })
+			if i >= 0 {
+				counted = holdings[i].At
+			}
+			return i >= 0
+		})
+		switch {
+		case counted > 0 && len(reachable) == len(m.service.Hosts()):
+			m.allStaged = counted
+			return
+		case counted == 0 || m.ctx.Err() != nil:
+			return
+		}
+		// The count may include a host that has just been cut off, in the place of one that is still fetching.
+		asked := clock.Boot()
+		if m.allHold(reachable) {
+			if m.allStaged = counted; m.doubted {
+				m.allStaged = asked
+			}
+			return
+		}
+		m.doubted = true
+		testbed.Sleep(m.ctx, 200*time.Millisecond)
+	}
+}
+
+func (m *meter) allHold(hosts []string) bool {
+	holds := map[string]bool{}
+	for after := uint32(0); ; {
+		page, err := m.API.ListHosts(m.ctx, &api.ListHostsRequest{Service: m.service.Name, AfterNumber: after, Limit: hostsPage})
+		if err != nil {
+			return false
+		}
+		for _, h := range page.Hosts {
+			after = h.Node.Number
+			holds[h.Node.Name] = slices.ContainsFunc(h.Services, func(s *api.HostService) bool {
+				return slices.Contains(s.HeldBuilds, m.builds()[0])
+			})
+		}
+		if len(page.Hosts) == 0 || len(holds) >= int(page.Total) {
+			return !slices.ContainsFunc(hosts, func(name string) bool { return !holds[name] })
+		}
+	}
+}
+
+func (m *meter) figures(sizeBytes int64) *result.Transfer {
+	t := &result.Transfer{SizeBytes: sizeBytes}
+	var finished []time.Duration
+	for _, h := range m.holdings() {
+		for h.At <= m.stopped && len(finished) < h.Hosts {
+			finished = append(finished, h.At-m.began())
+		}
+	}
+	if m.Network.Shaped() {
+		t.SetTraffic(m.traffic, &m.Scenario.Fleet, m.hosts)
+	}
+	if m.spec.Rollback != nil || m.outcome() == scenario.Refused {
+		return t
+	}
+	// A host that joins adds to the count of holders, so it must add to the count of hosts.
+	t.SetFinished(finished, max(len(m.hosts), len(finished)))
+	t.SetCPU(m.cpu, len(finished))
+	if m.allStaged > 0 {
+		t.AllStaged = result.Seconds(m.allStaged - m.began())
+	}
+	return t
+}

@@ -1,0 +1,115 @@
+package play
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/lab/result"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+)
+
+type rollback struct {
+	*step
+
+	mu      sync.Mutex
+	undone  string // the rollout
+	refused bool
+	reason  string
+	// committed is when the lab heard that the order had been carried out.
+	committed time.Duration
+	thawed    bool
+}
+
+// act lasts until the hosts are back: a next step that overtook them would leave nothing to measure.
+func (s *rollback) act(ctx context.Context) {
+	limited, cancel := context.WithTimeout(ctx, s.service.RollbackDeadline.Duration()+slack)
+	defer cancel()
+	id, refused, err := testbed.Order(limited, func(key string) (*api.Rollout, error) {
+		r, err := s.API.Rollback(limited, &api.RollbackRequest{Key: key, Service: s.service.Name, Reason: "the scenario says so"})
+		if err == nil {
+			s.service.Saw(r)
+		}
+		return r, err
+	})
+	s.mu.Lock()
+	if s.undone, s.refused = id, refused; err != nil {
+		s.reason = client.Message(err)
+	}
+	s.mu.Unlock()
+	if err == nil && testbed.Await(limited, func() bool { return s.outcome() == scenario.RolledBack }) {
+		s.committed = clock.Boot()
+		testbed.Await(limited, func() bool {
+			return !slices.ContainsFunc(s.service.Serving(s.rollout().Release.GetBuild()), func(host string) bool {
+				return !s.faults.CutOff(s.Node(host).Node)
+			})
+		})
+	}
+	s.thaw(ctx)
+}
+
+func (s *rollback) thaw(ctx context.Context) (err error) {
+	if !s.thawed && !s.refused {
+		_, err = s.API.Thaw(ctx, &api.ServiceOrder{Service: s.service.Name, Reason: "the rollback step is over"})
+		s.thawed = err == nil
+	}
+	return err
+}
+
+func (s *rollback) settle(ctx context.Context) {
+	if err := testbed.Retry(ctx, s.patience(), "a thaw", func() error { return s.thaw(ctx) }); err != nil {
+		s.violation("step %d: %v", s.number, err)
+	}
+}
+
+func (s *rollback) rollout() testbed.Rollout {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.service.Rollout(s.undone)
+}
+
+func (s *rollback) rollouts() []testbed.Rollout { return []testbed.Rollout{s.rollout()} }
+
+func (s *rollback) builds() []string {
+	if previous := s.rollout().GetPrevious(); previous != nil {
+		return []string{previous.Build}
+	}
+	return nil
+}
+
+func (s *rollback) outcome() string {
+	r := s.rollout()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.refused:
+		return scenario.Refused
+	case isUndone(r):
+		return scenario.RolledBack
+	}
+	return unknown
+}
+
+// isUndone reports whether a rollback of the rollout has been committed, during it or after.
+func isUndone(r testbed.Rollout) bool {
+	return testbed.Outcome(r.Rollout) == scenario.RolledBack || r.GetWithdrawal().GetCommitted() != nil
+}
+
+func (s *rollback) measure(record *result.Record, out *result.Step) {
+	r := s.rollout()
+	out.Rollout, out.Reason = r.GetId(), s.reason
+	out.Transfer = s.meter.figures(max(r.GetPrevious().GetSizeBytes(), 1))
+	out.Ending = &result.Ending{MissingHosts: []string{}}
+	if s.committed > 0 {
+		build, until := r.Release.GetBuild(), s.retried(r)
+		out.Seconds = result.Seconds(s.committed - s.began())
+		out.HostsExposed = len(record.Exposed(s.service.Name, build, 0, until))
+		out.Rollback = record.RollbackTime(s.service.Name, build, s.began(), until)
+	}
+	s.expect(s.spec.Rollback.Expect, s.reason)
+}

@@ -1,0 +1,69 @@
+package play
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+
+	"github.com/fleetwave/fleetwave/internal/lab/result"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+)
+
+// unknown is the outcome of a step whose ending the lab never saw. It meets no expectation.
+const unknown = "unknown"
+
+type ship struct {
+	*step
+	parcel   *testbed.Parcel
+	shipment atomic.Pointer[testbed.Shipment]
+}
+
+func (s *ship) act(ctx context.Context) {
+	s.shipment.Store(s.service.Ship(s.parcel))
+	s.settle(ctx)
+}
+
+func (s *ship) settle(ctx context.Context) {
+	if awaitFor(ctx, s.patience(), func() bool { return s.state().Decided() }) && s.state().Rollout != "" {
+		awaitFor(ctx, s.patience(), func() bool { return s.outcome() != unknown })
+	}
+}
+
+func (s *ship) state() testbed.ShipState {
+	if shipment := s.shipment.Load(); shipment != nil {
+		return shipment.State()
+	}
+	return testbed.ShipState{}
+}
+
+func (s *ship) rollout() testbed.Rollout    { return s.service.Rollout(s.state().Rollout) }
+func (s *ship) rollouts() []testbed.Rollout { return []testbed.Rollout{s.rollout()} }
+
+func (s *ship) builds() []string {
+	if build := s.state().Build; build != "" {
+		return []string{build}
+	}
+	return nil
+}
+
+func (s *ship) outcome() string {
+	if s.state().Refused {
+		return scenario.Refused
+	}
+	return cmp.Or(testbed.Outcome(s.rollout().Rollout), unknown)
+}
+
+func (s *ship) measure(record *result.Record, out *result.Step) {
+	r := s.rollout()
+	out.Rollout, out.Reason = r.GetId(), cmp.Or(r.GetEnding().GetReason(), s.state().Error)
+	out.Floor = result.Of(float64(s.Scenario.ShipFloor(s.service.Name, s.parcel.SizeBytes)))
+	out.Transfer = s.meter.figures(s.parcel.SizeBytes)
+	out.Ending, _ = s.endings(record, s.rollouts())
+	if r.GetEnding() != nil {
+		out.Seconds = result.Seconds(s.endTime(record, r) - s.began())
+	} else if out.Outcome == unknown {
+		out.Seconds = nil
+	}
+	s.expect(s.spec.Ship.Expect, out.Reason)
+}

@@ -1,0 +1,155 @@
+// Package result is a run's figures: the form of result.json, how each is worked out, and the summary that people read.
+// It touches no fleet, so real and simulated runs are measured by the same code.
+package result
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// FileName is the result's name in a run's folder.
+const FileName = "result.json"
+
+// A Number is a figure, or null if it could not be measured or its moment never came.
+type Number = *float64
+
+// Of returns a figure, to the precision that any of them has.
+func Of(v float64) Number {
+	if math.IsNaN(v) || math.IsInf(v, 0) {
+		return nil
+	}
+	return new(math.Round(v*1e4) / 1e4)
+}
+
+// Seconds returns a time as a figure.
+func Seconds(d time.Duration) Number { return Of(d.Round(time.Millisecond).Seconds()) }
+
+// A Result is a whole run. docs/LAB.md defines each field.
+type Result struct {
+	Scenario string `json:"scenario"`
+	// Mode is "real" or "simulated".
+	Mode string `json:"mode"`
+	// System names what moved the bytes, if that was not Fleetwave.
+	System     string   `json:"system,omitempty"`
+	Shaped     bool     `json:"shaped"`
+	Hosts      int      `json:"hosts"`
+	OK         bool     `json:"ok"`
+	Violations []string `json:"violations"`
+	// Notes say where the run fell short of the real thing.
+	Notes []string `json:"notes,omitempty"`
+
+	FaultsApplied int   `json:"faults_applied"`
+	ProbeRequests int64 `json:"probe_requests"`
+	// ProbeFailures leaves out those that are excused.
+	ProbeFailures        int      `json:"probe_failures"`
+	ProbeFailuresExcused int      `json:"probe_failures_excused"`
+	AgentPeakRSSMB       float64  `json:"agent_peak_rss_mb"`
+	Readers              *Readers `json:"readers,omitempty"`
+	// CPUBusyPercent is the use of all the computer's cores during the steps, by anyone. Near 100, the times measure
+	// the computer and not the network.
+	CPUBusyPercent Number `json:"cpu_busy_percent,omitempty"`
+
+	Steps []*Step `json:"steps"`
+}
+
+// Readers is how the people who watched were served.
+type Readers struct {
+	Requests int    `json:"requests"`
+	Failures int    `json:"failures"`
+	Seconds  Spread `json:"seconds"`
+}
+
+// A Step has the parts that its kind has.
+type Step struct {
+	Kind    string `json:"kind"`
+	Service string `json:"service,omitempty"`
+	Outcome string `json:"outcome,omitempty"`
+	Reason  string `json:"reason,omitempty"`
+	Rollout string `json:"rollout,omitempty"`
+	Floor   Number `json:"floor_s,omitempty"`
+	Seconds Number `json:"seconds"`
+	*Transfer
+	*Ending
+	*Commits
+}
+
+// Transfer is how the bytes of a ship or a rollback moved. Copies are bytes on the wire over the payload's size.
+type Transfer struct {
+	SizeBytes          int64  `json:"size_bytes"`
+	Staged             Number `json:"staged_s"`
+	AllStaged          Number `json:"all_staged_s"`
+	WANCopiesPerRegion Number `json:"wan_copies_per_region"`
+	WANCopiesMax       Number `json:"wan_copies_per_region_max"`
+	CopiesPerRack      Number `json:"copies_per_rack"`
+	CopiesPerRackMax   Number `json:"copies_per_rack_max"`
+	StoreCopies        Number `json:"store_copies"`
+	StoreCopiesMax     Number `json:"store_copies_max"`
+	HostCopies         Number `json:"host_copies"`
+	HostCopiesMax      Number `json:"host_copies_max"`
+	CPUPerGB           Number `json:"cpu_s_per_gb"`
+	// Finished is when the first, the second, ... host held the build.
+	Finished []float64 `json:"hosts_finished_s,omitempty"`
+}
+
+// Ending is what a step's rollouts did to the hosts.
+type Ending struct {
+	HostsExposed int `json:"hosts_exposed"`
+	// Rollback is 0 if no host had to go back. Of several rollbacks it is the slowest.
+	Rollback     Number   `json:"rollback_s"`
+	MissingHosts []string `json:"missing_hosts"`
+}
+
+// Commits is how a stream of commits fared.
+type Commits struct {
+	Rollouts   int   `json:"rollouts"`
+	RolledBack int   `json:"rolled_back"`
+	Culprits   []int `json:"culprits"`
+	// MostExposed is the most hosts that any one rolled-back build started on.
+	MostExposed    int    `json:"hosts_exposed_max"`
+	MergeToHealthy Spread `json:"merge_to_healthy_s"`
+	// Each is by position, for every commit: the time until a success contained it, sound or not.
+	Each []Number `json:"each_commit_s"`
+}
+
+// A Spread has percentiles by nearest rank, so the 99th of fewer than 100 is the worst.
+type Spread struct {
+	P50 Number `json:"p50"`
+	P99 Number `json:"p99"`
+	Max Number `json:"max"`
+}
+
+// SpreadOf sums up some times.
+func SpreadOf(times []time.Duration) Spread {
+	if len(times) == 0 {
+		return Spread{}
+	}
+	sorted := slices.Sorted(slices.Values(times))
+	rank := func(percent int) Number { return Of(sorted[(len(sorted)*percent+99)/100-1].Seconds()) }
+	return Spread{rank(50), rank(99), rank(100)}
+}
+
+// Write decides whether the run was ok, and saves the result in its folder.
+func (r *Result) Write(dir string) error {
+	r.Violations = append([]string{}, r.Violations...)
+	r.Steps = append([]*Step{}, r.Steps...)
+	r.OK = len(r.Violations) == 0
+	text, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, FileName), append(text, '\n'), 0o644)
+}
+
+// Read loads the result in a run's folder.
+func Read(dir string) (*Result, error) {
+	text, err := os.ReadFile(filepath.Join(dir, FileName))
+	if err != nil {
+		return nil, err
+	}
+	r := new(Result)
+	return r, json.Unmarshal(text, r)
+}

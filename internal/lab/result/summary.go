@@ -1,0 +1,72 @@
+package result
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Summary is the result for people. Its figures go by their names in result.json.
+func (r *Result) Summary() string {
+	var b strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
+	network := "shaped"
+	if !r.Shaped {
+		network = "NOT SHAPED, so no time counts as a result"
+	}
+	line("%s: %d hosts, %s, %s", strings.TrimSpace(r.Scenario+" "+r.System), r.Hosts, r.Mode, network)
+	for i, s := range r.Steps {
+		line("step %d: %s", i+1, strings.Join(strings.Fields(s.Kind+" "+s.Service+" "+s.Outcome+s.times()), " "))
+		if s.Reason != "" {
+			line("    %s", s.Reason)
+		}
+		if t := s.Transfer; t != nil {
+			line("    wan_copies_per_region=%s copies_per_rack=%s store_copies=%s host_copies=%s cpu_s_per_gb=%s",
+				show(t.WANCopiesPerRegion), show(t.CopiesPerRack), show(t.StoreCopies), show(t.HostCopies), show(t.CPUPerGB))
+		}
+		if c := s.Commits; c != nil {
+			m := c.MergeToHealthy
+			line("    merge_to_healthy_s p50=%s p99=%s max=%s rollouts=%d culprits=%v", show(m.P50), show(m.P99), show(m.Max), c.Rollouts, c.Culprits)
+		}
+		if e := s.Ending; e != nil && (e.HostsExposed > 0 || len(e.MissingHosts) > 0) {
+			line("    hosts_exposed=%d rollback_s=%s missing_hosts=%d", e.HostsExposed, show(e.Rollback), len(e.MissingHosts))
+		}
+	}
+	if p := r.Readers; p != nil {
+		line("readers: requests=%d failures=%d p99_s=%s", p.Requests, p.Failures, show(p.Seconds.P99))
+	}
+	line("faults_applied=%d probe_requests=%d probe_failures=%d (and %d excused) agent_peak_rss_mb=%.0f cpu_busy_percent=%s",
+		r.FaultsApplied, r.ProbeRequests, r.ProbeFailures, r.ProbeFailuresExcused, r.AgentPeakRSSMB, show(r.CPUBusyPercent))
+	for _, note := range r.Notes {
+		line("note: %s", note)
+	}
+	for _, violation := range r.Violations {
+		line("VIOLATION: %s", violation)
+	}
+	line("ok=%t", r.OK)
+	return b.String()
+}
+
+func (s *Step) times() string {
+	text := ""
+	if s.Floor != nil {
+		text += " floor_s=" + show(s.Floor)
+	}
+	if s.Kind == "ship" && s.Transfer != nil {
+		text += " staged_s=" + show(s.Staged)
+		if s.Staged != nil && s.Floor != nil && *s.Floor > 0 {
+			text += fmt.Sprintf(" (%.2fx)", *s.Staged / *s.Floor)
+		}
+		text += " all_staged_s=" + show(s.AllStaged)
+	}
+	return text + " seconds=" + show(s.Seconds)
+}
+
+func show(n Number) string {
+	switch {
+	case n == nil:
+		return "-"
+	case *n < 1:
+		return fmt.Sprintf("%.3f", *n)
+	}
+	return fmt.Sprintf("%.2f", *n)
+}

@@ -1,0 +1,281 @@
+package testbed
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/lab/network"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+const (
+	restartDelay = time.Second
+	// minHostThreads is the least GOMAXPROCS that an agent is given. Hundreds of agents that each believed they had the
+	// whole computer would run it out of threads.
+	minHostThreads = 4
+
+	// A node's ports. Those of the services follow.
+	mainPort, firstServicePort = 0, 1
+)
+
+var apiRoles = map[scenario.Role]api.Role{
+	scenario.Controller: api.Role_ROLE_CONTROLLER,
+	scenario.Store:      api.Role_ROLE_STORE,
+	scenario.Relay:      api.Role_ROLE_RELAY,
+	scenario.Builder:    api.Role_ROLE_BUILDER,
+	scenario.Host:       api.Role_ROLE_HOST,
+}
+
+var commands = map[scenario.Role]string{
+	scenario.Controller: "controller",
+	scenario.Store:      "store",
+	scenario.Relay:      "relay",
+	scenario.Builder:    "builder",
+	scenario.Host:       "agent",
+}
+
+// Gear is what some faults need to be in place before a node starts. Each piece costs time, so only the nodes that may
+// need it get it.
+type Gear struct {
+	// Disk is a file system of the node's own, for power_loss, slow_disk and disk_full.
+	Disk bool
+	// Clock is a wall clock that can be set.
+	Clock bool
+	// Past is how far back the disk can be rewound. Snapshots are taken for it, each freezing the node for a moment.
+	Past time.Duration
+	// Liar is a go-between on the node's port, which can alter what it serves.
+	Liar bool
+}
+
+// A Node is one machine of the fleet.
+type Node struct {
+	scenario.Node
+	network.Endpoint
+	// Address is where the fleet finds it.
+	Address netip.AddrPort
+	// DataDir is what a disk fault strikes. Credentials are apart from it, in IdentityDir.
+	DataDir, IdentityDir string
+	// Disk is nil without the gear, and DiskTrouble then says why.
+	Disk        *machine.Disk
+	DiskTrouble error
+	// ClockFile is empty without the gear.
+	ClockFile string
+
+	bed     *Bed
+	log     *os.File
+	gear    Gear
+	connect sync.Once
+	client  *client.Client
+
+	mu      sync.Mutex
+	machine *machine.Machine
+	// How many faults hold the node, or its main process, down or frozen.
+	downs, pauses map[machine.Scope]int
+	past          []snapshot
+}
+
+// add makes machines, in order, so that a node has the same address in every run.
+func (b *Bed) add(specs []scenario.Node) ([]*Node, error) {
+	var nodes []*Node
+	for _, spec := range specs {
+		endpoint, err := b.Network.Attach(spec)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, &Node{
+			Node: spec, Endpoint: endpoint, Address: netip.AddrPortFrom(endpoint.IP, b.Network.Port(mainPort)),
+			DataDir: b.scratch(spec.Name, "data"), IdentityDir: b.scratch("id", spec.Name),
+			bed: b, downs: map[machine.Scope]int{}, pauses: map[machine.Scope]int{},
+		})
+	}
+	err := Each(nodes, (*Node).equip)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.nodes = append(b.nodes, nodes...)
+	return nodes, err
+}
+
+func (n *Node) equip() (err error) {
+	b := n.bed
+	if b.Gear != nil {
+		n.gear = b.Gear(n.Node)
+	}
+	switch {
+	case !n.gear.Disk:
+		n.DiskTrouble = errors.New("it was not given a disk of its own")
+	case !b.Network.Shaped():
+		n.DiskTrouble = fmt.Errorf("it has no disk of its own, because %s", b.Sandbox.UnshapedBecause)
+	default:
+		n.Disk, n.DiskTrouble = machine.NewDisk(filepath.Dir(n.DataDir), b.diskBytes())
+	}
+	if n.gear.Clock {
+		n.ClockFile = b.scratch(n.Name + ".clock")
+	}
+	if n.log, err = os.Create(filepath.Join(b.Out, "logs", n.Name+".log")); err != nil {
+		return err
+	}
+	return os.MkdirAll(n.DataDir, 0o755)
+}
+
+// diskBytes is room for all that a run may keep. Only what is used is taken from the computer.
+func (b *Bed) diskBytes() int64 {
+	const base, buildsKept = 8 << 30, 100
+	size := int64(base)
+	for _, s := range b.Scenario.Services {
+		size += buildsKept * s.SizeBytes()
+	}
+	return size
+}
+
+func (n *Node) command() (args, env []string) {
+	b := n.bed
+	args = []string{b.Fleetwave, commands[n.Role], "--identity", n.IdentityDir, "--data", n.DataDir}
+	if n.Role != scenario.Builder {
+		args = append(args, "--listen", n.Address.String())
+	}
+	if n.Role != scenario.Controller {
+		args = append(args, "--name", n.Name, "--region", n.Region, "--advertise", n.Address.String())
+		env = append(env, "FLEETWAVE_TOKEN="+b.tokens[n.Role])
+	}
+	if n.Role == scenario.Host {
+		args = append(args, "--rack", n.RackName(), "--bind", n.Loopback.String())
+		share := max(minHostThreads, runtime.NumCPU()/len(b.Nodes(scenario.Host)))
+		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(share, runtime.NumCPU())))
+	}
+	if n.ClockFile != "" {
+		env = append(env, clock.OffsetFileEnv+"="+n.ClockFile)
+	}
+	return args, env
+}
+
+func (n *Node) boot() (err error) {
+	args, env := n.command()
+	n.bed.Recorder.Record(history.Event{Node: &n.Node})
+	return n.change(func() error {
+		n.machine, err = machine.Boot(machine.Config{Command: args, Env: env, Log: n.log, Within: n.Do, Exited: n.exited})
+		if err == nil && n.gear.Past > 0 {
+			n.bed.workers.Go(func() { n.remember(n.gear.Past) })
+		}
+		return err
+	})
+}
+
+func (n *Node) exited(status string) {
+	n.bed.Recorder.Record(history.Event{Exit: &history.Exit{Node: n.Name, Status: status}})
+	n.bed.Log.Warn("a node ended by itself, and will be started again", "node", n.Name, "status", status, "log", n.log.Name())
+	if Sleep(n.bed.life, restartDelay) {
+		n.change(func() error { return nil })
+	}
+}
+
+// change alters what holds the node, and then starts, freezes or thaws its processes to match.
+func (n *Node) change(alter func() error) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	err := alter()
+	if err == nil && n.machine != nil {
+		if n.pauses[machine.Everything] > 0 {
+			n.machine.Freeze(machine.Everything)
+			return nil
+		}
+		if n.downs[machine.Everything]+n.downs[machine.Main] == 0 {
+			err = n.machine.Start()
+		}
+		if n.pauses[machine.Main] > 0 {
+			n.machine.Freeze(machine.Main)
+		}
+		n.machine.Thaw(n.pauses[machine.Main] > 0)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", n.Name, err)
+	}
+	return nil
+}
+
+// Pause freezes the node, or only its main process, until resume is called.
+func (n *Node) Pause(scope machine.Scope) (resume func() error, err error) {
+	resume = func() error { return n.change(func() error { n.pauses[scope]--; return nil }) }
+	return resume, n.change(func() error { n.pauses[scope]++; return nil })
+}
+
+// Kill ends the node's processes, or only its main one, until restart is called. Either function may be nil: before is
+// called when they are frozen, and after when they are gone.
+func (n *Node) Kill(scope machine.Scope, before, after func() error) (restart func() error, err error) {
+	restart = func() error { return n.change(func() error { n.downs[scope]--; return nil }) }
+	return restart, n.change(func() (err error) {
+		n.downs[scope]++
+		n.machine.Freeze(scope)
+		n.note("killed")
+		if before != nil {
+			err = before()
+		}
+		if err = errors.Join(err, n.machine.Kill(scope)); err == nil && after != nil {
+			err = after()
+		}
+		return err
+	})
+}
+
+// Frozen calls f while nothing on the node runs, and no fault starts or ends there.
+func (n *Node) Frozen(f func() error) error {
+	var err error
+	return errors.Join(n.change(func() error {
+		n.machine.Freeze(machine.Everything)
+		err = f()
+		return nil
+	}), err)
+}
+
+// Locked calls f while no fault starts or ends on the node.
+func (n *Node) Locked(f func(*machine.Machine) error) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return f(n.machine)
+}
+
+// Running reports whether the main process is neither killed nor paused.
+func (n *Node) Running() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.downs[machine.Everything]+n.downs[machine.Main]+n.pauses[machine.Everything]+n.pauses[machine.Main] == 0
+}
+
+// Usage is what the node has used so far.
+func (n *Node) Usage() machine.Usage {
+	n.mu.Lock()
+	m := n.machine
+	n.mu.Unlock()
+	if m == nil {
+		return machine.Usage{}
+	}
+	return m.Usage()
+}
+
+func (n *Node) note(what string) {
+	fmt.Fprintf(n.log, "--- %s lab: %s\n", time.Now().Format("15:04:05.000"), what)
+}
+
+func (n *Node) close() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.machine != nil {
+		n.machine.Close()
+		n.machine = nil
+	}
+	if n.Disk != nil {
+		n.Disk.Close()
+	}
+	n.log.Close()
+	machine.RemoveAll(n.DataDir)
+}

@@ -1,0 +1,152 @@
+package testbed
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
+)
+
+const (
+	// probePeriod leaves room for late timers within ten requests a second.
+	probePeriod = 90 * time.Millisecond
+	// probeTimeout is long, because a slow answer from a crowded computer is no failure of the switch.
+	probeTimeout = 10 * time.Second
+	// checkTimeout is for reading a whole payload.
+	checkTimeout   = 10 * time.Minute
+	processLogPoll = 100 * time.Millisecond
+)
+
+// ProbeRequests counts the requests of the hosts' clients, from each host's first answer.
+func (b *Bed) ProbeRequests() int64 { return b.probeRequests.Load() }
+
+func (b *Bed) startProbes(host *Node) {
+	for _, s := range b.services {
+		if s.Includes(host.Node) {
+			b.workers.Go(func() { s.probe(b.life, host, &b.probeRequests) })
+		}
+	}
+}
+
+// probe is a host's client. Each request has a connection of its own, so each one finds out whether the port is open.
+func (s *Service) probe(ctx context.Context, host *Node, requests *atomic.Int64) {
+	// Real clients do not keep step.
+	Sleep(ctx, rand.N(probePeriod))
+	var last *history.Probe
+	for ticks := time.Tick(probePeriod); ; {
+		p := s.ask(ctx, host, "/")
+		if ctx.Err() != nil {
+			return
+		}
+		if last != nil || p.Program != "" {
+			requests.Add(1)
+			if last != nil {
+				p.PreviousSent = last.Sent
+			}
+			if last == nil || p.Error != "" || last.Error != "" || p.PID != last.PID || p.Program != last.Program {
+				s.bed.Recorder.Record(history.Event{Probe: p})
+				s.mu.Lock()
+				s.probes[host.Name] = p
+				s.mu.Unlock()
+			}
+			last = p
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+var readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+
+// ask makes one request, from the host to its own loopback.
+func (s *Service) ask(ctx context.Context, host *Node, path string) *history.Probe {
+	p := &history.Probe{Sent: clock.Boot(), Host: host.Name, Service: s.Name}
+	timeout := probeTimeout
+	if path == program.CheckPath {
+		timeout = checkTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	conn, err := host.Dial(ctx, netip.AddrPortFrom(host.Loopback, s.port))
+	if err != nil {
+		p.Error = err.Error()
+		return p
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.SetDeadline(time.Now()) })()
+
+	r := readers.Get().(*bufio.Reader)
+	defer readers.Put(r)
+	r.Reset(conn)
+	var response *http.Response
+	if _, err = io.WriteString(conn, "GET "+path+" HTTP/1.1\r\nHost: lab\r\nConnection: close\r\n\r\n"); err == nil {
+		response, err = http.ReadResponse(r, nil)
+	}
+	if err == nil {
+		p.Program, p.Build = response.Header.Get(program.ProgramHeader), response.Header.Get(program.BuildHeader)
+		p.PID, _ = strconv.Atoi(response.Header.Get(program.PIDHeader))
+		_, err = io.Copy(io.Discard, response.Body)
+	}
+	if err != nil {
+		p.Error = err.Error()
+	} else if response.StatusCode != http.StatusOK {
+		p.Error = response.Status
+	}
+	return p
+}
+
+// Serving lists the hosts whose client was last answered by one of these builds.
+func (s *Service) Serving(builds ...string) (hosts []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for host, p := range s.probes {
+		if p.Build != "" && slices.Contains(builds, p.Build) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+func (b *Bed) processLog() string { return b.scratch("processes.jsonl") }
+
+// followProcessLog copies what the programs log into the history.
+func (b *Bed) followProcessLog() error {
+	file, err := os.Create(b.processLog())
+	if err != nil {
+		return err
+	}
+	b.workers.Go(func() {
+		defer file.Close()
+		var unread bytes.Buffer
+		for more := true; more; {
+			more = Sleep(b.life, processLogPoll)
+			unread.ReadFrom(file)
+			for line := range bytes.Lines(unread.Next(bytes.LastIndexByte(unread.Bytes(), '\n') + 1)) {
+				var e history.Event
+				if err := json.Unmarshal(line, &e); err != nil {
+					b.Log.Error("a program's log is damaged", "line", string(line))
+					continue
+				}
+				b.Recorder.Record(e)
+			}
+		}
+	})
+	return nil
+}

@@ -1,0 +1,272 @@
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+const (
+	// The first build is no part of the scenario, so it has the longest deadline there is.
+	firstDeadline = 45 * time.Minute
+	// firstTimeout is how long the lab waits for it, beyond what its bytes need.
+	firstTimeout = 5 * time.Minute
+)
+
+var fronts = map[string]api.Run_Front{"http": api.Run_FRONT_HTTP, "tcp": api.Run_FRONT_TCP, "inherit": api.Run_FRONT_INHERIT}
+
+// A Service is one of the scenario's services: what the lab has made for it, and what it has seen of it.
+type Service struct {
+	*scenario.Service
+	bed  *Bed
+	port uint16
+
+	merging sync.Mutex
+	head    string
+
+	mu      sync.Mutex
+	payload program.Payload
+	// programs has what the lab made, by the build's hash if it was shipped and by the commit's if it was merged.
+	programs map[string]program.Recipe
+	places   map[string]int            // by commit
+	probes   map[string]*history.Probe // the last answer or failure, by host
+	rollouts map[string]*Rollout
+	holdings map[string][]Holding // by build
+}
+
+func newService(b *Bed, index int) *Service {
+	spec := &b.Scenario.Services[index]
+	return &Service{
+		Service: spec, bed: b, port: b.Network.Port(firstServicePort + index),
+		payload:  program.NewPayload(spec.SizeBytes(), b.Scenario.Rand("edits", spec.Name).Uint64()),
+		programs: map[string]program.Recipe{}, places: map[string]int{}, probes: map[string]*history.Probe{},
+		rollouts: map[string]*Rollout{}, holdings: map[string][]Holding{},
+	}
+}
+
+// Hosts lists the nodes that run the service, those that joined included.
+func (s *Service) Hosts() []*Node {
+	return slices.DeleteFunc(s.bed.Nodes(scenario.Host), func(n *Node) bool { return !s.Includes(n.Node) })
+}
+
+// Next returns the recipe of the service's next build. Content follows from the last recipe, whatever became of that.
+func (s *Service) Next(content scenario.Content, behaviour scenario.Behaviour) program.Recipe {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.payload = s.payload.Next(content)
+	return program.Recipe{Payload: s.payload, Behaviour: behaviour, Hosts: s.bed.Scenario.Confined(s.Name, behaviour)}
+}
+
+// made records a program, before the fleet can know of it.
+func (s *Service) made(r program.Recipe, step int, build string) {
+	s.bed.Recorder.Record(history.Event{Program: &history.Program{
+		ID: r.ID(), Service: s.Name, Step: step, Build: build, Behaviour: r.Behaviour, Hosts: r.Hosts,
+	}})
+}
+
+func (s *Service) remember(buildOrCommit string, r program.Recipe) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.programs[buildOrCommit] = r
+}
+
+// HasSource reports whether the service has a repository, which it does if a step merges commits into it.
+func (s *Service) HasSource() bool {
+	return slices.ContainsFunc(s.bed.Scenario.Steps, func(step scenario.Step) bool {
+		return step.Commits != nil && step.Commits.Service == s.Name
+	})
+}
+
+// Spec is the service as the product is told of it.
+func (s *Service) Spec() *api.Service {
+	b := s.bed
+	env := map[string]string{program.EnvLab: b.lab, program.EnvLog: b.processLog(), "GOMAXPROCS": "1"}
+	if b.WholeChecks {
+		env[program.EnvCheck] = "whole"
+	}
+	// The scenario's deadlines stand for 45 and 10 minutes, and the other times shrink with them. The least values are
+	// for a computer that is running hundreds of hosts.
+	startTimeout := min(max(s.Deadline/9, 10), 60) + s.longestStart()
+	drain := min(max(s.RollbackDeadline/10, 1), 30)
+	spec := &api.Service{
+		Name: s.Name,
+		Run: &api.Run{
+			Command: []string{program.Command}, Env: env, Front: fronts[s.Front], Listen: fmt.Sprintf(":%d", s.port),
+			DrainMs: millis(drain), Health: &api.Health{HttpPath: program.HealthPath, StartTimeoutMs: millis(startTimeout)},
+		},
+		Hosts: &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: s.Regions}}},
+		Policy: &api.Policy{
+			WavesPercent: s.WavesPercent, BakeMs: millis(s.Bake),
+			DeadlineMs: millis(s.Deadline), RollbackDeadlineMs: millis(s.RollbackDeadline),
+		},
+	}
+	if s.HasSource() {
+		spec.Source = &api.Source{
+			Repository: s.repository(), Branch: branch, Output: "out",
+			BuildCommand: strings.Join([]string{quote(b.lab), buildCommand, sourceFile, "out", quote(b.scratch("cache"))}, " "),
+		}
+	}
+	return spec
+}
+
+func millis(s scenario.Seconds) int64 { return s.Duration().Milliseconds() }
+
+func quote(word string) string { return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'" }
+
+func (s *Service) longestStart() (longest scenario.Seconds) {
+	for _, step := range s.bed.Scenario.Steps {
+		switch _, service, _ := step.Head(); {
+		case service != s.Name:
+		case step.Ship != nil:
+			longest = max(longest, step.Ship.Behaviour.Start)
+		case step.Commits != nil:
+			longest = max(longest, step.Commits.Behaviour.Start)
+			for _, bad := range step.Commits.Bad {
+				longest = max(longest, bad.Start)
+			}
+		}
+	}
+	return longest
+}
+
+func (s *Service) apply(ctx context.Context, spec *api.Service) error {
+	if _, err := s.bed.API.ApplyService(ctx, &api.ApplyServiceRequest{Service: spec}); err != nil {
+		return fmt.Errorf("applying the service %s: %w", s.Name, err)
+	}
+	return nil
+}
+
+// start brings the first build to every host, with no waves or bakes, and then applies the scenario's policy.
+func (s *Service) start(ctx context.Context) error {
+	// A policy that the product refuses should fail the run now, and not after the first build.
+	first := s.Spec()
+	first.Source = nil
+	if err := s.apply(ctx, first); err != nil {
+		return err
+	}
+	first = s.Spec()
+	first.Policy = &api.Policy{DeadlineMs: firstDeadline.Milliseconds()}
+	recipe := s.Next(scenario.Content{Kind: scenario.Same}, scenario.Behaviour{Kind: scenario.Healthy})
+	began := clock.Boot()
+	var err error
+	if s.HasSource() {
+		// Shipped by hand, it would be rolled out again when the builders found the first commit.
+		err = s.createRepository(recipe)
+	}
+	if err == nil {
+		err = s.apply(ctx, first)
+	}
+	if err == nil && !s.HasSource() {
+		err = s.shipFirst(ctx, recipe)
+	}
+	if err != nil {
+		return err
+	}
+
+	timeout := firstTimeout + 4*s.bed.Scenario.ShipFloor(s.Name, s.SizeBytes()).Duration()
+	limited, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var ending *api.Ending
+	Await(limited, func() bool {
+		if rollouts := s.Rollouts(began); len(rollouts) > 0 {
+			ending = rollouts[0].Ending
+		}
+		return ending != nil
+	})
+	if ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+		return fmt.Errorf("the first build of %s did not succeed within %v: %s", s.Name, timeout, s.lastWord(ending))
+	}
+	return errors.Join(s.Converge(ctx, timeout), s.apply(ctx, s.Spec()))
+}
+
+func (s *Service) shipFirst(ctx context.Context, recipe program.Recipe) error {
+	parcel, err := s.Pack(recipe, 0)
+	if err != nil {
+		return err
+	}
+	shipment := s.Ship(parcel)
+	if Await(ctx, func() bool { return shipment.State().Decided() }) && shipment.State().Rollout == "" {
+		return fmt.Errorf("shipping the first build of %s: %s", s.Name, shipment.State().Error)
+	}
+	return ctx.Err()
+}
+
+// lastWord is the fleet's own account of a rollout.
+func (s *Service) lastWord(ending *api.Ending) string {
+	if ending != nil {
+		return ending.Reason
+	}
+	status, err := s.bed.API.GetStatus(s.bed.life, &api.StatusRequest{Service: s.Name})
+	if err != nil || len(status.Services) == 0 {
+		return fmt.Sprintf("there is no status (%v)", err)
+	}
+	return fmt.Sprintf("waiting for %s (%v)", status.Services[0].WaitingFor, status.Services[0].Counts)
+}
+
+// Converge waits until no rollout runs, and every host's program has itself said that it is the goal's.
+func (s *Service) Converge(ctx context.Context, timeout time.Duration) error {
+	return Retry(ctx, timeout, "every host of "+s.Name+" to be on its goal", func() error {
+		answer, err := s.bed.API.GetService(ctx, &api.GetServiceRequest{Service: s.Name})
+		if err != nil {
+			return err
+		}
+		if answer.ActiveRollout != "" {
+			return fmt.Errorf("rollout %s is running: %s", answer.ActiveRollout, s.lastWord(nil))
+		}
+		goal := answer.GetGoal().GetStable()
+		if goal == nil {
+			// The first build was withdrawn, so there is nothing to run.
+			return nil
+		}
+		s.mu.Lock()
+		want, known := s.programs[goal.Build]
+		if !known {
+			want, known = s.programs[goal.Commit]
+		}
+		s.mu.Unlock()
+		if !known {
+			return fmt.Errorf("the goal is build %s, which the lab never made", goal.Build)
+		}
+		return s.allAnswerWith(ctx, want)
+	})
+}
+
+func (s *Service) allAnswerWith(ctx context.Context, want program.Recipe) error {
+	var mu sync.Mutex
+	var astray []string
+	Each(s.Hosts(), func(n *Node) error {
+		p := s.ask(ctx, n, "/")
+		// A host that cannot keep its goal alive is right to run the fallback, and to try the goal again.
+		doomed := !want.Behaviour.Sound() && program.Applies(want.Behaviour, want.Hosts, n.Name, n.Region)
+		if !doomed && (p.Error != "" || p.Program != want.ID()) {
+			mu.Lock()
+			defer mu.Unlock()
+			astray = append(astray, fmt.Sprintf("%s (%s)", n.Name, strings.TrimSpace(p.Program+" "+p.Error)))
+		}
+		return nil
+	})
+	if len(astray) == 0 {
+		return nil
+	}
+	const shown = 5
+	slices.Sort(astray)
+	return fmt.Errorf("%d do not serve %s, such as %s", len(astray), want.ID(), strings.Join(astray[:min(shown, len(astray))], ", "))
+}
+
+// CheckPayloads has every running program check every byte of its payload. One that is wrong says so in its log.
+func (s *Service) CheckPayloads(ctx context.Context) {
+	Each(s.Hosts(), func(n *Node) error {
+		s.ask(ctx, n, program.CheckPath)
+		return nil
+	})
+}

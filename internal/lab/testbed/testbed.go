@@ -1,0 +1,333 @@
+// Package testbed runs a scenario's fleet as real processes, and records what can be seen of it from outside. It acts
+// on the fleet as a user would, through the command line, the public API and git. It knows nothing of steps, and of
+// faults only what can be done to one node.
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/lab/network"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+const (
+	// parallelism bounds how many nodes are worked on at once.
+	parallelism = 16
+	// bootTimeout is for each stage of bringing the fleet up, and allows for hundreds of nodes on two cores.
+	bootTimeout = 5 * time.Minute
+	// apiPoll is the pause between calls that wait for something.
+	apiPoll = 250 * time.Millisecond
+)
+
+// A Config says what to run, and where.
+type Config struct {
+	Scenario *scenario.Scenario
+	Sandbox  machine.Sandbox
+	// Out is the run's folder, for the history and the nodes' logs.
+	Out string
+	// Fleetwave is the binary under test. The default is the one beside the lab's.
+	Fleetwave string
+	// WarmUpSpeed multiplies the links' rates until the first builds have landed. The default is 1.
+	WarmUpSpeed float64
+	// Gear says what a node must be fitted with for the faults that may strike it. The default is nothing.
+	Gear func(scenario.Node) Gear
+	// WholeChecks has programs check every byte of their payload at each start. Otherwise they check a sample, which
+	// does not disturb a timing, and every byte only at the end of the run.
+	WholeChecks bool
+	Log         *slog.Logger
+}
+
+// A Bed is a running fleet. It is safe for concurrent use.
+type Bed struct {
+	Config
+	Network  network.Network
+	Recorder *history.Recorder
+	// Admin is the operator as whom the lab acts, and API is its own client.
+	Admin *identity.Identity
+	API   *client.Client
+	// WarmUpTraffic is what the network had carried when Open returned.
+	WarmUpTraffic network.Traffic
+
+	lab      string
+	tokens   map[scenario.Role]string
+	services map[string]*Service
+
+	// life ends when the bed is closed, which then waits for its workers.
+	life    context.Context
+	end     context.CancelFunc
+	workers sync.WaitGroup
+
+	probeRequests atomic.Int64
+	joining       sync.Mutex
+
+	mu       sync.Mutex
+	nodes    []*Node
+	shippers map[int]bool
+	shipCPU  time.Duration
+}
+
+// Open starts the fleet, and returns when every service is healthy on its first build and the links are as the scenario
+// says. It must be called inside machine.Sandboxed, by a binary that has the commands of Internal.
+func Open(ctx context.Context, c Config) (_ *Bed, err error) {
+	b := &Bed{Config: c, services: map[string]*Service{}, tokens: map[scenario.Role]string{}, shippers: map[int]bool{}}
+	b.life, b.end = context.WithCancel(context.Background())
+	defer func() {
+		if err != nil {
+			b.Close()
+		}
+	}()
+	for _, stage := range []func(context.Context) error{b.prepare, b.startServers, b.startHosts, b.startServices} {
+		if err := stage(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := b.Network.SetSpeed(1); err != nil {
+		return nil, err
+	}
+	return b, b.awaitIdle(ctx)
+}
+
+func (b *Bed) prepare(context.Context) (err error) {
+	if b.lab, err = os.Executable(); err != nil {
+		return err
+	}
+	if b.Fleetwave == "" {
+		b.Fleetwave = filepath.Join(filepath.Dir(b.lab), "fleetwave")
+	}
+	if b.Fleetwave, err = filepath.Abs(b.Fleetwave); err == nil {
+		_, err = os.Stat(b.Fleetwave)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: run `make build`, or name the binary with --fleetwave", err)
+	}
+	if b.Network, err = OpenNetwork(b.Scenario, b.Sandbox, max(b.WarmUpSpeed, 1)); err != nil {
+		return err
+	}
+	if !b.Network.Shaped() {
+		b.Log.Warn("links are not limited or delayed, so no time counts as a result", "because", b.Sandbox.UnshapedBecause)
+	}
+	logs := filepath.Join(b.Out, "logs")
+	if err := os.MkdirAll(logs, 0o755); err != nil {
+		return err
+	}
+	if b.Recorder, err = history.Create(b.Out); err != nil {
+		return err
+	}
+	b.Recorder.Record(history.Event{Begin: &history.Begin{
+		Scenario: b.Scenario, Mode: "real", Shaped: b.Network.Shaped(), WallUnixMs: time.Now().UnixMilli(),
+	}})
+	return b.followProcessLog()
+}
+
+// OpenNetwork builds the best network that the sandbox allows.
+func OpenNetwork(s *scenario.Scenario, box machine.Sandbox, speed float64) (network.Network, error) {
+	if box.UnshapedBecause != "" {
+		return network.Loopback()
+	}
+	n, err := network.Shaped(s, speed)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", machine.ErrNoNamespaces, err)
+	}
+	return n, nil
+}
+
+func (b *Bed) scratch(parts ...string) string {
+	return filepath.Join(append([]string{b.Sandbox.Scratch}, parts...)...)
+}
+
+func (b *Bed) startServers(ctx context.Context) error {
+	specs := b.Scenario.Fleet.Nodes()
+	b.Log.Info("making machines", "count", len(specs))
+	if _, err := b.add(specs); err != nil {
+		return err
+	}
+	create := []string{"fleet", "create", "--dir", b.scratch("id")}
+	for _, n := range b.Nodes(scenario.Controller) {
+		create = append(create, "--controller", fmt.Sprintf("%s=%s=%s", n.Name, n.Region, n.Address))
+	}
+	out, err := exec.CommandContext(ctx, b.Fleetwave, create...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("fleetwave fleet create: %w: %s", err, out)
+	}
+	if b.Admin, err = identity.Load(b.scratch("id", identity.FirstAdmin)); err != nil {
+		return err
+	}
+	b.API = b.Client("lab")
+	if err := Each(b.Nodes(scenario.Controller), (*Node).boot); err != nil {
+		return err
+	}
+	for role, apiRole := range apiRoles {
+		request := &api.CreateTokenRequest{Role: apiRole, TtlMs: (24 * time.Hour).Milliseconds()}
+		if role == scenario.Controller {
+			continue
+		}
+		err := Retry(ctx, bootTimeout, "the controllers to give a token", func() error {
+			response, err := b.API.CreateToken(ctx, request)
+			b.tokens[role] = response.GetToken()
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := Each(b.Nodes(scenario.Store, scenario.Relay, scenario.Builder), (*Node).boot); err != nil {
+		return err
+	}
+	return Retry(ctx, bootTimeout, "stores and relays to enrol", func() error {
+		err := b.API.RefreshRoster(ctx)
+		got, want := len(b.Admin.Roster().GetServers()), len(b.Nodes(scenario.Controller, scenario.Store, scenario.Relay))
+		if err == nil && got < want {
+			err = fmt.Errorf("the roster has %d of %d servers", got, want)
+		}
+		return err
+	})
+}
+
+func (b *Bed) startHosts(ctx context.Context) error {
+	hosts := b.Nodes(scenario.Host)
+	b.Log.Info("enrolling hosts", "count", len(hosts))
+	if err := Each(hosts, (*Node).boot); err != nil {
+		return err
+	}
+	return Retry(ctx, bootTimeout, "hosts to report", func() error {
+		_, leader, err := b.describeLeader(ctx)
+		if err == nil && int(leader.PresentHostCount) < len(hosts) {
+			err = fmt.Errorf("%d of %d are present", leader.PresentHostCount, len(hosts))
+		}
+		return err
+	})
+}
+
+func (b *Bed) startServices(ctx context.Context) error {
+	b.Log.Info("rolling out the first builds")
+	var all []*Service
+	for i := range b.Scenario.Services {
+		s := newService(b, i)
+		b.services[s.Name], all = s, append(all, s)
+	}
+	for _, host := range b.Nodes(scenario.Host) {
+		b.startProbes(host)
+	}
+	b.startWatchers()
+	return Each(all, func(s *Service) error { return s.start(ctx) })
+}
+
+// awaitIdle waits for what the first builds set off to die down, or for long enough to show that it will not.
+func (b *Bed) awaitIdle(ctx context.Context) error {
+	const look, most = 250 * time.Millisecond, 10 * time.Second
+	const idleBytesPerNode = 20_000
+	for began := time.Now(); b.Network.Shaped() && time.Since(began) < most; {
+		before, err1 := b.Network.Traffic()
+		Sleep(ctx, look)
+		after, err2 := b.Network.Traffic()
+		if err := errors.Join(err1, err2, ctx.Err()); err != nil {
+			return err
+		}
+		b.WarmUpTraffic = after
+		moved := after.Since(before).Into
+		if !slices.ContainsFunc(b.Nodes(scenario.Host, scenario.Store), func(n *Node) bool { return moved[n.Name] > idleBytesPerNode }) {
+			break
+		}
+	}
+	return nil
+}
+
+// Join starts new, empty hosts in a region.
+func (b *Bed) Join(region string, count int) ([]*Node, error) {
+	r := b.Scenario.Fleet.Region(region)
+	b.joining.Lock()
+	defer b.joining.Unlock()
+	var specs []scenario.Node
+	for i := 0; len(specs) < count; i++ {
+		if b.Node(r.Joiner(i).Name) == nil {
+			specs = append(specs, r.Joiner(i))
+		}
+	}
+	nodes, err := b.add(specs)
+	if err != nil {
+		return nil, err
+	}
+	return nodes, Each(nodes, func(n *Node) error {
+		b.startProbes(n)
+		return n.boot()
+	})
+}
+
+// Nodes lists the nodes of some roles, or all of them.
+func (b *Bed) Nodes(roles ...scenario.Role) []*Node {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(b.nodes), func(n *Node) bool { return roles != nil && !slices.Contains(roles, n.Role) })
+}
+
+// Node returns the node of that name, or nil.
+func (b *Bed) Node(name string) *Node {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if i := slices.IndexFunc(b.nodes, func(n *Node) bool { return n.Name == name }); i >= 0 {
+		return b.nodes[i]
+	}
+	return nil
+}
+
+// Service returns one of the scenario's services.
+func (b *Bed) Service(name string) *Service { return b.services[name] }
+
+// Usage returns the CPU time of all Fleetwave's processes so far, the shipper's among them, and the peak memory of the
+// hungriest agent.
+func (b *Bed) Usage() (total machine.Usage) {
+	Each(b.Nodes(), func(n *Node) error {
+		u := n.Usage()
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		total.CPU += u.CPU
+		if n.Role == scenario.Host {
+			total.PeakRSSBytes = max(total.PeakRSSBytes, u.PeakRSSBytes)
+		}
+		return nil
+	})
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	total.CPU += b.shipCPU
+	for pid := range b.shippers {
+		total.CPU += machine.CPU(pid)
+	}
+	return total
+}
+
+// Mark records the start of a phase, and returns its time.
+func (b *Bed) Mark(phase history.Phase) time.Duration {
+	now := clock.Boot()
+	b.Recorder.Record(history.Event{At: now, Phase: phase})
+	return now
+}
+
+// Close ends every process, and the history.
+func (b *Bed) Close() error {
+	b.end()
+	b.workers.Wait()
+	Each(b.Nodes(), func(n *Node) error { n.close(); return nil })
+	if b.Network != nil {
+		b.Network.Close()
+	}
+	if b.Recorder == nil {
+		return nil
+	}
+	return b.Recorder.Close()
+}

@@ -1,0 +1,58 @@
+package testbed
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// viewPoll is the pause between looks at what the lab already knows. Times come from the observations themselves, so
+// this delays reactions only.
+const viewPoll = 5 * time.Millisecond
+
+// Sleep reports whether the whole time passed before the context ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Await reports whether a condition, which must be cheap, came to hold before the context ended.
+func Await(ctx context.Context, holds func() bool) bool {
+	for !holds() {
+		if !Sleep(ctx, viewPoll) {
+			return false
+		}
+	}
+	return true
+}
+
+// Retry calls try until it succeeds. Its error says what was waited for, and what stood in the way.
+func Retry(ctx context.Context, timeout time.Duration, what string, try func() error) error {
+	for began := time.Now(); ; {
+		err := try()
+		switch {
+		case err == nil:
+			return nil
+		case time.Since(began) > timeout:
+			return fmt.Errorf("waited %v for %s: %w", timeout, what, err)
+		case !Sleep(ctx, apiPoll):
+			return fmt.Errorf("stopped while waiting for %s: %w", what, err)
+		}
+	}
+}
+
+// Each calls f for every item, several at once, and returns the first error.
+func Each[T any](items []T, f func(T) error) error {
+	var group errgroup.Group
+	group.SetLimit(parallelism)
+	for _, item := range items {
+		group.Go(func() error { return f(item) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,274 @@
+package testbed
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+const (
+	// A status stream speaks every second, so one that says nothing for longer is dead.
+	streamSilence = 3 * time.Second
+	rewatchDelay  = 100 * time.Millisecond
+	endingWait    = 30 * time.Second
+	readerTimeout = 5 * time.Second
+	// sweepLimit is how many rollouts are listed, to find any that began and ended between two statuses.
+	sweepLimit = 8
+	// busiestShare of the readers watch the busiest service.
+	busiestShare = 0.8
+)
+
+// A Rollout is one that the lab has heard of. Its message is nil until the first answer about it.
+type Rollout struct {
+	*api.Rollout
+	// Seen is when the lab first heard of it, and EndSeen when it first heard of its ending.
+	Seen, EndSeen time.Duration
+}
+
+// Outcome is scenario.Succeeded or scenario.RolledBack, or empty while there is no ending.
+func Outcome(r *api.Rollout) string {
+	switch r.GetEnding().GetOutcome() {
+	case api.Outcome_OUTCOME_SUCCEEDED:
+		return scenario.Succeeded
+	case api.Outcome_OUTCOME_ROLLED_BACK:
+		return scenario.RolledBack
+	}
+	return ""
+}
+
+// A Holding is the fleet's word on how many hosts hold a verified build, with the time at which the lab heard it.
+type Holding struct {
+	At    time.Duration
+	Hosts int
+}
+
+// Rollout returns what is known of one rollout.
+func (s *Service) Rollout(id string) Rollout {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return *cmp.Or(s.rollouts[id], &Rollout{})
+}
+
+// Rollouts lists those first heard of since a time, in the order in which they were accepted.
+func (s *Service) Rollouts(since time.Duration) (found []Rollout) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range s.rollouts {
+		if r.Seen >= since && r.Rollout != nil {
+			found = append(found, *r)
+		}
+	}
+	slices.SortFunc(found, func(a, b Rollout) int { return cmp.Compare(a.Accepted.GetFleetMs(), b.Accepted.GetFleetMs()) })
+	return found
+}
+
+// Holdings lists what was heard of a build since a time. Its sources lag by different amounts, so counts can dip.
+func (s *Service) Holdings(build string, since time.Duration) []Holding {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all := s.holdings[build]
+	first, _ := slices.BinarySearchFunc(all, since, func(h Holding, t time.Duration) int { return cmp.Compare(h.At, t) })
+	return all[first:]
+}
+
+// Follow has the lab wait for a rollout's ending, in the background. It reports whether the rollout is new to the lab.
+func (s *Service) Follow(id string) (isNew bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.rollouts[id] != nil {
+		return false
+	}
+	s.rollouts[id] = &Rollout{Seen: clock.Boot()}
+	ctx := s.bed.life
+	s.bed.workers.Go(func() {
+		for request := (&api.GetRolloutRequest{Rollout: id}); ctx.Err() == nil; {
+			r, err := s.bed.API.GetRollout(ctx, request)
+			if err != nil {
+				Sleep(ctx, apiPoll)
+			} else if s.Saw(r); r.Ending != nil {
+				return
+			}
+			request = &api.GetRolloutRequest{Rollout: id, WaitMs: endingWait.Milliseconds()}
+		}
+	})
+	return true
+}
+
+// Saw takes note of a rollout, from any answer. It reports whether the rollout is new to the lab.
+func (s *Service) Saw(r *api.Rollout) (isNew bool) {
+	isNew = s.Follow(r.Id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known := s.rollouts[r.Id]
+	if known.GetEnding() == nil && r.Ending != nil {
+		known.EndSeen = clock.Boot()
+	}
+	// A stale answer must not take an ending or a withdrawal back.
+	if (known.GetEnding() == nil || r.Ending != nil) && (known.GetWithdrawal() == nil || r.Withdrawal != nil) {
+		known.Rollout = r
+	}
+	return isNew
+}
+
+// Sweep asks for the latest rollouts.
+func (s *Service) Sweep(ctx context.Context) error {
+	answer, err := s.bed.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.Name, Limit: sweepLimit})
+	for _, r := range answer.GetRollouts() {
+		s.Saw(r)
+	}
+	return err
+}
+
+// nearServers lists where someone who sits with the shipper would ask for status.
+func (b *Bed) nearServers() []*Node {
+	return slices.DeleteFunc(b.Nodes(scenario.Relay), func(n *Node) bool { return n.Region != b.Scenario.Fleet.Stores[0] })
+}
+
+// startWatchers listens to every controller and to a relay, so that the lab hears as early as any outsider could, also
+// across an election.
+func (b *Bed) startWatchers() {
+	for _, n := range append(b.Nodes(scenario.Controller), b.nearServers()[0]) {
+		w := &watcher{bed: b, name: "watcher-" + n.Name, withCounts: true, last: map[string]history.Reading{}}
+		b.workers.Go(func() {
+			c := client.Pinned(b.Admin, n.API())
+			defer c.Close()
+			for w.stream(c, n); Sleep(b.life, rewatchDelay); {
+				w.stream(c, n)
+			}
+		})
+	}
+}
+
+type watcher struct {
+	bed        *Bed
+	name       string
+	withCounts bool
+	last       map[string]history.Reading // by service
+}
+
+func (w *watcher) stream(c *client.Client, from *Node) {
+	ctx, cancel := context.WithCancel(w.bed.life)
+	defer cancel()
+	silence := time.AfterFunc(streamSilence, cancel)
+	defer silence.Stop()
+	invoked := clock.Boot()
+	stream, err := c.WatchStatus(ctx, &api.StatusRequest{})
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		silence.Reset(streamSilence)
+		for _, status := range stream.Msg().Services {
+			if s := w.bed.Service(status.Service); s != nil && w.record(invoked, from, stream.Msg().AgeMs, status, nil) {
+				s.heard(status)
+			}
+		}
+	}
+}
+
+func (s *Service) heard(status *api.ServiceStatus) {
+	s.mu.Lock()
+	s.holdings[status.Build] = append(s.holdings[status.Build], Holding{clock.Boot(), int(status.Counts.GetHolding())})
+	s.mu.Unlock()
+	if status.Rollout != nil && s.Saw(status.Rollout) {
+		s.bed.workers.Go(func() { s.Sweep(s.bed.life) })
+	}
+}
+
+// record adds a reading to the history, and reports whether it differed from the last.
+func (w *watcher) record(invoked time.Duration, from *Node, ageMs int64, status *api.ServiceStatus, err error) bool {
+	r := history.Reading{
+		Client: w.name, Server: from.Name, Service: status.Service, Epoch: status.Epoch, StableBuild: status.StableBuild,
+		Rollout: status.Rollout.GetId(), Outcome: Outcome(status.Rollout), Withdrawn: status.Rollout.GetWithdrawal() != nil,
+	}
+	if err != nil {
+		r.Error = err.Error()
+	}
+	if c := status.Counts; w.withCounts && c != nil {
+		r.Build, r.Hosts, r.Holding, r.Serving, r.Healthy = status.Build, int(c.Hosts), int(c.Holding), int(c.Serving), int(c.Healthy)
+	}
+	if r == w.last[r.Service] {
+		return false
+	}
+	w.last[r.Service] = r
+	r.Invoked, r.AgeMs = invoked, ageMs
+	w.bed.Recorder.Record(history.Event{Reading: &r})
+	return true
+}
+
+// Read plays people who ask for the status until the context ends, each on a connection of their own, and returns how
+// long the answers took and how many requests failed. They ask a relay nearby, and move on from one that fails.
+func (b *Bed) Read(ctx context.Context, people scenario.Readers) (took []time.Duration, failures int) {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	near := b.nearServers()
+	servers := slices.Concat(near, b.Nodes(scenario.Controller))
+	period := scenario.Seconds(1 / max(people.PerS, 1e-6)).Duration()
+	for i := range people.Count {
+		service := b.busiestService()
+		if float64(i) >= busiestShare*float64(people.Count) {
+			service = b.Scenario.Services[i%len(b.Scenario.Services)].Name
+		}
+		all.Go(func() {
+			w := &watcher{bed: b, name: fmt.Sprintf("reader-%d", i), last: map[string]history.Reading{}}
+			at := i % len(near)
+			c := client.Pinned(b.Admin, servers[at].API())
+			defer func() { c.Close() }()
+			for next := time.Now().Add(rand.N(period)); Sleep(ctx, time.Until(next)); {
+				next = time.Now().Add(period)
+				d, err := w.ask(ctx, c, servers[at], service)
+				if ctx.Err() != nil {
+					return
+				}
+				mu.Lock()
+				if took = append(took, d); err != nil {
+					failures++
+					c.Close()
+					at = (at + 1) % len(servers)
+					c = client.Pinned(b.Admin, servers[at].API())
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	all.Wait()
+	return took, failures
+}
+
+func (w *watcher) ask(ctx context.Context, c *client.Client, from *Node, service string) (time.Duration, error) {
+	limited, cancel := context.WithTimeout(ctx, readerTimeout)
+	defer cancel()
+	invoked := clock.Boot()
+	answer, err := c.GetStatus(limited, &api.StatusRequest{Service: service})
+	took := clock.Boot() - invoked
+	if err != nil && ctx.Err() == nil {
+		w.record(invoked, from, 0, &api.ServiceStatus{Service: service}, err)
+	}
+	for _, status := range answer.GetServices() {
+		w.record(invoked, from, answer.AgeMs, status, nil)
+	}
+	return took, err
+}
+
+// busiestService is the one with the most builds.
+func (b *Bed) busiestService() string {
+	builds := map[string]int{}
+	for _, step := range b.Scenario.Steps {
+		_, service, _ := step.Head()
+		if builds[service]++; step.Commits != nil {
+			builds[service] += step.Commits.Count
+		}
+	}
+	return slices.MaxFunc(b.Scenario.Services, func(x, y scenario.Service) int { return builds[x.Name] - builds[y.Name] }).Name
+}
