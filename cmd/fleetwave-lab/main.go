@@ -27,6 +27,7 @@ func main() {
 		}
 		root.AddCommand(
 			runCommand(),
+			deltaCommand(),
 		)
 		err = root.Execute()
 	}
