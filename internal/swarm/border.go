@@ -81,6 +81,7 @@ func (n *Node) border(d *download, beyond tier) *border {
 // countBacklogs corrects the borders' running counts.
 func (d *download) countBacklogs() {
 	rack, region := &d.borders[sameRegion], &d.borders[far]
+	rack.backlog, region.backlog = 0, 0
 	for w, missing := range d.missing {
 		var inside [tiers]uint64
 		for _, s := range d.sources {
