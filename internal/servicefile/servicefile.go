@@ -141,7 +141,8 @@ func text(into *string) func(value) { return func(v value) { *into = v.text() } 
 // positiveMillis refuses zero, which the API would take for "use the default".
 func positiveMillis(into *int64) func(value) { return func(v value) { *into = v.millis(1) } }
 
-var plainWords = regexp.MustCompile(`^[\w./:@%+,-]+( +[\w./:@%+,=-]+)*$`)
+// plainWords may hold $PORT, which the keeper fills in.
+var plainWords = regexp.MustCompile(`^[\w./:@%+,-]+( +([\w./:@%+,=-]|\$PORT\b)+)*$`)
 
 // command reads a list of arguments, or a line for the shell. A line that needs no shell gets none.
 func command(into *[]string) func(value) {
