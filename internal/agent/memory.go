@@ -45,6 +45,10 @@ func (d *diskMemory) Load() (memories []*api.HostMemory, err error) {
 			path := filepath.Join(d.dir, service.Name(), name)
 			memory, err := readMemory(path)
 			if err == nil {
+				// An agent that was killed may have left the file written but not synced.
+				err = syncFile(path)
+			}
+			if err == nil {
 				memories = append(memories, memory)
 				break
 			}
@@ -60,6 +64,15 @@ func readMemory(path string) (*api.HostMemory, error) {
 		return nil, err
 	}
 	return parseMemory(data)
+}
+
+func syncFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
 }
 
 func parseMemory(data []byte) (*api.HostMemory, error) {
@@ -88,9 +101,11 @@ func (d *diskMemory) Save(service string, memory *api.HostMemory) error {
 	}
 	dir := filepath.Join(d.dir, service)
 	files := memoryFiles
-	// If an earlier crash tore the second file, the first is the only sound one, and must not be the first to be touched.
-	if _, err := readMemory(filepath.Join(dir, files[1])); err != nil {
-		files[0], files[1] = files[1], files[0]
+	// If a crash has left the second file torn or behind, only the first has what was acted on. It must be touched last.
+	if first, err := readMemory(filepath.Join(dir, files[0])); err == nil {
+		if second, err := readMemory(filepath.Join(dir, files[1])); err != nil || !equal(first, second) {
+			files[0], files[1] = files[1], files[0]
+		}
 	}
 	for _, name := range files {
 		if err := d.overwrite(dir, name, data); err != nil {
