@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -211,5 +212,27 @@ func BenchmarkHandshake(b *testing.B) {
 		dialled, accepted := bench.pair()
 		accepted.Close()
 		dialled.Close()
+	}
+}
+
+// BenchmarkBulkUnbatched is the same over crypto/tls as it comes, for comparison.
+func BenchmarkBulkUnbatched(b *testing.B) {
+	bench := newBench(b)
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", careless(bench.relay.Certificate()))
+	bench.ok(err)
+	defer listener.Close()
+	piece, into := make([]byte, 128<<10), make([]byte, 128<<10)
+	go func() {
+		conn, err := listener.Accept()
+		for err == nil {
+			_, err = conn.Write(piece)
+		}
+	}()
+	conn, err := tls.Dial("tcp", listener.Addr().String(), careless(nil))
+	bench.ok(err)
+	defer conn.Close()
+	b.SetBytes(int64(len(piece)))
+	for b.Loop() {
+		io.ReadFull(conn, into)
 	}
 }

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func TestPipedProgressPrintsNewsAndNotEveryStatus(t *testing.T) {
+	var out strings.Builder
+	now := time.Now()
+	p := &progress{out: &out, now: func() time.Time { return now }, began: now}
+	r := &api.Rollout{Id: "r1", Service: "web", HostCount: 10, Release: &api.Release{Build: "b1", SizeBytes: 100e6},
+		Policy: &api.Policy{WavesPercent: []float64{10, 100}}}
+	p.begin(r)
+	s := &api.ServiceStatus{Rollout: r, Build: "b1", Counts: &api.Counts{Hosts: 10, Present: 10}, Flow: &api.Flow{}}
+	after := func(d, age time.Duration, change func()) {
+		now = now.Add(d)
+		change()
+		p.see(&api.StatusResponse{Services: []*api.ServiceStatus{s}, AgeMs: age.Milliseconds()})
+	}
+	const half = 500 * time.Millisecond
+	after(0, 0, func() {})
+	after(half, 0, func() { s.Flow.DoneBytes = 100e6 })
+	after(half, 0, func() { s.Flow.DoneBytes = 200e6 })
+	after(half, 0, func() {
+		s.Flow.DoneBytes, s.Counts.Holding, r.Waves = 1000e6, 10, []*api.Wave{{Size: 1}}
+		s.WaitingFor = "host\x1b[2J"
+	})
+	after(2*time.Second, 0, func() {})
+	after(time.Second, 5*time.Second, func() {})
+	after(time.Second, 0, func() { s.Rollout = &api.Rollout{Id: "another"} })
+
+	const want = `Rollout r1 of web: build b1, 100 MB, to 10 hosts.
+   0.0s  staging: 0/10 have it, 0 healthy
+   1.0s  staging: 0/10 have it, 0 healthy; spreading at 200 MB/s, about 4s left
+   1.5s  wave 1/2: 10/10 have it, 0 healthy; waiting for host?[2J
+   4.5s  wave 1/2: 10/10 have it, 0 healthy; waiting for host?[2J; STALE: no word from the leader for 5s
+`
+	if out.String() != want {
+		t.Errorf("got\n%s\nwant\n%s", &out, want)
+	}
+}
+
+func TestSizesAndBarsStayInBounds(t *testing.T) {
+	for got, want := range map[string]string{
+		size(0): "0 B", size(999): "999 B", size(999_600): "1 MB", size(10e9): "10 GB",
+		bar(0.25, 0.5): "█████▒▒▒▒▒··········", bar(7, -1): "████████████████████",
+	} {
+		if got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
