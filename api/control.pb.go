@@ -2359,7 +2359,9 @@ type StatusResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Services []*ServiceStatus       `protobuf:"bytes,1,rep,name=services,proto3" json:"services,omitempty"`
 	// How long ago the answering node last heard the leader.
-	AgeMs         int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The fleet's time now, as near as that node can tell. A status is stamped only when it changes.
+	FleetMs       int64 `protobuf:"varint,3,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2404,6 +2406,13 @@ func (x *StatusResponse) GetServices() []*ServiceStatus {
 func (x *StatusResponse) GetAgeMs() int64 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetFleetMs() int64 {
+	if x != nil {
+		return x.FleetMs
 	}
 	return 0
 }
@@ -3585,10 +3594,11 @@ const file_control_proto_rawDesc = "" +
 	"\rStatusRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
-	"with_racks\x18\x02 \x01(\bR\twithRacks\"`\n" +
+	"with_racks\x18\x02 \x01(\bR\twithRacks\"{\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\xbd\x04\n" +
+	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xbd\x04\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +

@@ -18,6 +18,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
@@ -36,6 +37,7 @@ type Board struct {
 	services map[string]*entry
 	names    []string      // sorted
 	heardAt  time.Duration // on the boot clock, which runs on while this process is frozen; 0 until then
+	ahead    time.Duration // how far the fleet's clock is ahead of the boot clock, at least
 	changed  chan struct{} // closed at the next change to any service
 }
 
@@ -48,7 +50,7 @@ var _ apiconnect.StatusHandler = (*Board)(nil)
 
 // New returns a board that answers nobody until it has heard a leader.
 func New() *Board {
-	return &Board{services: map[string]*entry{}, changed: make(chan struct{})}
+	return &Board{services: map[string]*entry{}, changed: make(chan struct{}), ahead: -clock.Boot()}
 }
 
 // Heard notes that the leader has just spoken, and so that what the board holds is current.
@@ -76,11 +78,13 @@ func (b *Board) update(statuses []*api.ServiceStatus, complete bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if complete {
+		b.ahead = -clock.Boot()
 		for _, name := range b.names {
 			b.remove(name)
 		}
 	}
 	for _, e := range entries {
+		b.ahead = max(b.ahead, fleet.Millis(e.full.At.GetFleetMs())-clock.Boot())
 		b.remove(e.full.Service)
 		if !e.full.Deleted {
 			b.services[e.full.Service] = e
@@ -152,7 +156,8 @@ func (b *Board) read(req *api.StatusRequest) (*api.StatusResponse, <-chan struct
 		}
 		names, changed = []string{req.Service}, e.replaced
 	}
-	resp := &api.StatusResponse{AgeMs: (clock.Boot() - b.heardAt).Milliseconds()}
+	now := clock.Boot()
+	resp := &api.StatusResponse{AgeMs: (now - b.heardAt).Milliseconds(), FleetMs: (now + b.ahead).Milliseconds()}
 	for _, name := range names {
 		if e := b.services[name]; req.WithRacks {
 			resp.Services = append(resp.Services, e.full)

@@ -140,8 +140,8 @@ func (s *store) awaitStored(ctx context.Context, c *depot.Copy, copier *mirror) 
 			return ctx.Err()
 		case <-c.Whole():
 		case <-time.After(retryAfter):
-			// With every chunk there, no piece will come to retry whatever failed on the disk.
-			if c.HeldBytes() == c.Manifest().Size() {
+			// No piece will come to retry what failed on the disk if every chunk is there, or if the bucket has the rest.
+			if c.HeldBytes() == c.Manifest().Size() || copier != nil {
 				if err := c.Verify(ctx); err != nil {
 					return err
 				}
