@@ -166,6 +166,9 @@ func makeOutput(
 	} else if err != nil {
 		return nil, badCommit("the output %s cannot be shipped: %v", src.Output, err)
 	}
+	for _, warning := range output.Warnings() {
+		fmt.Fprintln(log, "fleetwave: warning:", warning)
+	}
 	return output, nil
 }
 

@@ -70,6 +70,9 @@ func (a *app) register(ctx context.Context, service, path string, view *progress
 	if err != nil {
 		return "", nil, err
 	}
+	for _, warning := range source.Warnings() {
+		view.line("Warning: %s.", warning)
+	}
 	publication, err := publish.Register(ctx, a.client, a.id, service, source)
 	if err != nil {
 		// Whatever became of the registration, no rollout was asked for.
