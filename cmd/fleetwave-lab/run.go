@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ import (
 type bedFlags struct {
 	testbed.Config
 	data     string
+	hostData string
 	unshaped bool
 }
 
@@ -23,6 +25,7 @@ func addBedFlags(c *cobra.Command) *bedFlags {
 	f := new(bedFlags)
 	c.Flags().StringVar(&f.Out, "out", "", "the `DIR` for history.jsonl, result.json and the nodes' logs")
 	c.Flags().StringVar(&f.data, "data", "", "the `DIR` in which nodes keep their files; large scenarios need tmpfs (default: $TMPDIR)")
+	c.Flags().StringVar(&f.hostData, "host-data", "", "another `DIR` for the hosts' files, such as one on a real disk")
 	c.Flags().StringVar(&f.Fleetwave, "fleetwave", "", "the `BINARY` to test (default: the one beside this one)")
 	c.Flags().Float64Var(&f.WarmUpSpeed, "warm-up-speed", 4, "how many times faster the links are until the first builds have landed")
 	c.Flags().BoolVar(&f.unshaped, "unshaped", false, "use plain loopback, even as root")
@@ -37,6 +40,14 @@ func (f *bedFlags) sandboxed(s *scenario.Scenario, run func(context.Context, tes
 	}
 	return machine.Sandboxed(f.data, f.unshaped, func(ctx context.Context, box machine.Sandbox) error {
 		f.Scenario, f.Sandbox, f.Log = s, box, progress()
+		if f.hostData != "" {
+			dir, err := filepath.Abs(filepath.Join(f.hostData, filepath.Base(box.Scratch)))
+			if err != nil {
+				return err
+			}
+			defer machine.RemoveAll(dir)
+			f.HostData = dir
+		}
 		return run(ctx, f.Config)
 	})
 }

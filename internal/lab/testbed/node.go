@@ -95,7 +95,7 @@ func (b *Bed) add(specs []scenario.Node) ([]*Node, error) {
 		}
 		nodes = append(nodes, &Node{
 			Node: spec, Endpoint: endpoint, Address: netip.AddrPortFrom(endpoint.IP, b.Network.Port(mainPort)),
-			DataDir: b.scratch(spec.Name, "data"), IdentityDir: b.scratch("id", spec.Name),
+			DataDir: b.dataDir(spec), IdentityDir: b.scratch("id", spec.Name),
 			bed: b, downs: map[machine.Scope]int{}, pauses: map[machine.Scope]int{},
 		})
 	}
@@ -104,6 +104,13 @@ func (b *Bed) add(specs []scenario.Node) ([]*Node, error) {
 	defer b.mu.Unlock()
 	b.nodes = append(b.nodes, nodes...)
 	return nodes, err
+}
+
+func (b *Bed) dataDir(spec scenario.Node) string {
+	if spec.Role == scenario.Host && b.HostData != "" {
+		return filepath.Join(b.HostData, spec.Name, "data")
+	}
+	return b.scratch(spec.Name, "data")
 }
 
 func (n *Node) equip() (err error) {

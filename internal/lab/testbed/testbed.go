@@ -41,6 +41,8 @@ type Config struct {
 	Sandbox  machine.Sandbox
 	// Out is the run's folder, for the history and the nodes' logs.
 	Out string
+	// HostData, if set, is where hosts keep their files instead of the sandbox, so that they alone can be on a real disk.
+	HostData string
 	// Fleetwave is the binary under test. The default is the one beside the lab's.
 	Fleetwave string
 	// WarmUpSpeed multiplies the links' rates until the first builds have landed. The default is 1.
