@@ -515,6 +515,7 @@ func (x *SwitchProgram) GetByNs() int64 {
 type KeeperState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of this protocol. A keeper runs on through upgrades of the agent, which must understand every earlier version.
+	// Zero means that no keeper is running.
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The last order on this connection that has been dealt with.
 	Done uint64 `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -39,7 +40,7 @@ type link struct {
 	homeAt   time.Duration // when to look for a better one
 	onTrial  bool          // the host left a working relay for this one, and has not yet had a good answer
 
-	dialling bool
+	dialling context.CancelFunc // nil unless it is
 	dialAt   time.Duration
 	// shunned are the relays that have failed, the latest last. They are tried after all others.
 	shunned                 []string
@@ -49,7 +50,7 @@ type link struct {
 // tendLink dials if there is no connection, or a reason to want another. It returns when to look again.
 func (c *control) tendLink() time.Duration {
 	l, now := &c.link, clock.Boot()
-	if l.dialling {
+	if l.dialling != nil {
 		return never
 	}
 	if now < l.dialAt {
@@ -73,7 +74,7 @@ func (c *control) tendLink() time.Duration {
 			c.dial(better, true)
 		}
 	}
-	if l.dialling {
+	if l.dialling != nil {
 		return never
 	}
 	return earliest(l.moveAt, l.homeAt)
@@ -94,13 +95,15 @@ func (c *control) relaysBeforeMine() []*api.Node {
 // dial keeps the present connection, if there is one, until another has been made.
 func (c *control) dial(relays []*api.Node, byChoice bool) {
 	l := &c.link
-	l.dialling = true
+	ctx, cancel := context.WithCancel(c.ctx)
+	l.dialling = cancel
 	// Every host of a region may be in this position at once, so the controllers are asked less and less often.
 	askForRoster := !byChoice && (len(relays) == 0 || l.failures > 0) && (l.failures < 8 || l.failures%8 == 0)
 	go func() {
-		conn, err := dialFirst(c.ctx, c.Identity, relays)
+		defer cancel()
+		conn, err := dialFirst(ctx, c.Identity, relays)
 		if err != nil && askForRoster {
-			err = errors.Join(err, refreshRoster(c.ctx, c.Identity))
+			err = errors.Join(err, refreshRoster(ctx, c.Identity))
 		}
 		if !c.post(func() { c.dialled(conn, err, byChoice) }) && conn != nil {
 			conn.Close()
@@ -110,7 +113,7 @@ func (c *control) dial(relays []*api.Node, byChoice bool) {
 
 func (c *control) dialled(conn *wire.Conn, err error, byChoice bool) {
 	l, now := &c.link, clock.Boot()
-	l.dialling = false
+	l.dialling = nil
 	if err != nil {
 		if l.failures == 1 && !byChoice {
 			c.Log.Warn("no relay can be reached; still trying", "error", err)
@@ -162,7 +165,7 @@ func (c *control) received(conn *wire.Conn, m *api.RelayToHost, err error) {
 	case m.Leaderless && l.moveAt == 0:
 		l.moveAt = now + jittered(firstPatience, l.moves, maxPatience)
 	case m.Leaderless:
-	case m.Roster == nil: // a relay opens with its roster, before it has seen any report
+	case m.Roster == nil && m.Neighbourhoods == nil: // a relay has these to give even when it hears no leader
 		l.moveAt, l.onTrial, l.failures, l.moves = 0, false, 0, 0
 	}
 }
@@ -183,6 +186,9 @@ func (c *control) drop(cause error) {
 	l.shun(l.conn.Peer().Name)
 	l.pause()
 	c.hangUp()
+	if l.dialling != nil {
+		l.dialling() // it was for a better relay, and now any will do
+	}
 }
 
 func (c *control) hangUp() {

@@ -78,7 +78,7 @@ func (c *Client) run(ctx context.Context) {
 func (c *Client) standIn(ctx context.Context) {
 	var failed []*api.Program
 	for {
-		c.tell(&api.KeeperState{Version: protocolVersion, Done: c.sent, AtNs: int64(clock.Boot()), Programs: failed})
+		c.tell(&api.KeeperState{Done: c.sent, AtNs: int64(clock.Boot()), Programs: failed})
 		select {
 		case <-ctx.Done():
 			return

@@ -202,6 +202,21 @@ func TestAProgramMayListenInAChildProcess(t *testing.T) {
 	r.expect("/", "wrapped")
 }
 
+func TestADaemonIsNotMistakenForAnImpostor(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.Health.Command = []string{"false"} // so that the keeper does not look at the port before the parent has gone
+	script := `setsid "$@" & echo "daemon=$!"; until [ -e go ]; do sleep 0.01; done`
+	id := r.start(append([]string{"sh", "-c", script, "sh"}, keepertest.Command("v1")...))
+	var pid []string
+	keepertest.Eventually(t, "the daemon listens", func() bool {
+		pid = regexp.MustCompile(`daemon=(\d+)\n`).FindStringSubmatch(r.log())
+		return pid != nil && strings.Contains(r.log(), "v1 is listening")
+	})
+	defer syscall.Kill(number(t, pid[1]), syscall.SIGKILL)
+	r.touch("go")
+	r.awaitFault(id, api.Program_FAULT_CRASHED, "foreground")
+}
+
 func TestKeepersNeverChooseTheSamePort(t *testing.T) {
 	taken := map[int]bool{}
 	for range 500 {

@@ -1,13 +1,15 @@
 package keeper
 
 import (
-	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
 	"strconv"
-	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -55,20 +57,27 @@ func (p *port) probe() error {
 func (p *port) address() string { return "127.0.0.1:" + strconv.Itoa(p.number) }
 func (p *port) release()        { p.lock.Close() }
 
-// heldBy reports whether the port has listeners, all of them in the process group.
+// heldBy reports whether the port has listeners, all of them in the process group. Under a kernel that cannot list
+// them, the lock has to do.
 func (p *port) heldBy(group int) bool {
-	sockets := p.listeners()
-	return len(sockets) > 0 && groupHolds(group, sockets)
+	sockets, err := p.listeners()
+	return err != nil || len(sockets) > 0 && groupHolds(group, sockets)
+}
+
+func (p *port) inUse() bool {
+	sockets, _ := p.listeners()
+	return len(sockets) > 0
 }
 
 // heldByOther reports whether something outside the process group listens on the port. It looks twice, because the
 // group's own sockets seem to be nobody's while it dies.
 func (p *port) heldByOther(group int) bool {
-	sockets := p.listeners()
+	sockets, _ := p.listeners()
 	if len(sockets) == 0 || groupHolds(group, sockets) {
 		return false
 	}
-	for socket := range p.listeners() {
+	still, _ := p.listeners()
+	for socket := range still {
 		if sockets[socket] {
 			return true
 		}
@@ -76,29 +85,59 @@ func (p *port) heldByOther(group int) bool {
 	return false
 }
 
-// listeners returns the sockets that listen on the port, named as in /proc/PID/fd.
-func (p *port) listeners() map[string]bool {
-	const localField, stateField, inodeField, listening = 1, 3, 9, "0A"
-	sockets := map[string]bool{}
-	for _, table := range []string{"/proc/net/tcp", "/proc/net/tcp6"} {
-		file, err := os.Open(table)
-		if err != nil {
-			continue
-		}
-		lines := bufio.NewScanner(file)
-		lines.Scan() // the heading
-		for lines.Scan() {
-			fields := strings.Fields(lines.Text())
-			if len(fields) <= inodeField || fields[stateField] != listening {
-				break // listeners come first
-			}
-			if strings.HasSuffix(fields[localField], fmt.Sprintf(":%04X", p.number)) {
-				sockets["socket:["+fields[inodeField]+"]"] = true
-			}
-		}
-		file.Close()
+// listeners returns the sockets that listen on the port, named as in /proc/PID/fd. It asks through sock_diag(7):
+// /proc/net/tcp walks the table of all the machine's connections, which doubled the time that a start takes.
+func (p *port) listeners() (map[string]bool, error) {
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return nil, err
 	}
-	return sockets
+	defer unix.Close(fd)
+	sockets := map[string]bool{}
+	err = p.listenersOf(fd, unix.AF_INET, sockets)
+	_ = p.listenersOf(fd, unix.AF_INET6, sockets) // a kernel need not have IPv6
+	return sockets, err
+}
+
+func (p *port) listenersOf(fd int, family uint8, sockets map[string]bool) error {
+	// These are struct inet_diag_req_v2, and where the inode is in struct inet_diag_msg.
+	request := struct {
+		header           unix.NlMsghdr
+		family, protocol uint8
+		_                uint16
+		states           uint32
+		port             [2]byte
+		_                [46]byte
+	}{family: family, protocol: unix.IPPROTO_TCP, states: 1 << unix.BPF_TCP_LISTEN}
+	const inodeAt = 68
+	request.header = unix.NlMsghdr{
+		Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP,
+	}
+	binary.BigEndian.PutUint16(request.port[:], uint16(p.number))
+	buffer, _ := binary.Append(make([]byte, 0, 32<<10), binary.NativeEndian, request)
+	if _, err := unix.Write(fd, buffer); err != nil {
+		return err
+	}
+	for {
+		size, err := unix.Read(fd, buffer[:cap(buffer)])
+		if err != nil {
+			return err
+		}
+		messages, err := syscall.ParseNetlinkMessage(buffer[:size])
+		if err != nil {
+			return err
+		}
+		for _, m := range messages {
+			switch {
+			case m.Header.Type == unix.SOCK_DIAG_BY_FAMILY && len(m.Data) >= inodeAt+4:
+				sockets[fmt.Sprintf("socket:[%d]", binary.NativeEndian.Uint32(m.Data[inodeAt:]))] = true
+			case m.Header.Type == unix.NLMSG_DONE && bytes.Equal(m.Data, make([]byte, 4)):
+				return nil
+			default:
+				return errors.ErrUnsupported
+			}
+		}
+	}
 }
 
 // groupHolds reports whether each of the sockets is open in some member of the process group.

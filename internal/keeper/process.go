@@ -19,8 +19,12 @@ import (
 // selfPath is this very binary, even after an upgrade has replaced the file.
 const selfPath = "/proc/self/exe"
 
-// lastWordsWait bounds the wait for a dead process's output, which its children may be keeping open.
-const lastWordsWait = 20 * time.Millisecond
+const (
+	// lastWordsWait bounds the wait for a dead process's output, which its children may be keeping open.
+	lastWordsWait = 20 * time.Millisecond
+	// dyingTime is the longest that a killed launcher takes from closing its files to being reaped.
+	dyingTime = 10 * time.Second
+)
 
 // A process is a command, started through the launcher, that leads a process group of its own.
 type process struct {
@@ -104,7 +108,7 @@ func see(child *os.Process, control *os.File, s spec) error {
 		return hostError{errors.New(refused.Why)}
 	case refused.Why != "":
 		return errors.New(refused.Why)
-	case late && status.Signal() == syscall.SIGKILL && time.Since(closedAt) < time.Minute:
+	case late && status.Signal() == syscall.SIGKILL && time.Since(closedAt) < dyingTime:
 		return errPermitEnded
 	case status.Signaled():
 		return fmt.Errorf("was killed by %s", unix.SignalName(status.Signal()))

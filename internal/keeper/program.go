@@ -92,7 +92,7 @@ func (k *keeper) run(p *program) {
 	case p.wanted.Err() != nil:
 		p.drain(notReady == nil)
 	case p.process.exited.Err() != nil:
-		k.fail(p, api.Program_FAULT_CRASHED, p.process.obituary())
+		k.fail(p, api.Program_FAULT_CRASHED, p.obituary())
 	default:
 		k.fail(p, api.Program_FAULT_NEVER_READY, notReady)
 	}
@@ -161,7 +161,20 @@ func (k *keeper) fail(p *program, fault api.Program_Fault, cause error) {
 	})
 }
 
+var errDaemon = errors.New("went into the background, where it cannot be kept: make it stay in the foreground")
+
+func (p *program) obituary() error {
+	// A program that has lost its port does not exit with status 0.
+	if p.process.err == nil && p.port != nil && p.port.inUse() {
+		return errDaemon
+	}
+	return p.process.obituary()
+}
+
 func (p *program) excuse(cause error) error {
+	if cause == errDaemon {
+		return nil
+	}
 	if errors.As(cause, new(hostError)) {
 		return cause
 	}

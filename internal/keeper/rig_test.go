@@ -38,7 +38,7 @@ func TestMain(m *testing.M) {
 
 // A rig plays the agent to one real keeper.
 type rig struct {
-	*testing.T
+	testing.TB
 	dir, build, address string
 	run                 *api.Run
 
@@ -48,10 +48,12 @@ type rig struct {
 	orders     uint64
 }
 
-func newRig(t *testing.T, front api.Run_Front) *rig {
-	t.Parallel()
+func newRig(t testing.TB, front api.Run_Front) *rig {
+	if t, ok := t.(*testing.T); ok {
+		t.Parallel()
+	}
 	// The keeper's folder is deeper than a socket's path may be.
-	r := &rig{T: t, dir: filepath.Join(t.TempDir(), strings.Repeat("deep/", 25)), build: t.TempDir()}
+	r := &rig{TB: t, dir: filepath.Join(t.TempDir(), strings.Repeat("deep/", 25)), build: t.TempDir()}
 	service := &api.Service{Run: &api.Run{Front: front, Health: &api.Health{IntervalMs: 20, TimeoutMs: 5000}}}
 	if front != api.Run_FRONT_NONE {
 		r.address, service.Run.Health.HttpPath = keepertest.Address(), "/health"
@@ -200,7 +202,7 @@ func (r *rig) log() string {
 
 func eachFront(t *testing.T, test func(*rig)) {
 	t.Parallel()
-	for _, front := range []api.Run_Front{api.Run_FRONT_TCP, api.Run_FRONT_HTTP, api.Run_FRONT_INHERIT} {
+	for _, front := range fronts {
 		t.Run(front.String(), func(t *testing.T) { test(newRig(t, front)) })
 	}
 }

@@ -118,6 +118,9 @@ func (m *Machine) Goal(signed *api.Signed, goal *api.Goal) bool {
 
 // Keeper takes the keeper's state. A keeper that is not running has no programs, and has done every order.
 func (m *Machine) Keeper(state *api.KeeperState) {
+	if m.keeper == nil && state.Version != 0 {
+		m.keeperInUse = true
+	}
 	m.keeper = state
 	for _, p := range state.Programs {
 		m.lastProgram, m.keeperInUse = max(m.lastProgram, p.Id), true

@@ -77,6 +77,7 @@ func serve(name string, has func(string) bool) error {
 	if err != nil {
 		return err
 	}
+	fmt.Println(name, "is listening")
 
 	// Server.Shutdown hangs up on idle clients, and one may be sending a request just then. This lets each finish.
 	var open sync.WaitGroup

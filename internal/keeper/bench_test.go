@@ -1,0 +1,51 @@
+package keeper
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
+)
+
+var fronts = []api.Run_Front{api.Run_FRONT_TCP, api.Run_FRONT_HTTP, api.Run_FRONT_INHERIT}
+
+// BenchmarkStart is the time from the order to start until the keeper knows that the program is ready.
+func BenchmarkStart(b *testing.B) {
+	for _, front := range fronts {
+		b.Run(front.String(), func(b *testing.B) {
+			r := newRig(b, front)
+			r.run.Health.IntervalMs = 500
+			var total time.Duration
+			for b.Loop() {
+				p := r.serve(keepertest.Command("v"))
+				total += time.Duration(p.ReadyNs - p.StartedNs)
+			}
+			b.ReportMetric(float64(total)/float64(b.N), "ns/op")
+		})
+	}
+}
+
+// BenchmarkRequest is one kept-alive client's round trip. With FRONT_INHERIT the keeper has no part in it.
+func BenchmarkRequest(b *testing.B) {
+	for _, front := range fronts {
+		b.Run(front.String(), func(b *testing.B) {
+			r := newRig(b, front)
+			r.serve(keepertest.Command("v"))
+			conn := mustDial(r)
+			in := bufio.NewReader(conn)
+			for b.Loop() {
+				fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: service\r\n\r\n")
+				response, err := http.ReadResponse(in, nil)
+				if err != nil {
+					b.Fatal(err)
+				}
+				_, _ = io.Copy(io.Discard, response.Body)
+			}
+		})
+	}
+}
