@@ -111,9 +111,10 @@ func (in *Injector) apply(a *Active) error {
 }
 
 func (in *Injector) undo(a *Active) error {
-	undone := a.Fault
-	undone.Began, undone.Undone = clock.Boot(), true
+	began := clock.Boot()
 	err := atOnce(a.undos, func(undo func() error) error { return undo() })
+	undone := a.Fault
+	undone.Began, undone.Undone = began, true
 	in.bed.Recorder.Record(history.Event{Fault: &undone})
 	in.mu.Lock()
 	in.active = slices.DeleteFunc(in.active, func(other *Active) bool { return other == a })

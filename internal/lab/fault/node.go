@@ -48,7 +48,14 @@ func (in *Injector) strikeNode(a *Active, n *testbed.Node) error {
 	case scenario.Corrupt:
 		return n.Frozen(func() error { return corrupt(a, n, in.bed.Scenario.Rand("corrupt", a.ID, n.Name)) })
 	case scenario.Lie:
-		return a.keep(n.Lie())
+		stop, err := n.Lie()
+		if err != nil {
+			return err
+		}
+		return a.keep(func() error {
+			a.note("%s altered %d of its writes to peers", n.Name, stop())
+			return nil
+		}, nil)
 	case scenario.ClockSkew:
 		if n.ClockFile == "" {
 			return fmt.Errorf("%s was not given a clock of its own", n.Name)

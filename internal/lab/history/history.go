@@ -146,7 +146,7 @@ type Fault struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Files are those that corrupt changed, as node/path.
 	Files []string `json:"files,omitempty"`
-	// Note says where the lab fell short of the real thing.
+	// Note says what came of it, or where the lab fell short of the real thing.
 	Note string `json:"note,omitempty"`
 }
 

@@ -11,6 +11,8 @@ import (
 	"net"
 	"net/netip"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -54,7 +56,8 @@ func (e Endpoint) Dial(ctx context.Context, to netip.AddrPort) (conn net.Conn, e
 	}
 	// With one numeric address the dialer makes its socket on the calling thread.
 	err = e.Do(func() error {
-		conn, err = new(net.Dialer).DialContext(ctx, "tcp4", to.String())
+		dialer := net.Dialer{Control: setOption(unix.SOL_SOCKET, unix.SO_MARK, passMark)}
+		conn, err = dialer.DialContext(ctx, "tcp4", to.String())
 		return err
 	})
 	return conn, err

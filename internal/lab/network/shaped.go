@@ -17,6 +17,8 @@ import (
 // An address is 10.region.segment.node.
 const maxPerByte = 250
 
+var everywhere = netip.MustParsePrefix("10.0.0.0/8")
+
 type shaped struct {
 	fleet *scenario.Fleet
 
@@ -165,7 +167,6 @@ func (n *shaped) plug(node scenario.Node, ns *namespace) (ip netip.Addr, err err
 		return ip, err
 	}
 	n.ports[node.Name] = p
-	everywhere := netip.MustParsePrefix("10.0.0.0/8")
 	return ip, errors.Join(p.far.address(ip), p.far.route(everywhere, p.segment.gateway), p.shape(n.speed))
 }
 

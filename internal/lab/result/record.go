@@ -59,7 +59,7 @@ func NewRecord(events []history.Event) *Record {
 			spans[e.Fault.ID] = &span{e.Fault, e.Fault.Began, e.At, Forever}
 			r.faults = append(r.faults, spans[e.Fault.ID])
 		case e.Fault != nil && spans[e.Fault.ID] != nil:
-			spans[e.Fault.ID].until = e.At
+			spans[e.Fault.ID].Fault, spans[e.Fault.ID].until = e.Fault, e.At
 		case e.Probe != nil:
 			c := client{e.Probe.Host, e.Probe.Service}
 			r.probes[c] = append(r.probes[c], e)

@@ -1,8 +1,196 @@
 package testbed
 
-import "errors"
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
 
-// Lie has the node serve wrong bytes to its peers.
-func (n *Node) Lie() (stop func() error, err error) {
-	return nil, errors.New("the lab cannot do this yet")
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/lab/network"
+	"github.com/fleetwave/fleetwave/internal/wire"
+)
+
+const (
+	// A swarm connection that carries pieces opens with this byte. It is all that the liar knows of the protocol.
+	carriesPieces = 1
+	// Anything shorter is a greeting or a refusal.
+	minLieBytes = 64
+)
+
+// A liar sits in every swarm connection of one node, whichever end called, holding the keys of both. To the peers, what
+// it alters comes from that node, under that node's certificate. The node itself stays honest and goes on working, and
+// the product needs no lying mode.
+type liar struct {
+	node  *Node
+	lying atomic.Int32
+	lies  atomic.Int64
+}
+
+func newLiar(n *Node) (*liar, error) {
+	listener, err := n.Intercept(n.Address.Port())
+	if err != nil {
+		return nil, err
+	}
+	l := &liar{node: n}
+	context.AfterFunc(n.bed.life, func() { listener.Close() })
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go l.serve(conn)
+		}
+	}()
+	return l, nil
+}
+
+// listenAddress is where the node's own process listens, which is behind the liar if it has one.
+func (n *Node) listenAddress() netip.AddrPort {
+	if n.liar != nil {
+		return netip.AddrPortFrom(n.IP, n.bed.Network.Port(innerPort))
+	}
+	return n.Address
+}
+
+// Lie has the node serve wrong bytes to its peers until stop is called, which says how many writes were altered.
+func (n *Node) Lie() (stop func() (lies int64), err error) {
+	switch {
+	case !n.bed.Network.Shaped():
+		return nil, network.ErrUnshaped
+	case n.liar == nil:
+		return nil, errors.New(n.Name + " was not given a liar")
+	}
+	before := n.liar.lies.Load()
+	n.liar.lying.Add(1)
+	return func() int64 {
+		n.liar.lying.Add(-1)
+		return n.liar.lies.Load() - before
+	}, nil
+}
+
+func (l *liar) serve(caller net.Conn) {
+	defer caller.Close()
+	n, to := l.node, caller.LocalAddr().(*net.TCPAddr).AddrPort()
+	to = netip.AddrPortFrom(to.Addr().Unmap(), to.Port())
+	inbound, nodes := to == n.Address, n.bed.Nodes()
+	target := slices.IndexFunc(nodes, func(n *Node) bool { return n.Address == to })
+	if inbound {
+		to = n.listenAddress()
+	}
+	ctx, cancel := context.WithTimeout(n.bed.life, wire.HandshakeTimeout)
+	defer cancel()
+	callee, err := n.Dial(ctx, to)
+	if err != nil || target < 0 {
+		return
+	}
+	defer callee.Close()
+	defer context.AfterFunc(n.bed.life, func() { caller.Close(); callee.Close() })()
+
+	caller, protocols := peekProtocols(caller)
+	if !slices.Contains(protocols, wire.Swarm) {
+		splice(caller, callee, caller, callee)
+		return
+	}
+	near, far, err := l.open(ctx, caller, callee, nodes[target])
+	if err != nil {
+		return
+	}
+	calling := bufio.NewReader(near)
+	fromCaller, fromCallee := io.Reader(calling), io.Reader(far)
+	switch first, err := calling.Peek(1); {
+	case err != nil || first[0] != carriesPieces:
+	case inbound:
+		fromCallee = altered{fromCallee, l}
+	default:
+		fromCaller = altered{fromCaller, l}
+	}
+	splice(near, far, fromCaller, fromCallee)
+}
+
+// open shakes hands with each end in the name of the other. The ends do the checking, of each other.
+func (l *liar) open(ctx context.Context, caller, callee net.Conn, target *Node) (near, far *tls.Conn, err error) {
+	as := func(n *Node) (*tls.Config, error) {
+		id, err := identity.Load(n.IdentityDir)
+		if err != nil {
+			return nil, err
+		}
+		return &tls.Config{
+			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.Certificate(), nil },
+			Certificates:         []tls.Certificate{*id.Certificate()}, NextProtos: []string{wire.Swarm},
+			ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true, SessionTicketsDisabled: true,
+		}, nil
+	}
+	config, err := as(target)
+	if err != nil {
+		return nil, nil, err
+	}
+	near = tls.Server(caller, config)
+	if err := near.HandshakeContext(ctx); err != nil {
+		return nil, nil, err
+	}
+	peer, err := identity.PeerOf(near.ConnectionState().PeerCertificates[0])
+	if err != nil {
+		return nil, nil, err
+	}
+	source := l.node.bed.Node(peer.Name)
+	if source == nil {
+		return nil, nil, errors.New("the caller is not one of the lab's nodes")
+	}
+	if config, err = as(source); err != nil {
+		return nil, nil, err
+	}
+	far = tls.Client(callee, config)
+	return near, far, far.HandshakeContext(ctx)
+}
+
+// splice copies both ways until either ends.
+func splice(a, b io.Writer, fromA, fromB io.Reader) {
+	ended := make(chan struct{}, 2)
+	go func() { io.Copy(b, fromA); ended <- struct{}{} }()
+	go func() { io.Copy(a, fromB); ended <- struct{}{} }()
+	<-ended
+}
+
+type altered struct {
+	from io.Reader
+	liar *liar
+}
+
+func (a altered) Read(p []byte) (int, error) {
+	n, err := a.from.Read(p)
+	if n >= minLieBytes && a.liar.lying.Load() > 0 {
+		p[n/2] ^= 0x20
+		a.liar.lies.Add(1)
+	}
+	return n, err
+}
+
+// A detour is a connection that reads from and writes to somewhere else.
+type detour struct {
+	net.Conn
+	r io.Reader
+	w io.Writer
+}
+
+func (d detour) Read(p []byte) (int, error)  { return d.r.Read(p) }
+func (d detour) Write(p []byte) (int, error) { return d.w.Write(p) }
+
+// peekProtocols reads a TLS caller's hello, and returns a connection from which that can be read again.
+func peekProtocols(conn net.Conn) (whole net.Conn, protocols []string) {
+	var seen bytes.Buffer
+	tls.Server(detour{conn, io.TeeReader(conn, &seen), io.Discard}, &tls.Config{
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			protocols = hello.SupportedProtos
+			return nil, errors.ErrUnsupported
+		},
+	}).Handshake()
+	return detour{conn, io.MultiReader(&seen, conn), conn}, protocols
 }

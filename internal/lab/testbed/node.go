@@ -26,7 +26,7 @@ const (
 	minHostThreads = 4
 
 	// A node's ports. Those of the services follow.
-	mainPort, firstServicePort = 0, 1
+	mainPort, innerPort, firstServicePort = 0, 1, 2
 )
 
 var apiRoles = map[scenario.Role]api.Role{
@@ -75,6 +75,7 @@ type Node struct {
 	bed     *Bed
 	log     *os.File
 	gear    Gear
+	liar    *liar
 	connect sync.Once
 	client  *client.Client
 
@@ -126,6 +127,11 @@ func (n *Node) equip() (err error) {
 	default:
 		n.Disk, n.DiskTrouble = machine.NewDisk(filepath.Dir(n.DataDir), b.diskBytes())
 	}
+	if n.gear.Liar && b.Network.Shaped() {
+		if n.liar, err = newLiar(n); err != nil {
+			return err
+		}
+	}
 	if n.gear.Clock {
 		n.ClockFile = b.scratch(n.Name + ".clock")
 	}
@@ -149,7 +155,7 @@ func (n *Node) command() (args, env []string) {
 	b := n.bed
 	args = []string{b.Fleetwave, commands[n.Role], "--identity", n.IdentityDir, "--data", n.DataDir}
 	if n.Role != scenario.Builder {
-		args = append(args, "--listen", n.Address.String())
+		args = append(args, "--listen", n.listenAddress().String())
 	}
 	if n.Role != scenario.Controller {
 		args = append(args, "--name", n.Name, "--region", n.Region, "--advertise", n.Address.String())

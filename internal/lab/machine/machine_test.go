@@ -1,0 +1,105 @@
+package machine
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == InitCommand {
+		Init(os.Args[2:])
+		return
+	}
+	os.Exit(m.Run())
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for began := time.Now(); !holds(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("never saw %s", what)
+		}
+	}
+}
+
+func TestOrphansStayOfTheirMachine(t *testing.T) {
+	m, err := Boot(Config{
+		Command: []string{"/bin/sh", "-c", "sleep 600 & exec sleep 600"},
+		Log:     os.Stderr,
+		Within:  func(start func() error) error { return start() },
+		Exited:  func(status string) { t.Errorf("a kill was reported as an exit: %s", status) },
+	})
+	must(t, err)
+	defer m.Close()
+	must(t, m.Start())
+	eventually(t, "a parent and a child", func() bool { return len(m.PIDs(Everything)) == 2 })
+	child := m.PIDs(Everything)[1]
+	frozen := func() bool { s, _ := readStat(child); return s.state == "T" }
+
+	must(t, m.Kill(Main))
+	if left := m.PIDs(Everything); len(left) != 1 || left[0] != child {
+		t.Fatalf("after its parent was killed the machine has %v, want only %d", left, child)
+	}
+	m.Freeze(Everything)
+	eventually(t, "the orphan frozen", frozen)
+	m.Thaw(false)
+	eventually(t, "the orphan thawed", func() bool { return !frozen() })
+	m.Close()
+	if _, alive := readStat(child); alive {
+		t.Error("the orphan outlived its machine")
+	}
+}
+
+func TestADiskLosesWhatWasNotSyncedAndFillsUp(t *testing.T) {
+	const env = "LAB_TEST_IN_NAMESPACE"
+	if os.Getenv(env) == "" {
+		if _, err := exec.LookPath("mkfs.ext4"); err != nil {
+			t.Skip("needs mkfs.ext4")
+		}
+		cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		cmd.Env, cmd.SysProcAttr = append(os.Environ(), env+"=1"), &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+		if out, err := cmd.CombinedOutput(); cmd.Process == nil {
+			t.Skipf("needs root, for a mount namespace: %v", err)
+		} else if err != nil {
+			t.Fatalf("%s", out)
+		}
+		return
+	}
+	d, err := NewDisk(filepath.Join(t.TempDir(), "disk"), 1<<30)
+	must(t, err)
+	defer d.Close()
+	synced, unsynced := filepath.Join(d.Dir, "synced"), filepath.Join(d.Dir, "unsynced")
+	must(t, os.WriteFile(synced, []byte("kept"), 0o644))
+	for _, path := range []string{synced, d.Dir} {
+		f, err := os.Open(path)
+		must(t, err)
+		must(t, errors.Join(f.Sync(), f.Close()))
+	}
+	must(t, os.WriteFile(unsynced, []byte("lost"), 0o644))
+	must(t, errors.Join(d.CutPower(), d.Recover()))
+	if text, _ := os.ReadFile(synced); string(text) != "kept" {
+		t.Errorf("a synced file came back as %q", text)
+	}
+	if text, _ := os.ReadFile(unsynced); string(text) == "lost" {
+		t.Error("an unsynced write survived")
+	}
+
+	must(t, d.SetFull(true))
+	if err := os.WriteFile(unsynced, make([]byte, 64<<10), 0o644); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("writing to a full disk gave %v", err)
+	}
+	must(t, d.SetFull(false))
+	must(t, os.WriteFile(unsynced, make([]byte, 64<<10), 0o644))
+}

@@ -1,0 +1,108 @@
+package program
+
+import (
+	"bytes"
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+const testSize = 1_000_000
+
+var relink = scenario.Content{Kind: scenario.Relink, Percent: 0.5, Spots: 20, Shifts: true, EveryBytes: 256}
+
+func payloadBytes(t *testing.T, p Payload, cache string) []byte {
+	t.Helper()
+	var b bytes.Buffer
+	if _, err := p.write(&b, cache); err != nil {
+		t.Fatal(err)
+	}
+	return b.Bytes()
+}
+
+func TestAnEditRewritesItsShare(t *testing.T) {
+	p := NewPayload(testSize, 1)
+	old := payloadBytes(t, p, "")
+	edited := payloadBytes(t, p.Next(scenario.Content{Kind: scenario.Edit, Percent: 2, Spots: 10}), "")
+	if len(edited) != len(old) {
+		t.Fatalf("without shifts the size went from %d to %d", len(old), len(edited))
+	}
+	changed := 0
+	for i := range old {
+		if old[i] != edited[i] {
+			changed++
+		}
+	}
+	// One random byte in 256 is what it was.
+	if changed < 19_700 || changed > 20_000 {
+		t.Errorf("%d bytes changed, want nearly 20,000", changed)
+	}
+	shifted := payloadBytes(t, p.Next(scenario.Content{Kind: scenario.Edit, Percent: 2, Spots: 10, Shifts: true}), "")
+	if len(shifted) <= len(old) || !bytes.HasSuffix(shifted, old[len(old)-100:]) {
+		t.Errorf("with shifts, the end should be the same and further on")
+	}
+}
+
+func TestARelinkRaisesOneWordInEveryStride(t *testing.T) {
+	p := NewPayload(testSize, 1)
+	old := payloadBytes(t, p, "")
+	relinked := payloadBytes(t, p.Next(scenario.Content{Kind: scenario.Relink, Spots: 1, EveryBytes: 256}), "")
+	raises := map[uint32]int{}
+	for at := 0; at < len(old); at += 4 {
+		if d := binary.LittleEndian.Uint32(relinked[at:]) - binary.LittleEndian.Uint32(old[at:]); d != 0 {
+			raises[d]++
+		}
+	}
+	for raise, words := range raises {
+		if len(raises) != 1 || raise > 256 || words != testSize/256 {
+			t.Errorf("words were raised by %v, want %d by one small constant", raises, testSize/256)
+		}
+	}
+}
+
+func TestAnyBuilderMakesTheSameBytes(t *testing.T) {
+	p, warm := NewPayload(50_000, 1), t.TempDir()
+	for range 6 * checkpointEvery {
+		p = p.Next(relink)
+		payloadBytes(t, p, warm)
+	}
+	if !bytes.Equal(payloadBytes(t, p, warm), payloadBytes(t, p, t.TempDir())) {
+		t.Error("a warm cache and a cold one gave different bytes")
+	}
+	if kept, _ := os.ReadDir(warm); len(kept) > checkpointsKept {
+		t.Errorf("the cache has %d files, want %d at most", len(kept), checkpointsKept)
+	}
+	same, fresh := p.Next(scenario.Content{Kind: scenario.Same}), p.Next(scenario.Content{Kind: scenario.Fresh})
+	if id := (Recipe{Payload: p}).ID(); id != (Recipe{Payload: same}).ID() || id == (Recipe{Payload: fresh}).ID() {
+		t.Error("same must keep a program's ID, and fresh must change it")
+	}
+}
+
+func TestAServerFindsOneWrongByte(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := (Recipe{Payload: NewPayload(testSize, 1)}).Make(dir, t.TempDir()); err != nil {
+		t.Fatal(err)
+	}
+	log := filepath.Join(t.TempDir(), "log")
+	t.Setenv(EnvLog, log)
+	t.Setenv(EnvCheck, "whole")
+	complains := func() bool {
+		os.WriteFile(log, nil, 0o644)
+		load(dir, 1).payload.Close()
+		text, _ := os.ReadFile(log)
+		return bytes.Contains(text, []byte("bad_payload"))
+	}
+	if complains() {
+		t.Fatal("it complains of a sound payload")
+	}
+	path := filepath.Join(dir, payloadFile)
+	payload, _ := os.ReadFile(path)
+	payload[sampleBytes+1]++
+	os.WriteFile(path, payload, 0o644)
+	if !complains() {
+		t.Error("it missed a wrong byte")
+	}
+}
