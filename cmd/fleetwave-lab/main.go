@@ -28,6 +28,9 @@ func main() {
 		root.AddCommand(
 			runCommand(),
 			deltaCommand(),
+			rivalCommand(),
+			httpWorkerCommand(),
+			plotCommand(),
 		)
 		err = root.Execute()
 	}

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	payloadFile = "payload"
+	// PayloadFile is the payload's name in a build's folder.
+	PayloadFile = "payload"
 	cardFile    = "program.json"
 	// Command starts a build, in its folder.
 	Command = "./server"
@@ -46,7 +47,7 @@ func (r Recipe) Make(dir, cache string) (sizeBytes int64, err error) {
 	if err := errors.Join(os.MkdirAll(dir, 0o755), os.MkdirAll(cache, 0o755)); err != nil {
 		return 0, err
 	}
-	file, err := os.Create(filepath.Join(dir, payloadFile))
+	file, err := os.Create(filepath.Join(dir, PayloadFile))
 	if err != nil {
 		return 0, err
 	}

@@ -98,7 +98,7 @@ func TestAServerFindsOneWrongByte(t *testing.T) {
 	if complains() {
 		t.Fatal("it complains of a sound payload")
 	}
-	path := filepath.Join(dir, payloadFile)
+	path := filepath.Join(dir, PayloadFile)
 	payload, _ := os.ReadFile(path)
 	payload[sampleBytes+1]++
 	os.WriteFile(path, payload, 0o644)

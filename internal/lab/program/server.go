@@ -122,7 +122,7 @@ func load(dir string, started time.Duration) *server {
 	s.log(started, history.Started, nil)
 	if err == nil {
 		// It stays open, so that a later check reads the very file that was started.
-		s.payload, err = os.Open(filepath.Join(dir, payloadFile))
+		s.payload, err = os.Open(filepath.Join(dir, PayloadFile))
 	}
 	if err == nil {
 		err = s.check(s.payload, os.Getenv(EnvCheck) == "whole")
