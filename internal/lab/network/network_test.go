@@ -99,6 +99,15 @@ func TestShapedNetwork(t *testing.T) {
 		}
 	}
 
+	// The store speaks first, so it is the one that asks where its router is.
+	store, err := n.Attach(scenario.Node{Name: scenario.FirstStore, Role: scenario.Store, Region: "a"})
+	must(t, err)
+	hosts = append(hosts, store)
+	atLeast("1 MB from a store", 3, 0, 1e6, 0)
+	if after, _ = n.Traffic(); after.OutOfStore[scenario.FirstStore] < 1e6 {
+		t.Errorf("only %d bytes crossed the store's link: the rest found a way round it", after.OutOfStore[scenario.FirstStore])
+	}
+
 	undo, err := n.Slow("a-r0-h1", 8)
 	must(t, err)
 	atLeast("0.5 MB to a slow host", 0, 1, 5e5, 480*time.Millisecond)

@@ -190,6 +190,10 @@ func (n *shaped) segment(r *region, name string, model segment) (s *segment, err
 	if s.bridge, err = r.router.end(bridge.Name); err != nil {
 		return nil, err
 	}
+	// The bridge shares the router's namespace. If it answered for the router's address, packets would skip the uplink.
+	if err := r.router.LinkSetARPOff(s.bridge); err != nil {
+		return nil, err
+	}
 	up, down := fmt.Sprintf("up%d", number), fmt.Sprintf("down%d", number)
 	if s.uplink.onBridge, s.uplink.far, err = r.router.cable(s.bridge, up, r.router, down); err != nil {
 		return nil, err
