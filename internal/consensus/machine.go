@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/hashicorp/raft"
+)
+
+// stateFormat opens every snapshot.
+const stateFormat = 1
+
+// A tag rides on each entry that a Term proposes, in the entry's Extensions.
+type tag struct {
+	Term, Serial uint64
+	Barrier      bool
+}
+
+type stateHeader struct{ Format, LastCommandTerm uint64 }
+
+// A machine stands between Raft and the FSM. It hands results to the Term that proposed them, and remembers the term of
+// the last command. Raft calls it from one goroutine.
+type machine struct {
+	fsm             raft.FSM
+	blank           []byte
+	replica         *replica
+	lastCommandTerm uint64
+}
+
+func newMachine(fsm raft.FSM) (*machine, error) {
+	m := &machine{fsm: fsm}
+	snapshot, err := m.Snapshot()
+	if err == nil {
+		defer snapshot.Release()
+		var sink memorySink
+		err = snapshot.Persist(&sink)
+		m.blank = sink.Bytes()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("taking a snapshot of the empty state: %w", err)
+	}
+	return m, nil
+}
+
+// reset makes ready for a run of Raft, which will apply its snapshot, if it has one, and then its log.
+func (m *machine) reset(r *replica) error {
+	used := m.replica != nil
+	m.replica = r
+	if used && r.disk.snapshot().index == 0 {
+		return m.Restore(io.NopCloser(bytes.NewReader(m.blank)))
+	}
+	return nil
+}
+
+func (m *machine) Apply(entry *raft.Log) any {
+	var proposed tag
+	// A proposal can sit in Raft's queue while leadership is lost and won again. It was decided on a stale view.
+	if _, err := binary.Decode(entry.Extensions, binary.BigEndian, &proposed); err != nil || proposed.Term != entry.Term {
+		return nil
+	}
+	var result any = m.lastCommandTerm
+	if !proposed.Barrier {
+		result, m.lastCommandTerm = m.fsm.Apply(entry), entry.Term
+	}
+	if t := m.replica.term.Load(); t != nil && t.Number == entry.Term {
+		t.noteApplied(proposed.Serial, outcome{result, entry.Index})
+	}
+	return nil
+}
+
+// StoreConfiguration makes Raft count a change of members as applied. It takes no snapshot until then.
+func (m *machine) StoreConfiguration(uint64, raft.Configuration) {}
+
+func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
+	snapshot, err := m.fsm.Snapshot()
+	return headedSnapshot{snapshot, stateHeader{stateFormat, m.lastCommandTerm}}, err
+}
+
+func (m *machine) Restore(state io.ReadCloser) error {
+	var header stateHeader
+	if err := binary.Read(state, binary.BigEndian, &header); err != nil {
+		return fmt.Errorf("reading a snapshot: %w", err)
+	}
+	if header.Format != stateFormat {
+		return fmt.Errorf("a snapshot has format %d, and this version reads only %d: upgrade it", header.Format, stateFormat)
+	}
+	m.lastCommandTerm = header.LastCommandTerm
+	return m.fsm.Restore(state)
+}
+
+type headedSnapshot struct {
+	raft.FSMSnapshot
+	header stateHeader
+}
+
+func (s headedSnapshot) Persist(sink raft.SnapshotSink) error {
+	if err := binary.Write(sink, binary.BigEndian, s.header); err != nil {
+		return err
+	}
+	return s.FSMSnapshot.Persist(sink)
+}
+
+type memorySink struct{ bytes.Buffer }
+
+func (*memorySink) ID() string    { return "memory" }
+func (*memorySink) Cancel() error { return nil }
+func (*memorySink) Close() error  { return nil }

@@ -1,0 +1,199 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/hashicorp/raft"
+)
+
+// A contradiction is a leader's log that lacks an entry which this node has applied. Raft would overwrite the entry and
+// keep the state, so the replica is restarted from its snapshot instead, or from nothing if that is affected too.
+type contradiction struct {
+	index     uint64
+	startOver bool
+}
+
+func (c *contradiction) Error() string { return fmt.Sprintf("going back to before entry %d", c.index) }
+
+// receive is the gate through which every request of a peer's reaches Raft.
+func (r *replica) receive(ctx context.Context, body []byte) ([]byte, error) {
+	var req request
+	if err := decode(body, &req); err != nil {
+		return nil, err
+	}
+	if err := r.disk.trouble(); err != nil {
+		return nil, err
+	}
+	var resp any
+	var err error
+	switch {
+	case req.Heartbeat != nil:
+		resp, err = r.receiveHeartbeat(ctx, req.Heartbeat)
+	case req.PreVote != nil:
+		resp, err = r.receivePreVote(ctx, req.PreVote)
+	case req.Vote != nil:
+		resp, err = r.receiveVote(ctx, req.Vote)
+	case req.Append != nil, req.Snapshot != nil:
+		resp, err = r.receiveEntries(ctx, req)
+	default:
+		err = errors.New("unknown request")
+	}
+	if err == nil {
+		err = context.Cause(r.ctx) // a replica that is stopping has abandoned its writes, and must promise nothing
+	}
+	if err != nil {
+		return nil, err
+	}
+	return encode(resp), nil
+}
+
+func (r *replica) deliver(ctx context.Context, req any, data io.Reader) (any, error) {
+	answer := make(chan raft.RPCResponse, 1)
+	inbox := r.inbox
+	for {
+		select {
+		case inbox <- raft.RPC{Command: req, Reader: data, RespChan: answer}:
+			inbox = nil
+		case a := <-answer:
+			return a.Response, errors.Join(a.Error, context.Cause(r.ctx))
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-r.ctx.Done():
+			return nil, context.Cause(r.ctx)
+		}
+	}
+}
+
+// receiveHeartbeat answers without waiting for Raft's loop, which may be writing, unless the term must change.
+func (r *replica) receiveHeartbeat(ctx context.Context, req *raft.AppendEntriesRequest) (any, error) {
+	term := r.raft.CurrentTerm()
+	if req.Term > term {
+		return r.deliver(ctx, req, nil)
+	}
+	select {
+	case r.inbox <- raft.RPC{Command: req, RespChan: make(chan raft.RPCResponse, 1)}:
+	default:
+	}
+	return &raft.AppendEntriesResponse{Term: term, Success: req.Term == term}, nil
+}
+
+// receivePreVote takes on the candidate's present term before encouraging it. So a vote is only ever cast in a term
+// once a majority has reached the one before, which is why a fence of one term outdates every forgotten vote.
+func (r *replica) receivePreVote(ctx context.Context, req *raft.RequestPreVoteRequest) (any, error) {
+	if (position{req.LastLogTerm, req.LastLogIndex}).below(r.floor) {
+		return &raft.RequestPreVoteResponse{Term: r.raft.CurrentTerm()}, nil
+	}
+	resp, err := r.deliver(ctx, req, nil)
+	if err == nil && resp.(*raft.RequestPreVoteResponse).Granted {
+		err = r.raiseTerm(ctx, req.Term-1)
+	}
+	return resp, err
+}
+
+func (r *replica) receiveVote(ctx context.Context, req *raft.RequestVoteRequest) (any, error) {
+	if req.Term <= r.bootTerm || (position{req.LastLogTerm, req.LastLogIndex}).below(r.floor) {
+		return &raft.RequestVoteResponse{Term: r.raft.CurrentTerm()}, nil
+	}
+	return r.deliver(ctx, req, nil)
+}
+
+func (r *replica) receiveEntries(ctx context.Context, req request) (resp any, err error) {
+	if err := r.appending.take(ctx); err != nil {
+		return nil, err
+	}
+	defer r.appending.give()
+	// What is compared below must still hold when Raft acts on it. So this node first becomes the sender's follower,
+	// and the turn is kept until Raft is done, even if the sender hangs up.
+	ctx = r.ctx
+	beat := &raft.AppendEntriesRequest{}
+	if req.Append != nil {
+		beat.RPCHeader, beat.Term = req.Append.RPCHeader, req.Append.Term
+	} else {
+		beat.RPCHeader, beat.Term = req.Snapshot.RPCHeader, req.Snapshot.Term
+	}
+	if _, err := r.receiveHeartbeat(ctx, beat); err != nil {
+		return nil, err
+	}
+	if term := r.raft.CurrentTerm(); beat.Term < term {
+		return &raft.AppendEntriesResponse{Term: term}, nil // the answer to a snapshot has the same fields
+	}
+	log := localLog{r.disk.snapshot(), r.raft.AppliedIndex(), r.disk.last().index, r.disk.termAt}
+	var needed bool
+	if req.Append != nil {
+		needed, err = log.fitEntries(req.Append)
+	} else {
+		needed, err = log.fitSnapshot(position{req.Snapshot.LastLogTerm, req.Snapshot.LastLogIndex})
+	}
+	switch {
+	case err != nil:
+		r.end(err)
+		return nil, err
+	case req.Append != nil && needed:
+		return r.deliver(ctx, req.Append, nil)
+	case req.Append != nil: // Raft would walk back one entry for each round trip
+		return &raft.AppendEntriesResponse{Term: beat.Term, LastLog: log.applied, NoRetryBackoff: true}, nil
+	case needed:
+		return r.deliver(ctx, req.Snapshot, bytes.NewReader(req.State))
+	default:
+		return &raft.InstallSnapshotResponse{Term: beat.Term, Success: true}, nil
+	}
+}
+
+// A localLog is what a follower compares a leader's entries with.
+type localLog struct {
+	snapshot      position
+	applied, last uint64
+	termAt        func(index uint64) (term uint64, known bool)
+}
+
+// differs reports whether the leader's entry at p is certainly not the one here.
+func (l localLog) differs(p position) bool {
+	if term, known := l.termAt(p.index); known {
+		return term != p.term
+	}
+	return p.index < l.snapshot.index && p.term > l.snapshot.term
+}
+
+// fitEntries reports whether the entries may follow on from the log, and adjusts the request where Raft would mishandle it.
+func (l localLog) fitEntries(req *raft.AppendEntriesRequest) (bool, error) {
+	check := func(p position) error {
+		if p.index <= l.applied && l.differs(p) {
+			return &contradiction{p.index, p.index <= l.snapshot.index}
+		}
+		return nil
+	}
+	previous := position{req.PrevLogTerm, req.PrevLogEntry}
+	if err := check(previous); err != nil || l.differs(previous) {
+		return false, err
+	}
+	for _, e := range req.Entries {
+		if err := check(position{e.Term, e.Index}); err != nil {
+			return false, err
+		}
+	}
+	// Raft would commit up to the end of its own log, though only this much is known to match the leader's.
+	req.LeaderCommitIndex = min(req.LeaderCommitIndex, req.PrevLogEntry+uint64(len(req.Entries)))
+	// Raft would look in its log for what is only in the snapshot, and refuse for ever.
+	if req.PrevLogEntry <= l.snapshot.index {
+		req.PrevLogEntry, req.PrevLogTerm = 0, 0
+		req.Entries = slices.DeleteFunc(req.Entries, func(e *raft.Log) bool { return e.Index <= l.snapshot.index })
+	}
+	return true, nil
+}
+
+// fitSnapshot reports whether a snapshot is needed. Installing one that came late would drop acknowledged entries, and
+// Raft cannot install one that is shorter than its log.
+func (l localLog) fitSnapshot(p position) (bool, error) {
+	if p.index > l.last {
+		return true, nil
+	}
+	if l.differs(p) {
+		return false, &contradiction{p.index, true}
+	}
+	return false, nil
+}
