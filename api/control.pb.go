@@ -2302,6 +2302,66 @@ func (x *OverruleRequest) GetReason() string {
 	return ""
 }
 
+type RecordRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	What          string                 `protobuf:"bytes,3,opt,name=what,proto3" json:"what,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRequest) Reset() {
+	*x = RecordRequest{}
+	mi := &file_control_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRequest) ProtoMessage() {}
+
+func (x *RecordRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
+func (*RecordRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *RecordRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RecordRequest) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *RecordRequest) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all.
@@ -2313,7 +2373,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2385,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2398,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -2368,7 +2428,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2440,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2453,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -2443,7 +2503,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2515,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2528,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -2591,7 +2651,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2663,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2676,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -2680,7 +2740,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2752,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2765,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -2746,7 +2806,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2818,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2831,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -2806,7 +2866,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2878,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2891,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Flow) GetBuild() string {
@@ -2894,7 +2954,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +2966,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +2979,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -2946,7 +3006,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3018,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3031,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -2994,7 +3054,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3066,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3079,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -3051,7 +3111,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3123,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3136,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 type ObserveCommitsRequest struct {
@@ -3094,7 +3154,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3166,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3179,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -3165,7 +3225,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3237,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3250,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 type ClaimCommitResponse struct {
@@ -3204,7 +3264,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3276,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3289,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -3256,7 +3316,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3328,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3341,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -3308,7 +3368,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3380,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3393,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -3357,7 +3417,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3429,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3442,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -3590,7 +3650,11 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\rR\thostCount\x12,\n" +
 	"\x12present_host_count\x18\v \x01(\rR\x10presentHostCount\")\n" +
 	"\x0fOverruleRequest\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reason\"H\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\"E\n" +
+	"\rRecordRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
+	"\x04what\x18\x03 \x01(\tR\x04what\"H\n" +
 	"\rStatusRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -3675,7 +3739,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x17\n" +
-	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs2\xda\f\n" +
+	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs2\x95\r\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -3701,7 +3765,8 @@ const file_control_proto_rawDesc = "" +
 	"\tSetLimits\x12\x1e.fleetwave.v1.SetLimitsRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12I\n" +
 	"\bDescribe\x12\x1d.fleetwave.v1.DescribeRequest\x1a\x1e.fleetwave.v1.DescribeResponse\x12=\n" +
-	"\bOverrule\x12\x1d.fleetwave.v1.OverruleRequest\x1a\x12.fleetwave.v1.Done2\x9c\x01\n" +
+	"\bOverrule\x12\x1d.fleetwave.v1.OverruleRequest\x1a\x12.fleetwave.v1.Done\x129\n" +
+	"\x06Record\x12\x1b.fleetwave.v1.RecordRequest\x1a\x12.fleetwave.v1.Done2\x9c\x01\n" +
 	"\x06Status\x12F\n" +
 	"\tGetStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse\x12J\n" +
 	"\vWatchStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse0\x012\xcf\x01\n" +
@@ -3729,7 +3794,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),      // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0), // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -3769,71 +3834,72 @@ var file_control_proto_goTypes = []any{
 	(*DescribeRequest)(nil),       // 35: fleetwave.v1.DescribeRequest
 	(*DescribeResponse)(nil),      // 36: fleetwave.v1.DescribeResponse
 	(*OverruleRequest)(nil),       // 37: fleetwave.v1.OverruleRequest
-	(*StatusRequest)(nil),         // 38: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),        // 39: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),         // 40: fleetwave.v1.ServiceStatus
-	(*Counts)(nil),                // 41: fleetwave.v1.Counts
-	(*RegionStatus)(nil),          // 42: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),            // 43: fleetwave.v1.RackStatus
-	(*Flow)(nil),                  // 44: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),          // 45: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),          // 46: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),           // 47: fleetwave.v1.Credentials
-	(*GetRosterRequest)(nil),      // 48: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil), // 49: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),    // 50: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),   // 51: fleetwave.v1.ClaimCommitResponse
-	(*ExtendClaimRequest)(nil),    // 52: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),   // 53: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),   // 54: fleetwave.v1.FinishCommitRequest
-	(*Service)(nil),               // 55: fleetwave.v1.Service
-	(*Goal)(nil),                  // 56: fleetwave.v1.Goal
-	(*Signed)(nil),                // 57: fleetwave.v1.Signed
-	(*Node)(nil),                  // 58: fleetwave.v1.Node
-	(*Rollout)(nil),               // 59: fleetwave.v1.Rollout
-	(*Commit)(nil),                // 60: fleetwave.v1.Commit
-	(*Selector)(nil),              // 61: fleetwave.v1.Selector
-	(Role)(0),                     // 62: fleetwave.v1.Role
-	(*Limits)(nil),                // 63: fleetwave.v1.Limits
-	(*Stamp)(nil),                 // 64: fleetwave.v1.Stamp
-	(*Build)(nil),                 // 65: fleetwave.v1.Build
+	(*RecordRequest)(nil),         // 38: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),         // 39: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),        // 40: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),         // 41: fleetwave.v1.ServiceStatus
+	(*Counts)(nil),                // 42: fleetwave.v1.Counts
+	(*RegionStatus)(nil),          // 43: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),            // 44: fleetwave.v1.RackStatus
+	(*Flow)(nil),                  // 45: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),          // 46: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),          // 47: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),           // 48: fleetwave.v1.Credentials
+	(*GetRosterRequest)(nil),      // 49: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil), // 50: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),    // 51: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),   // 52: fleetwave.v1.ClaimCommitResponse
+	(*ExtendClaimRequest)(nil),    // 53: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),   // 54: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),   // 55: fleetwave.v1.FinishCommitRequest
+	(*Service)(nil),               // 56: fleetwave.v1.Service
+	(*Goal)(nil),                  // 57: fleetwave.v1.Goal
+	(*Signed)(nil),                // 58: fleetwave.v1.Signed
+	(*Node)(nil),                  // 59: fleetwave.v1.Node
+	(*Rollout)(nil),               // 60: fleetwave.v1.Rollout
+	(*Commit)(nil),                // 61: fleetwave.v1.Commit
+	(*Selector)(nil),              // 62: fleetwave.v1.Selector
+	(Role)(0),                     // 63: fleetwave.v1.Role
+	(*Limits)(nil),                // 64: fleetwave.v1.Limits
+	(*Stamp)(nil),                 // 65: fleetwave.v1.Stamp
+	(*Build)(nil),                 // 66: fleetwave.v1.Build
 }
 var file_control_proto_depIdxs = []int32{
-	55, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	55, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	56, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
+	56, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	56, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	57, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
 	7,  // 3: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	57, // 4: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
-	58, // 5: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	59, // 6: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	58, // 4: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
+	59, // 5: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	60, // 6: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,  // 7: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	60, // 8: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	60, // 9: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	61, // 10: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	61, // 8: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	61, // 9: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	62, // 10: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	26, // 11: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	58, // 12: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	59, // 12: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	27, // 13: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,  // 14: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	62, // 15: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	63, // 16: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	63, // 15: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	64, // 16: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	34, // 17: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	64, // 18: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	58, // 19: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	40, // 20: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	64, // 21: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	59, // 22: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	41, // 23: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	42, // 24: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	44, // 25: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	41, // 26: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	44, // 27: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	43, // 28: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	41, // 29: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	58, // 30: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	57, // 31: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
-	60, // 32: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	55, // 33: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	60, // 34: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	65, // 18: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	59, // 19: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	41, // 20: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	65, // 21: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	60, // 22: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	42, // 23: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	43, // 24: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	45, // 25: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	42, // 26: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	45, // 27: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	44, // 28: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	42, // 29: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	59, // 30: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	58, // 31: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
+	61, // 32: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	56, // 33: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	61, // 34: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	3,  // 35: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
 	5,  // 36: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
 	6,  // 37: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
@@ -3856,48 +3922,50 @@ var file_control_proto_depIdxs = []int32{
 	32, // 54: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
 	35, // 55: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
 	37, // 56: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	38, // 57: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	38, // 58: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	45, // 59: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	46, // 60: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	48, // 61: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	49, // 62: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	50, // 63: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	52, // 64: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	54, // 65: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	4,  // 66: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	2,  // 67: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	7,  // 68: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	9,  // 69: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	2,  // 70: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	2,  // 71: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	11, // 72: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	65, // 73: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	59, // 74: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	59, // 75: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	17, // 76: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	59, // 77: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	59, // 78: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	21, // 79: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	23, // 80: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	25, // 81: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	58, // 82: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	30, // 83: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	2,  // 84: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	33, // 85: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	36, // 86: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	2,  // 87: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	39, // 88: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	39, // 89: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	47, // 90: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	47, // 91: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	57, // 92: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	2,  // 93: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	51, // 94: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	53, // 95: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	2,  // 96: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	66, // [66:97] is the sub-list for method output_type
-	35, // [35:66] is the sub-list for method input_type
+	38, // 57: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	39, // 58: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	39, // 59: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	46, // 60: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	47, // 61: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	49, // 62: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	50, // 63: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	51, // 64: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	53, // 65: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	55, // 66: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	4,  // 67: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	2,  // 68: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	7,  // 69: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	9,  // 70: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	2,  // 71: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	2,  // 72: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	11, // 73: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	66, // 74: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	60, // 75: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	60, // 76: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	17, // 77: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	60, // 78: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	60, // 79: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	21, // 80: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	23, // 81: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	25, // 82: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	59, // 83: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	30, // 84: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	2,  // 85: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	33, // 86: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	36, // 87: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	2,  // 88: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	2,  // 89: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	40, // 90: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	40, // 91: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	48, // 92: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	48, // 93: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	58, // 94: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	2,  // 95: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	52, // 96: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	54, // 97: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	2,  // 98: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	67, // [67:99] is the sub-list for method output_type
+	35, // [35:67] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -3915,7 +3983,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

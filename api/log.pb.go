@@ -1252,7 +1252,9 @@ type ServiceRecord struct {
 	Spec  *Service               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	Goal  *Goal                  `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
 	// The last entry that changed this record.
-	ChangedIndex  uint64 `protobuf:"varint,3,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	ChangedIndex uint64 `protobuf:"varint,3,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	// The last entry that ended a rollout.
+	EndedIndex    uint64 `protobuf:"varint,16,opt,name=ended_index,json=endedIndex,proto3" json:"ended_index,omitempty"`
 	Deleted       bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	FrozenBecause string `protobuf:"bytes,5,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
 	// Oldest first. Only the last can be running.
@@ -1323,6 +1325,13 @@ func (x *ServiceRecord) GetGoal() *Goal {
 func (x *ServiceRecord) GetChangedIndex() uint64 {
 	if x != nil {
 		return x.ChangedIndex
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetEndedIndex() uint64 {
+	if x != nil {
+		return x.EndedIndex
 	}
 	return 0
 }
@@ -1658,11 +1667,13 @@ const file_log_proto_rawDesc = "" +
 	"\bservices\x18\n" +
 	" \x03(\v2\x1b.fleetwave.v1.ServiceRecordR\bservices\x126\n" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
-	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\"\xc4\x04\n" +
+	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\"\xe5\x04\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
-	"\rchanged_index\x18\x03 \x01(\x04R\fchangedIndex\x12\x18\n" +
+	"\rchanged_index\x18\x03 \x01(\x04R\fchangedIndex\x12\x1f\n" +
+	"\vended_index\x18\x10 \x01(\x04R\n" +
+	"endedIndex\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12%\n" +
 	"\x0efrozen_because\x18\x05 \x01(\tR\rfrozenBecause\x121\n" +
 	"\brollouts\x18\x06 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\x12\x1d\n" +

@@ -89,6 +89,8 @@ const (
 	ControlDescribeProcedure = "/fleetwave.v1.Control/Describe"
 	// ControlOverruleProcedure is the fully-qualified name of the Control's Overrule RPC.
 	ControlOverruleProcedure = "/fleetwave.v1.Control/Overrule"
+	// ControlRecordProcedure is the fully-qualified name of the Control's Record RPC.
+	ControlRecordProcedure = "/fleetwave.v1.Control/Record"
 	// StatusGetStatusProcedure is the fully-qualified name of the Status's GetStatus RPC.
 	StatusGetStatusProcedure = "/fleetwave.v1.Status/GetStatus"
 	// StatusWatchStatusProcedure is the fully-qualified name of the Status's WatchStatus RPC.
@@ -138,6 +140,8 @@ type ControlClient interface {
 	Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error)
 	// Lets the controller that is asked vote without having been vouched for. It can lose confirmed decisions.
 	Overrule(context.Context, *api.OverruleRequest) (*api.Done, error)
+	// For controllers only: puts an overruling on record, once there is a leader to record it.
+	Record(context.Context, *api.RecordRequest) (*api.Done, error)
 }
 
 // NewControlClient constructs a client for the fleetwave.v1.Control service. By default, it uses
@@ -283,6 +287,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("Overrule")),
 			connect.WithClientOptions(opts...),
 		),
+		record: connect.NewClient[api.RecordRequest, api.Done](
+			httpClient,
+			baseURL+ControlRecordProcedure,
+			connect.WithSchema(controlMethods.ByName("Record")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -310,6 +320,7 @@ type controlClient struct {
 	listAudit     *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
 	describe      *connect.Client[api.DescribeRequest, api.DescribeResponse]
 	overrule      *connect.Client[api.OverruleRequest, api.Done]
+	record        *connect.Client[api.RecordRequest, api.Done]
 }
 
 // ApplyService calls fleetwave.v1.Control.ApplyService.
@@ -510,6 +521,15 @@ func (c *controlClient) Overrule(ctx context.Context, req *api.OverruleRequest) 
 	return nil, err
 }
 
+// Record calls fleetwave.v1.Control.Record.
+func (c *controlClient) Record(ctx context.Context, req *api.RecordRequest) (*api.Done, error) {
+	response, err := c.record.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ControlHandler is an implementation of the fleetwave.v1.Control service.
 type ControlHandler interface {
 	ApplyService(context.Context, *api.ApplyServiceRequest) (*api.ApplyServiceResponse, error)
@@ -539,6 +559,8 @@ type ControlHandler interface {
 	Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error)
 	// Lets the controller that is asked vote without having been vouched for. It can lose confirmed decisions.
 	Overrule(context.Context, *api.OverruleRequest) (*api.Done, error)
+	// For controllers only: puts an overruling on record, once there is a leader to record it.
+	Record(context.Context, *api.RecordRequest) (*api.Done, error)
 }
 
 // NewControlHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -680,6 +702,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("Overrule")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlRecordHandler := connect.NewUnaryHandlerSimple(
+		ControlRecordProcedure,
+		svc.Record,
+		connect.WithSchema(controlMethods.ByName("Record")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fleetwave.v1.Control/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ControlApplyServiceProcedure:
@@ -726,6 +754,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlDescribeHandler.ServeHTTP(w, r)
 		case ControlOverruleProcedure:
 			controlOverruleHandler.ServeHTTP(w, r)
+		case ControlRecordProcedure:
+			controlRecordHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -821,6 +851,10 @@ func (UnimplementedControlHandler) Describe(context.Context, *api.DescribeReques
 
 func (UnimplementedControlHandler) Overrule(context.Context, *api.OverruleRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Overrule is not implemented"))
+}
+
+func (UnimplementedControlHandler) Record(context.Context, *api.RecordRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Record is not implemented"))
 }
 
 // StatusClient is a client for the fleetwave.v1.Status service.

@@ -81,20 +81,26 @@ func (s *State) Token(hash []byte) (*api.Token, error) {
 func (s *State) enrolAll(enrolments []*api.Enrolment) []Enrolled {
 	results := make([]Enrolled, len(enrolments))
 	for i, e := range enrolments {
-		results[i].Node, results[i].Err = s.enrol(e.TokenHash, e.Node)
+		if results[i].Node, results[i].Err = s.CheckEnrolment(e); results[i].Err == nil {
+			results[i].Node = s.enrol(results[i].Node)
+		}
 	}
 	return results
 }
 
-// enrol gives a name one key and a host one number. A name that comes back keeps its number, so no host counts twice.
-func (s *State) enrol(tokenHash []byte, asked *api.Node) (*api.Node, error) {
-	token, err := s.Token(tokenHash)
+// CheckEnrolment returns the node that an enrolment asks for, with the token's role, or why it cannot be.
+func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
+	token, err := s.Token(e.TokenHash)
 	if err != nil {
 		return nil, err
 	}
+	asked := e.Node
 	n := &api.Node{
 		Name: asked.GetName(), Role: token.Role, Region: asked.GetRegion(), Rack: asked.GetRack(),
 		Address: asked.GetAddress(), Labels: asked.GetLabels(), PublicKey: asked.GetPublicKey(),
+	}
+	if asked.GetRole() != api.Role_ROLE_UNSPECIFIED && asked.GetRole() != token.Role {
+		return nil, reject(Denied, "the token is for a %s: make one with `fleetwave token create --role %s`", RoleName(token.Role), RoleName(asked.GetRole()))
 	}
 	if err := checkNode(n); err != nil {
 		return nil, reject(Invalid, "%v", err)
@@ -104,29 +110,34 @@ func (s *State) enrol(tokenHash []byte, asked *api.Node) (*api.Node, error) {
 	switch {
 	case s.Revoked(n.PublicKey):
 		return nil, reject(Denied, "this key has been revoked: empty the identity folder and enrol again")
-	case asked.GetRole() != api.Role_ROLE_UNSPECIFIED && asked.GetRole() != token.Role:
-		return nil, reject(Denied, "the token is for a %s: make one with `fleetwave token create --role %s`", RoleName(token.Role), RoleName(asked.GetRole()))
 	case token.Name != "" && token.Name != n.Name:
 		return nil, reject(Denied, "the token is for %s, not for %s", token.Name, n.Name)
 	case old != nil && old.Role != n.Role:
 		return nil, reject(Conflict, "the name %s belongs to a %s: choose another", n.Name, RoleName(old.Role))
-	case old != nil && bytes.Equal(old.PublicKey, n.PublicKey):
-		return old, nil
-	case (old != nil || n.Name == firstAdmin) && token.Name == "":
+	case (old != nil || n.Name == firstAdmin) && token.Name == "" && !bytes.Equal(old.GetPublicKey(), n.PublicKey):
 		return nil, reject(Conflict, "the name %[1]s is taken: to replace its key, use a token from `fleetwave token create --name %[1]s`", n.Name)
+	case len(s.byNumber) > fleet.MaxHostNumber:
+		return nil, reject(Conflict, "the fleet has used all %d host numbers", fleet.MaxHostNumber)
+	}
+	return n, nil
+}
+
+// enrol gives a name one key and a host one number. A name that comes back keeps its number, so no host counts twice.
+func (s *State) enrol(n *api.Node) *api.Node {
+	switch old := s.byName[n.Name]; {
+	case old != nil && bytes.Equal(old.PublicKey, n.PublicKey):
+		return old
 	case old != nil:
 		s.revoke(old.PublicKey)
 		n.Number, n.ExcludedBecause = old.Number, old.ExcludedBecause
 		s.record(n.Name, "enrolled again with a new key")
-	case n.Role != api.Role_ROLE_HOST:
-		s.record(n.Name, "enrolled as %s", RoleName(n.Role))
-	case len(s.byNumber) > fleet.MaxHostNumber:
-		return nil, reject(Conflict, "the fleet has used all %d host numbers", fleet.MaxHostNumber)
-	default:
+	case n.Role == api.Role_ROLE_HOST:
 		n.Number = uint32(len(s.byNumber))
+	default:
+		s.record(n.Name, "enrolled as %s", RoleName(n.Role))
 	}
 	s.putNode(n)
-	return n, nil
+	return n
 }
 
 func checkNode(n *api.Node) error {

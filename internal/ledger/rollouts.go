@@ -282,6 +282,7 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 	r := svc.Running()
 	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)
 	r.Ending, r.CountedHosts, svc.WaveHosts = ending, nil, nil
+	svc.EndedIndex = s.data.Index
 }
 
 // rollback is the operator's order: it ends the running rollout or, if there is none, takes back the last success.

@@ -229,12 +229,12 @@ func mayRevoke(cmd *api.Command) bool {
 	return false
 }
 
-// Settled says that a proposal has been applied to the ledger, whatever the result.
-func (l *Leader) Settled(p *Proposal) {
+// Settled says that a proposal has been applied to the ledger, whatever the result, or else that it never will be.
+func (l *Leader) Settled(p *Proposal, applied bool) {
 	if p.lane != nil {
 		p.lane.inFlight, p.lane.held = nil, nil
 	}
-	l.begun = l.begun || p.Command.GetBeginTerm() != nil
+	l.begun = l.begun || applied && p.Command.GetBeginTerm() != nil
 }
 
 func (l *Leader) propose(out *Effects, lane *lane, cmd *api.Command) {
@@ -268,7 +268,7 @@ func (l *Leader) mayDecide() bool {
 
 // MayShow reports whether a service's record, as it stands, can be told to hosts and people.
 func (l *Leader) MayShow(svc *ledger.Service) bool {
-	return l.begun && (svc.ChangedIndex <= l.secured || l.Inevitable(svc.Latest()))
+	return l.begun && (svc.ChangedIndex <= l.secured || svc.ChangedIndex == svc.EndedIndex && l.Inevitable(svc.Latest()))
 }
 
 // Inevitable reports whether a rollout has been rolled back and is out of time. If that entry were lost, any later

@@ -1,0 +1,48 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// claimWait is how long a builder's call waits for a commit.
+const claimWait = 5 * time.Second
+
+// building is the Building service.
+type building struct{}
+
+func (building) ObserveCommits(ctx context.Context, req *api.ObserveCommitsRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Service: req.Service, Kind: &api.Command_ObserveCommits{ObserveCommits: req}})
+}
+
+func (building) FinishCommit(ctx context.Context, req *api.FinishCommitRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Service: req.Service, Kind: &api.Command_FinishCommit{FinishCommit: req}})
+}
+
+func (building) ClaimCommit(ctx context.Context, _ *api.ClaimCommitRequest) (*api.ClaimCommitResponse, error) {
+	t, claim := termOf(ctx), &api.ClaimCommitResponse{}
+	waiting, cancel := context.WithTimeout(ctx, claimWait)
+	defer cancel()
+	err := t.await(waiting, func() bool {
+		svc, commit := t.leader.Claim(t.machine.now(), caller(ctx).Name)
+		if commit != nil {
+			claim.Service, claim.Commit = svc.Spec, proto.CloneOf(commit)
+		}
+		return commit != nil
+	})
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		return nil, refusal(err)
+	}
+	return claim, nil
+}
+
+func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error) {
+	return peek(ctx, func(t *term) (*api.ExtendClaimResponse, uint64, error) {
+		return &api.ExtendClaimResponse{Lost: !t.leader.ExtendClaim(t.machine.now(), caller(ctx).Name, req.Service, req.Commit)}, 0, nil
+	})
+}

@@ -1,0 +1,139 @@
+package controller
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+	"github.com/fleetwave/fleetwave/internal/rollout"
+	"github.com/fleetwave/fleetwave/internal/statusboard"
+)
+
+const (
+	// A status costs time and bytes in proportion to the fleet, so a larger fleet's counts are refreshed less often.
+	// Decisions are shown at once.
+	statusGapPerHost = 2 * time.Microsecond
+	absentGap        = 250 * time.Millisecond
+)
+
+// A bulletin is the latest of all that the leader has to tell. Each item bears the edition in which it last changed,
+// and each link remembers the edition that it has reached. So nothing queues up for a slow link: it skips.
+type bulletin struct {
+	authority *identity.Authority
+	board     *statusboard.Board
+	edition   uint64
+
+	goals     map[string]item[*api.Signed]
+	statuses  map[string]*status
+	absent    item[[]byte]
+	catalogue item[*api.Catalogue]
+
+	serial   uint64
+	absentAt time.Time
+}
+
+type item[T any] struct {
+	value   T
+	edition uint64
+}
+
+type status struct {
+	item[*api.ServiceStatus]
+	mark    rollout.StatusMark
+	changed uint64
+	at      time.Time
+}
+
+func newBulletin(authority *identity.Authority) *bulletin {
+	return &bulletin{
+		authority: authority, board: statusboard.New(),
+		goals: map[string]item[*api.Signed]{}, statuses: map[string]*status{},
+	}
+}
+
+// update takes in what may be shown now, and reports whether there is news.
+func (b *bulletin) update(state *ledger.State, leader *rollout.Leader, goals []*api.Goal) bool {
+	next, news := b.edition+1, len(goals) > 0
+	for _, goal := range goals {
+		b.goals[goal.Service] = item[*api.Signed]{b.authority.Sign(goal), next}
+	}
+
+	if state.Serial() != b.serial {
+		b.serial, news = state.Serial(), true
+		catalogue := state.Catalogue()
+		same := func(a, b *api.CatalogueEntry) bool { return proto.Equal(a, b) }
+		if b.catalogue.value == nil || !slices.EqualFunc(catalogue.Builds, b.catalogue.value.Builds, same) {
+			b.catalogue = item[*api.Catalogue]{catalogue, next}
+		}
+	}
+
+	if time.Since(b.absentAt) >= absentGap {
+		b.absentAt = time.Now()
+		if absent := leader.Absent(); absent != nil {
+			if encoded := fleet.EncodeHosts(absent); !bytes.Equal(encoded, b.absent.value) {
+				b.absent, news = item[[]byte]{encoded, next}, true
+			}
+		}
+	}
+
+	var changed []*api.ServiceStatus
+	for _, svc := range state.Services() {
+		if old := b.statuses[svc.Name()]; leader.MayShow(svc) && old.stale(svc, leader.Mark(svc)) {
+			fresh := &status{item[*api.ServiceStatus]{leader.Status(svc), next}, leader.Mark(svc), svc.ChangedIndex, time.Now()}
+			b.statuses[svc.Name()], news = fresh, true
+			changed = append(changed, fresh.value)
+		}
+	}
+	if len(changed) > 0 {
+		b.board.Put(changed)
+	}
+	if b.complete(state) {
+		b.board.Heard()
+	}
+
+	if news {
+		b.edition = next
+	}
+	return news
+}
+
+func (s *status) stale(svc *ledger.Service, mark rollout.StatusMark) bool {
+	if s == nil || s.changed != svc.ChangedIndex {
+		return true
+	}
+	return s.mark != mark && time.Since(s.at) >= statusGapPerHost*time.Duration(s.value.Counts.Hosts)
+}
+
+// complete reports whether every service has been shown in this term.
+func (b *bulletin) complete(state *ledger.State) bool {
+	return len(b.statuses) == len(state.Services())
+}
+
+// forRelay adds to a message what has changed since an edition.
+func (b *bulletin) forRelay(m *api.FromLeader, since uint64) {
+	for _, goal := range b.goals {
+		if goal.edition > since {
+			m.Goals = append(m.Goals, goal.value)
+		}
+	}
+	for _, s := range b.statuses {
+		if s.edition > since {
+			m.Statuses = append(m.Statuses, s.value)
+		}
+	}
+	if b.absent.edition > since {
+		m.AbsentHosts = b.absent.value
+	}
+}
+
+func (b *bulletin) forStore(m *api.FromLeader, since uint64) {
+	if b.catalogue.edition > since {
+		m.Catalogue = b.catalogue.value
+	}
+}

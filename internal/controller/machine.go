@@ -1,0 +1,92 @@
+package controller
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+)
+
+// A machine is the ledger as Raft sees it, and this controller's estimate of the fleet's clock.
+type machine struct {
+	// The lock also covers the term's Leader, which reads the state.
+	sync.Mutex
+	state *ledger.State
+	clock ledger.Clock
+}
+
+func newMachine() *machine {
+	return &machine{state: ledger.New(), clock: ledger.StartClock(clock.Boot())}
+}
+
+// now needs the lock.
+func (m *machine) now() *api.Stamp {
+	return &api.Stamp{FleetMs: m.clock.Read(clock.Boot()).Milliseconds(), WallUnixMs: clock.Wall().UnixMilli()}
+}
+
+func (m *machine) rosterVersion() uint64 {
+	m.Lock()
+	defer m.Unlock()
+	return m.state.Roster().GetVersion()
+}
+
+// Apply returns a ledger.Result.
+func (m *machine) Apply(entry *raft.Log) any {
+	cmd := &api.Command{}
+	if err := proto.Unmarshal(entry.Data, cmd); err != nil {
+		// Going on without the entry would let this controller disagree with the others.
+		panic(fmt.Sprintf("entry %d of the log is damaged (%v): empty this controller's data folder, and it will catch up", entry.Index, err))
+	}
+	m.Lock()
+	defer m.Unlock()
+	result := m.state.Apply(entry.Index, cmd)
+	m.keepUp()
+	return result
+}
+
+func (m *machine) keepUp() {
+	m.clock.Observe(clock.Boot(), time.Duration(m.state.Now().GetFleetMs())*time.Millisecond)
+}
+
+func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
+	m.Lock()
+	defer m.Unlock()
+	data, err := m.state.Snapshot()
+	return snapshot(data), err
+}
+
+func (m *machine) Restore(from io.ReadCloser) error {
+	defer from.Close()
+	data, err := io.ReadAll(from)
+	if err != nil {
+		return fmt.Errorf("reading a snapshot: %w", err)
+	}
+	state, err := ledger.Restore(data)
+	if err != nil {
+		return err
+	}
+	m.Lock()
+	defer m.Unlock()
+	m.state = state
+	m.keepUp()
+	return nil
+}
+
+type snapshot []byte
+
+func (s snapshot) Persist(sink raft.SnapshotSink) error {
+	if _, err := sink.Write(s); err != nil {
+		sink.Cancel()
+		return fmt.Errorf("writing a snapshot: %w", err)
+	}
+	return sink.Close()
+}
+
+func (snapshot) Release() {}

@@ -1,0 +1,176 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/consensus"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+	"github.com/fleetwave/fleetwave/internal/rollout"
+	"github.com/fleetwave/fleetwave/internal/wire"
+)
+
+const (
+	// justBacked is how recently a majority must have stored an entry for an order to skip asking it again. If the
+	// majority has gone since, the order's fate is unknown rather than refused, which is still the truth.
+	justBacked = 200 * time.Millisecond
+	// settleTimeout bounds each wait of a call: for the term to begin, and for its answer to be secured.
+	settleTimeout = 5 * time.Second
+
+	maxKeyBytes     = 128
+	maxCommandBytes = 1 << 20
+)
+
+var errUnsecured = errors.New("the answer is not yet safe on one more controller or in a store: bring one of them back")
+
+// order carries out a command for the caller, and returns once the result is secured.
+func (t *term) order(ctx context.Context, cmd *api.Command) (ledger.Result, error) {
+	if err := t.admit(ctx, cmd); err != nil {
+		return ledger.Result{}, refusal(err)
+	}
+	out := t.submit(cmd)
+	if errors.Is(out.err, consensus.ErrNotProposed) {
+		return ledger.Result{}, refusal(out.err)
+	}
+	if out.err == nil {
+		out.err = t.awaitSecured(ctx, func() bool { return t.secured >= out.index })
+	}
+	if out.err != nil {
+		return ledger.Result{}, connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("the order may or may not be carried out (%w): repeating it with the same key is safe", out.err))
+	}
+	if out.result.Err != nil {
+		return out.result, refusal(out.result.Err)
+	}
+	return out.result, nil
+}
+
+// admit is all that comes before the log, so whatever fails here is refused for certain.
+func (t *term) admit(ctx context.Context, cmd *api.Command) error {
+	if len(cmd.Key) > maxKeyBytes || proto.Size(cmd) > maxCommandBytes {
+		return &ledger.Rejection{Kind: ledger.Invalid, Message: "the request, or its key, is too large"}
+	}
+	var backed, known bool
+	who := caller(ctx)
+	err := t.awaitSecured(ctx, func() bool {
+		backed, known = time.Since(t.backedAt) < justBacked, who == nil || t.state.Node(who.Name) != nil
+		return true
+	})
+	if err == nil && !backed {
+		err = t.raft.Confirm(ctx)
+	}
+	if err == nil && !known {
+		// The first admin's key is not in the log until it is used, and only a key in the log can be revoked.
+		err = t.submit(&api.Command{Kind: &api.Command_Introduce{Introduce: who}}).err
+	}
+	if cmd.By == "" {
+		cmd.By = who.GetName()
+	}
+	return err
+}
+
+// submit hands a command to the leader, and waits for it to be applied or for the term to end.
+func (t *term) submit(cmd *api.Command) outcome {
+	done := make(chan outcome, 1)
+	t.machine.Lock()
+	p, now, err := t.leader.Order(t.machine.now(), cmd)
+	if err == nil && !now {
+		t.orders[p] = done
+	}
+	t.machine.Unlock()
+	switch {
+	case err != nil:
+		return outcome{err: notProposed{err}}
+	case now:
+		return t.commit(p)
+	}
+
+	wake(t.step)
+	select {
+	case out := <-done:
+		return out
+	case <-t.ctx.Done():
+	}
+	t.machine.Lock()
+	queued := t.orders[p] != nil
+	delete(t.orders, p)
+	t.machine.Unlock()
+	if queued {
+		// Even if one last step launches it, nothing is appended in a term that is over.
+		return outcome{err: notProposed{consensus.ErrDeposed}}
+	}
+	return <-done
+}
+
+type notProposed struct{ error }
+
+func (e notProposed) Unwrap() []error { return []error{e.error, consensus.ErrNotProposed} }
+
+func (t *term) awaitSecured(ctx context.Context, ready func() bool) error {
+	bounded, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	err := t.await(bounded, ready)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errUnsecured
+	}
+	return err
+}
+
+// read answers from the ledger, linearizably. look runs under the lock, must copy what it returns, and says which
+// entry the answer rests on.
+func read[T any](ctx context.Context, look func(*term) (answer *T, restsOn uint64, err error)) (*T, error) {
+	t := termOf(ctx)
+	if err := t.raft.Confirm(ctx); err != nil {
+		return nil, refusal(err)
+	}
+	return peek(ctx, look)
+}
+
+// peek is read without the confirmation, for a call that has just had one, or whose answer may be out of date.
+func peek[T any](ctx context.Context, look func(*term) (*T, uint64, error)) (*T, error) {
+	t := termOf(ctx)
+	var (
+		answer  *T
+		restsOn uint64
+		lookErr error
+		looked  bool
+	)
+	err := t.awaitSecured(ctx, func() bool {
+		if !looked {
+			answer, restsOn, lookErr = look(t)
+			looked = true
+		}
+		return t.secured >= restsOn
+	})
+	switch {
+	case err != nil:
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	case lookErr != nil:
+		return nil, refusal(lookErr)
+	}
+	return answer, nil
+}
+
+var rejectionCodes = map[ledger.RejectionKind]connect.Code{
+	ledger.Invalid:  connect.CodeInvalidArgument,
+	ledger.NotFound: connect.CodeNotFound,
+	ledger.Conflict: connect.CodeFailedPrecondition,
+	ledger.Denied:   connect.CodePermissionDenied,
+}
+
+// refusal is the error of an order that was not carried out and never will be.
+func refusal(err error) error {
+	if rejection, ok := errors.AsType[*ledger.Rejection](err); ok {
+		return wire.Refusal(rejectionCodes[rejection.Kind], rejection)
+	}
+	if !errors.Is(err, rollout.ErrBusy) && !errors.Is(err, rollout.ErrStuck) && !errors.Is(err, errUnsecured) {
+		err = fmt.Errorf("no majority of controllers stands behind this one (%w): `fleetwave doctor` shows which are down", err)
+	}
+	return wire.Refusal(connect.CodeUnavailable, err)
+}

@@ -1,0 +1,232 @@
+package controller
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/consensus"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+	"github.com/fleetwave/fleetwave/internal/rollout"
+)
+
+const (
+	// serialsPerTerm ties epochs to Raft's terms, which leap after an overruling or a restore.
+	serialsPerTerm = 1000
+	// stepGap keeps a flood of reports from holding the ledger's lock all the time.
+	stepGap = time.Millisecond
+	// secureRetry follows a failure that did not end the term.
+	secureRetry = 100 * time.Millisecond
+)
+
+// A term is one spell of leading. It drives a rollout.Leader, and tells the links what that decides.
+type term struct {
+	*controller
+	raft *consensus.Term
+	ctx  context.Context
+	work sync.WaitGroup
+
+	// step and secure wake the two loops.
+	step, secure chan struct{}
+	enrolments   chan *enrolment
+
+	// The rest is under the machine's lock.
+	state    *ledger.State
+	leader   *rollout.Leader
+	orders   map[*rollout.Proposal]chan<- outcome
+	bulletin *bulletin
+	links    map[string]*link
+	secured  uint64
+	// moved is closed, and replaced, whenever more has been secured.
+	moved chan struct{}
+	// A majority last stored an entry of this term at backedAt, and that entry set out at proposedAt.
+	backedAt, proposedAt time.Time
+}
+
+// An outcome is what became of a proposal.
+type outcome struct {
+	result ledger.Result
+	index  uint64
+	err    error
+}
+
+func newTerm(c *controller, elected *consensus.Term) *term {
+	c.machine.Lock()
+	defer c.machine.Unlock()
+	leader := rollout.NewLeader(c.machine.state, c.machine.now(), rollout.Config{
+		Begin: &api.BeginTerm{
+			Amnesic: elected.Amnesic, MinSerial: elected.Number * serialsPerTerm,
+			Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER),
+		},
+		Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader,
+	})
+	return &term{
+		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.state, leader: leader,
+		step: make(chan struct{}, 1), secure: make(chan struct{}, 1), enrolments: make(chan *enrolment),
+		orders: map[*rollout.Proposal]chan<- outcome{}, bulletin: newBulletin(c.Identity.Authority()),
+		links: map[string]*link{}, moved: make(chan struct{}),
+	}
+}
+
+// run returns when the controller has been deposed.
+func (t *term) run() {
+	t.work.Go(t.keepSecuring)
+	t.work.Go(t.keepEnrolling)
+	tick := time.NewTicker(rollout.StepEvery)
+	defer tick.Stop()
+	for t.ctx.Err() == nil {
+		t.takeStep()
+		time.Sleep(stepGap)
+		select {
+		case <-t.ctx.Done():
+		case <-tick.C:
+		case <-t.step:
+		}
+	}
+	t.work.Wait()
+}
+
+func wake(loop chan struct{}) {
+	select {
+	case loop <- struct{}{}:
+	default:
+	}
+}
+
+func (t *term) takeStep() {
+	t.machine.Lock()
+	defer t.machine.Unlock()
+	effects := t.leader.Step(t.machine.now())
+	for _, p := range effects.Proposals {
+		waiter := t.orders[p]
+		delete(t.orders, p)
+		t.work.Go(func() {
+			if out := t.commit(p); waiter != nil {
+				waiter <- out
+			}
+		})
+	}
+	if !t.leader.Begun() {
+		return
+	}
+	news := t.bulletin.update(t.state, t.leader, effects.Goals)
+	for _, l := range t.links {
+		if l.queueChallenges(effects.Challenges) || news {
+			wake(l.wake)
+		}
+	}
+}
+
+// commit puts a proposal in the log. It gives up only with the term, because the permits that are being held back for
+// it must not flow again while its fate is open.
+func (t *term) commit(p *rollout.Proposal) outcome {
+	var out outcome
+	proposedAt := time.Now()
+	data, err := proto.Marshal(p.Command)
+	if err != nil {
+		out.err = errors.Join(consensus.ErrNotProposed, err)
+	} else {
+		var result any
+		result, out.index, out.err = t.raft.Commit(t.ctx, data)
+		out.result, _ = result.(ledger.Result)
+	}
+	if out.err != nil && !errors.Is(out.err, consensus.ErrNotProposed) {
+		return out
+	}
+
+	t.machine.Lock()
+	if out.err == nil {
+		t.backedAt, t.proposedAt = time.Now(), proposedAt
+		t.logDecision(p.Command, out.result)
+	}
+	t.leader.Settled(p, out.err == nil)
+	t.machine.Unlock()
+	wake(t.secure)
+	wake(t.step)
+	return out
+}
+
+// keepSecuring follows the log with the knowledge of how much of it may be shown.
+func (t *term) keepSecuring() {
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-t.secure:
+		}
+		t.machine.Lock()
+		index, roster := t.state.Index(), t.state.Roster()
+		t.machine.Unlock()
+
+		if err := t.raft.Secure(t.ctx, index); err != nil {
+			time.AfterFunc(secureRetry, func() { wake(t.secure) })
+			continue
+		}
+		if roster.Version > t.Identity.Roster().GetVersion() {
+			if err := t.Identity.AdoptRoster(t.Identity.Authority().Sign(roster)); err != nil {
+				t.Log.Error("cannot save the roster", "err", err)
+			}
+		}
+
+		t.machine.Lock()
+		t.secured = index
+		t.leader.Secured(t.machine.now(), index)
+		close(t.moved)
+		t.moved = make(chan struct{})
+		t.machine.Unlock()
+		wake(t.step)
+	}
+}
+
+// await waits until ready, which is called under the lock, is true. It is tried again whenever more has been secured,
+// and every so often for what depends on the time.
+func (t *term) await(ctx context.Context, ready func() bool) error {
+	tick := time.NewTicker(5 * rollout.StepEvery)
+	defer tick.Stop()
+	for {
+		t.machine.Lock()
+		ok, moved := t.leader.Begun() && ready(), t.moved
+		t.machine.Unlock()
+		if t.ctx.Err() != nil {
+			// What was seen may be of a later term, whose entries this one knows nothing about.
+			return consensus.ErrDeposed
+		}
+		if ok {
+			return nil
+		}
+		select {
+		case <-moved:
+		case <-tick.C:
+		case <-t.ctx.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// logDecision needs the lock.
+func (t *term) logDecision(cmd *api.Command, result ledger.Result) {
+	kind := cmd.ProtoReflect().WhichOneof(cmd.ProtoReflect().Descriptor().Oneofs().ByName("kind"))
+	if kind == nil {
+		return
+	}
+	log := t.Log.With("command", string(kind.Name()))
+	for _, field := range [][2]string{
+		{"service", cmd.Service}, {"by", cmd.By}, {"rollout", result.Rollout},
+		{"reason", cmd.GetFail().GetReason() + cmd.GetDepart().GetBecause() + cmd.GetStageNext().GetBecause()},
+	} {
+		if field[1] != "" {
+			log = log.With(field[0], field[1])
+		}
+	}
+	if result.Err != nil {
+		log.Info("rejected", "err", result.Err)
+		return
+	}
+	log.Info("committed")
+}
