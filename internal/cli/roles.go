@@ -9,6 +9,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/agent"
 	"github.com/fleetwave/fleetwave/internal/builder"
+	"github.com/fleetwave/fleetwave/internal/controller"
 	"github.com/fleetwave/fleetwave/internal/relay"
 	"github.com/fleetwave/fleetwave/internal/store"
 )
@@ -17,7 +18,7 @@ import (
 func (a *app) roleCommands() []*cobra.Command {
 	controllerCommand := a.nodeCommand("controller", api.Role_ROLE_CONTROLLER, "Decide, with the other controllers, what the fleet runs",
 		func(ctx context.Context, n node) error {
-			return errors.New("CONTROLLER is not in this build") // controller.Run(ctx, controller.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log})
+			return controller.Run(ctx, controller.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log})
 		})
 
 	relayCommand := a.nodeCommand("relay", api.Role_ROLE_RELAY, "Carry goals down to a region's hosts, and their reports up",
