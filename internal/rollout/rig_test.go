@@ -1,0 +1,206 @@
+package rollout_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+	"github.com/fleetwave/fleetwave/internal/ledger/ledgertest"
+	"github.com/fleetwave/fleetwave/internal/rollout"
+)
+
+const (
+	service = ledgertest.ServiceName
+	step    = 100 * time.Millisecond
+)
+
+var secret = []byte("the fleet's secret")
+
+// A rig is a leader over a ledger that commits at once, and hosts that do as they are told within a step.
+type rig struct {
+	*ledgertest.Log
+	leader *rollout.Leader
+	hosts  []*host
+	goal   *api.Goal
+
+	// crashes says whether a build fails on a host, and kills whether it takes the host down.
+	crashes, kills func(h *host, build string) bool
+	// unsecurable is a bare majority that reaches no store.
+	unsecurable bool
+	// lie changes what the relay says.
+	lie func(*api.Tally)
+}
+
+type host struct {
+	*api.Node
+	dead, slow bool
+	serving    *api.Release
+	since      time.Duration
+	started    map[string]bool
+	faltered   string
+}
+
+func newRig(t *testing.T, hosts int, policy *api.Policy) *rig {
+	never := func(*host, string) bool { return false }
+	r := &rig{Log: ledgertest.New(t, hosts, policy), crashes: never, kills: never, lie: func(*api.Tally) {}}
+	for number := range uint32(hosts) {
+		r.hosts = append(r.hosts, &host{Node: r.Host(number + 1), started: map[string]bool{}})
+	}
+	r.elect()
+	return r
+}
+
+// elect replaces the leader with one that knows only the ledger.
+func (r *rig) elect() {
+	r.leader = rollout.NewLeader(r.State, r.Stamp(), rollout.Config{Begin: &api.BeginTerm{}, Secret: secret, Entropy: rand.NewChaCha8([32]byte{byte(r.Index())})})
+	r.leader.Inventory("store-a2", &api.Inventory{})
+}
+
+// ship starts a rollout of a ready build.
+func (r *rig) ship(build string) *api.Rollout {
+	r.Publish(build)
+	r.Must(ledgertest.Start(build))
+	return r.Svc().Running()
+}
+
+func (r *rig) order(cmd *api.Command) {
+	r.T.Helper()
+	cmd.Service = service
+	if _, now, err := r.leader.Order(r.Stamp(), cmd); now || err != nil {
+		r.T.Fatalf("the order was not queued: %v", err)
+	}
+}
+
+func (r *rig) runFor(d time.Duration) {
+	for end := r.Time + d; r.Time < end; {
+		r.step()
+	}
+}
+
+func (r *rig) runUntil(what string, done func() bool) {
+	r.T.Helper()
+	for end := r.Time + time.Hour; !done(); r.step() {
+		if r.Time > end {
+			r.T.Fatalf("an hour went by without %s; the service is waiting for %s", what, r.waitingFor())
+		}
+	}
+}
+
+func (r *rig) ending(of *api.Rollout) *api.Ending {
+	r.T.Helper()
+	r.runUntil("an ending", func() bool { return of.Ending != nil })
+	return of.Ending
+}
+
+func (r *rig) waitingFor() string { return r.leader.Status(r.Svc()).WaitingFor }
+
+func (r *rig) step() {
+	r.Time += step
+	r.report()
+	effects := r.leader.Step(r.Stamp())
+	for _, p := range effects.Proposals {
+		if err := r.Apply(r.Index()+1, p.Command).Err; err != nil {
+			r.T.Fatalf("the ledger rejected %v: %v", p.Command, err)
+		}
+		r.leader.Settled(p, true)
+	}
+	if !r.unsecurable {
+		r.leader.Secured(r.Stamp(), r.Index())
+	}
+	for _, goal := range effects.Goals {
+		r.goal = goal
+	}
+	for _, challenge := range effects.Challenges {
+		r.answer(challenge)
+	}
+	for _, h := range r.hosts {
+		r.follow(h)
+	}
+}
+
+func (r *rig) granted(release *api.Release) bool {
+	asks := &api.AskBatch{Wanted: []*api.Activation{{Service: service, Release: release.Id}}}
+	return fleet.Allows(r.leader.Grant(r.Stamp(), asks), r.goal, release.Id)
+}
+
+func (r *rig) follow(h *host) {
+	want := fleet.Assign(r.goal, h.Node).Release
+	if h.dead || h.slow || want == nil || h.faltered == want.Rollout {
+		return
+	}
+	if want.Id == h.serving.GetId() {
+		h.started[want.Rollout] = true
+		h.dead = r.kills(h, want.Build)
+	} else if r.granted(want) {
+		h.started[want.Rollout] = true
+		if r.crashes(h, want.Build) {
+			h.faltered = want.Rollout
+		} else {
+			h.serving, h.since = want, r.Time
+		}
+	}
+}
+
+func (r *rig) report() {
+	present, tally := roaring.New(), &api.Tally{Service: service}
+	says := func(kind api.Fact_Kind, subject string, of func(*host) bool) {
+		set := roaring.New()
+		for _, h := range r.hosts {
+			if !h.dead && of(h) {
+				set.Add(h.Number)
+			}
+		}
+		tally.Facts = append(tally.Facts, &api.FactSet{Fact: &api.Fact{Kind: kind, Subject: subject}, Hosts: fleet.EncodeHosts(set)})
+	}
+	for _, stage := range r.goal.GetStage() {
+		says(api.Fact_KIND_HOLDS, stage.Build, func(h *host) bool { return !h.slow })
+	}
+	for _, release := range ledger.Named(r.goal) {
+		says(api.Fact_KIND_HEALTHY, release.Id, func(h *host) bool { return h.serving.GetId() == release.Id })
+		says(api.Fact_KIND_STARTED, release.Rollout, func(h *host) bool { return h.started[release.Rollout] })
+		says(api.Fact_KIND_FALTERED, release.Rollout, func(h *host) bool { return h.faltered == release.Rollout })
+	}
+	for _, h := range r.hosts {
+		if !h.dead {
+			present.Add(h.Number)
+		}
+	}
+	r.lie(tally)
+	if err := r.leader.Summary("relay", &api.Summary{PresentHosts: fleet.EncodeHosts(present), Tallies: []*api.Tally{tally}}); err != nil {
+		r.T.Fatal(err)
+	}
+}
+
+// answer has every live host answer honestly. For the others, the relay passes off the first host's proof as theirs.
+func (r *rig) answer(c *api.Challenge) {
+	batch := &api.ProofBatch{Nonce: c.Nonce}
+	for _, h := range r.hosts {
+		prover := h
+		if h.dead || h.serving.GetId() != c.Release {
+			prover = r.hosts[0]
+		}
+		var mac []byte
+		if r.Time-prover.since >= fleet.Millis(c.HealthyForMs) {
+			mac = fleet.Prove(fleet.ProofKey(secret, prover.Node), c)
+		}
+		batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, mac)
+	}
+	r.leader.Proofs(batch)
+}
+
+func (r *rig) exposed(to *api.Rollout) []*host {
+	return slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return !h.started[to.Id] })
+}
+
+// is makes a test of whether a build is one of those that the words stand for.
+func is(words ...string) func(*host, string) bool {
+	return func(_ *host, build string) bool {
+		return slices.ContainsFunc(words, func(word string) bool { return ledgertest.BuildID(word) == build })
+	}
+}
