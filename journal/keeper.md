@@ -41,8 +41,8 @@ Hundreds of hosts may share one loopback, and a program binds its port some time
 - Chosen: draw from 61000 to 65535, above the kernel's default range; lock the number with an abstract socket; and
   before the program counts as ready, check that the listening socket is open in its own process group.
 
-The first version of that check read `/proc/net/tcp` and `tcp6`. I thought that stopping at the last listener would
-make it cheap. It did not: the kernel walks the whole table of connections to fill the page.
+The first version of that check read `/proc/net/tcp` and `tcp6`. I expected it to cost a few milliseconds.
+It cost about fourteen: the kernel walks the whole table of connections to fill the page.
 
 | From the order to ready | `/proc/net/tcp` | `sock_diag` |
 |---|--:|--:|

@@ -15,7 +15,7 @@ plus 3 s, to come back. Running the fallback in between tries would serve client
 forbids.
 
 **Forgiveness.** Five minutes of sound serving wipe out the failures before. My first version forgave at the next
-failure, by how long that program had run. Reading the transcripts showed the hole: a crash at start, a good week, a
+failure, by how long that program had run. Rereading it showed a hole: a crash at start, a good week, a
 reboot and another crash at start added up to giving up.
 
 **The way back.** A candidate that a host gave up on gets no second chance under that rollout. The stable release
