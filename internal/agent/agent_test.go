@@ -3,10 +3,8 @@ package agent
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -67,22 +65,19 @@ func TestTheAgentMayDieBeforeAnyStepOnTheDisk(t *testing.T) {
 	load := keepertest.StartLoad(r.address, 2)
 	defer load.Stop(t)
 
-	crash, crashed, steps := filepath.Join(r.dir, "crash"), filepath.Join(r.dir, "crashed"), map[string]bool{}
-	for n, died := 1, true; died; n++ {
-		name := fmt.Sprint("v", n)
+	// rollOut has the agent die before the nth step of one name, and reports whether there were so many.
+	versions := 0
+	rollOut := func(step string, n int) (died bool) {
+		versions++
+		name, crash := fmt.Sprint("v", versions), filepath.Join(r.dir, "crash")
 		next := r.publish(name)
-		check(os.WriteFile(crash, fmt.Append(nil, n), 0o600))
+		check(os.WriteFile(crash, fmt.Append(nil, step, " ", n), 0o600))
 		r.assign(stable, next)
 		keepertest.Eventually(t, "the agent dies, or switches", func() bool {
 			return !keepertest.Alive(r.agent.Process.Pid) || r.says(api.Fact_KIND_HEALTHY, next.Id)
 		})
 		r.stopAgent(syscall.SIGKILL)
-		step, err := os.ReadFile(crashed)
-		if died = err == nil; died {
-			steps[string(step)] = true
-			check(os.Remove(crashed))
-		}
-		check(os.Remove(crash))
+		died = os.Remove(crash) != nil
 
 		r.startAgent()
 		r.await(api.Fact_KIND_HEALTHY, next.Id)
@@ -91,10 +86,18 @@ func TestTheAgentMayDieBeforeAnyStepOnTheDisk(t *testing.T) {
 			t.Fatalf("after a crash before %q, %s was started %d times, and the report is %v", step, name, r.starts(name), r.report())
 		}
 		stable = next
+		return died
 	}
-	t.Log("crashed before:", strings.Join(slices.Sorted(maps.Keys(steps)), ", "))
-	for _, step := range []string{"write memory.a", "sync memory.a", "write memory.b", "sync memory.b", "write build", "sync build", "read build"} {
-		if !steps[step] {
+	for _, step := range []string{
+		"write memory.a", "sync memory.a", "write memory.b", "sync memory.b",
+		"space build", "create build", "write build", "sync build", "read build", "remove build",
+	} {
+		deaths := 0
+		for rollOut(step, deaths+1) {
+			deaths++
+		}
+		// Old builds are removed in the background, which the switch does not wait for.
+		if t.Logf("died before %q %d times", step, deaths); deaths == 0 && step != "remove build" {
 			t.Errorf("the agent never died before %q", step)
 		}
 	}

@@ -41,8 +41,8 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// agentMain is an agent in a process of its own. Once its identity's folder has a file "crash" with a number, it dies
-// before that many more steps on the disk.
+// agentMain is an agent in a process of its own. Once its identity's folder has a file "crash" with the name of a step
+// on the disk and a number, it counts those steps. Before the one with that number, it removes the file and dies.
 func agentMain(identityDir, dataDir string) {
 	id := must(identity.Load(identityDir))
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
@@ -50,8 +50,10 @@ func agentMain(identityDir, dataDir string) {
 	err := Run(ctx, Config{
 		Identity: id, DataDir: dataDir, Listen: id.Node().Address, Log: slog.Default(),
 		beforeStep: func(step string) error {
-			if text, err := os.ReadFile(filepath.Join(identityDir, "crash")); err == nil && string(text) == fmt.Sprint(steps.Add(1)) {
-				_ = os.WriteFile(filepath.Join(identityDir, "crashed"), []byte(step), 0o600)
+			crash := filepath.Join(identityDir, "crash")
+			text, _ := os.ReadFile(crash)
+			if n, named := strings.CutPrefix(string(text), step+" "); named && n == fmt.Sprint(steps.Add(1)) {
+				_ = os.Remove(crash)
 				_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 				select {}
 			}
