@@ -29,6 +29,7 @@ func (a *app) hostsCommand() *cobra.Command {
 			return err
 		}
 		return a.show(list, func() {
+			slices.SortFunc(list.Hosts, func(a, b *api.HostStatus) int { return strings.Compare(a.Node.Name, b.Node.Name) })
 			t := newTable("HOST", "REGION", "RACK", "STATE", "SERVICES")
 			for _, h := range list.Hosts {
 				var services []string

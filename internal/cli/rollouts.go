@@ -104,15 +104,26 @@ func (a *app) rollbackCommand() *cobra.Command {
 			return a.show(r, func() {
 				if r.GetEnding().GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
 					a.say("Rolled back rollout %s. Hosts are returning to %s.", r.Id, describeRelease(r.Previous))
-					return
+				} else {
+					a.say("Withdrew %s, from rollout %s. Hosts are returning to %s.", describeRelease(r.Release), r.Id, describeRelease(r.Previous))
 				}
-				a.say("Withdrew %s, from rollout %s. Hosts are returning to %s.", describeRelease(r.Release), r.Id, describeRelease(r.Previous))
-				a.say("%s is frozen, so that the next commit does not bring the fault back. Then run `fleetwave thaw %[1]s`.", r.Service)
+				a.sayIfFrozen(ctx, r.Service)
 			})
 		})
 	reasonFlag(c, &request.Reason)
 	c.Flags().StringVar(&request.Rollout, "rollout", "", "refuse unless this is the `rollout` that would be undone")
 	return a.onService(c)
+}
+
+// sayIfFrozen tells an operator who has stopped a train, perhaps unawares, how it starts again.
+func (a *app) sayIfFrozen(ctx context.Context, service string) {
+	a.briefly(ctx, func(ctx context.Context) error {
+		found, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service})
+		if found.GetFrozenBecause() != "" {
+			a.say("%s is frozen, so that no commit brings the fault back. Once it is fixed, run `fleetwave thaw %[1]s`.", service)
+		}
+		return err
+	})
 }
 
 func (a *app) steerCommands() []*cobra.Command {
@@ -127,7 +138,11 @@ func (a *app) steerCommands() []*cobra.Command {
 			if r, err = a.client.Steer(ctx, &api.SteerRequest{Key: key, Rollout: r.Id, Action: action, Reason: reason}); err != nil {
 				return fateOf(err, key)
 			}
-			return a.tell(r, outcome, r.Id)
+			return a.show(r, func() {
+				if a.say(outcome, r.Id); action == api.SteerRequest_ACTION_ABORT {
+					a.sayIfFrozen(ctx, r.Service)
+				}
+			})
 		})
 		reasonFlag(c, &reason)
 		return a.onService(c)

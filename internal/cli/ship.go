@@ -60,6 +60,7 @@ func (a *app) shipCommand() *cobra.Command {
 	c.Flags().StringVar(&request.Build, "build", "", "instead of PATH, a `build` that the stores have")
 	c.Flags().StringVar(&request.Commit, "commit", "", "instead of PATH, a built `commit` to send ahead of the queue")
 	c.Flags().BoolVar(&request.IfIdle, "if-idle", false, "refuse, rather than overtake a rollout that is running")
+	c.Flags().BoolVar(&request.DespiteFreeze, "despite-freeze", false, "go ahead although the service is frozen")
 	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once the stores have the build")
 	return required(c, "service")
 }

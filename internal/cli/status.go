@@ -175,7 +175,9 @@ func describeFlow(f *api.Flow) string {
 	if moved == 0 || f.DoneBytes == 0 {
 		return ""
 	}
-	return fmt.Sprintf("Hosts received %s for %s of build, so %.3g%% had to move: %s within racks, %s within regions, %s between regions, %s from stores.",
-		size(moved), size(f.DoneBytes), 100*float64(moved)/float64(f.DoneBytes),
-		size(f.RackBytes), size(f.RegionBytes), size(f.WanBytes), size(f.StoreBytes))
+	// The manifest can outweigh a tiny build.
+	share := min(100, 100*float64(moved)/float64(f.DoneBytes))
+	return fmt.Sprintf("%.3g%% of the build had to move: hosts received %s in all.\n"+
+		"That was %s within racks, %s within regions, %s between regions and %s from stores.",
+		share, size(moved), size(f.RackBytes), size(f.RegionBytes), size(f.WanBytes), size(f.StoreBytes))
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -105,8 +106,8 @@ func Refused(err error) bool {
 
 // Message is an error's text, without the code that Connect puts in front.
 func Message(err error) string {
-	if e, ok := err.(*connect.Error); ok && e.Message() != "" {
-		return e.Message()
+	if e, ok := errors.AsType[*connect.Error](err); ok && e.Message() != "" {
+		return strings.Replace(err.Error(), e.Error(), e.Message(), 1)
 	}
 	return err.Error()
 }
