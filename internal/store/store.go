@@ -27,6 +27,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/consensus"
 	"github.com/fleetwave/fleetwave/internal/depot"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
@@ -107,6 +108,10 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, tuning tuning) 
 	if err != nil {
 		return fmt.Errorf("opening the build logs: %w", err)
 	}
+	witness, err := consensus.OpenWitness(s.id, filepath.Join(cfg.DataDir, "witness"), s.log)
+	if err != nil {
+		return err
+	}
 	s.swarm = transfer.New(transfer.Config{
 		Identity: s.id, Depot: s.depot, Log: s.log,
 		Listener: server.Stream(wire.Swarm, api.Role_ROLE_HOST, api.Role_ROLE_STORE),
@@ -120,6 +125,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, tuning tuning) 
 	s.found(ctx, s.depot.List())
 	s.running.Go(func() { s.findRemoteBuilds(ctx) })
 	s.running.Go(func() { stop(s.swarm.Run(ctx)) })
+	s.running.Go(func() { witness.Serve(ctx, server.Stream(wire.Guard, api.Role_ROLE_CONTROLLER)) })
 	s.running.Go(func() { s.watchSwarm(ctx) })
 	s.running.Go(func() { s.acceptUploads(ctx, uploads) })
 	s.log.Info("store started", "address", server.Addr(), "builds", len(s.depot.List()))
