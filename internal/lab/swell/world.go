@@ -1,0 +1,289 @@
+package swell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/rpc"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/identity"
+)
+
+// The cores that each process may use, as if it had a machine of that size.
+const (
+	controllerCores = 8
+	serverCores     = 4
+)
+
+// A world is the processes of one run.
+type world struct {
+	Config
+	wan    wan
+	fronts []net.Listener
+	// Each node has a loopback address of its own in 127.subnet, so its port cannot be taken while it is down.
+	subnet    string
+	addresses int
+
+	controllers, relays, stores, crowds []*process
+	admin                               *identity.Identity
+	*client.Client
+}
+
+const port, debugPort = "7411", "7412"
+
+type process struct {
+	name    string
+	argv    []string
+	env     []string
+	logFile string
+
+	cmd   *exec.Cmd
+	pid   atomic.Int64 // zero while it is down
+	crowd *rpc.Client
+}
+
+func (p *process) start(attach ...func(*exec.Cmd)) error {
+	log, err := os.OpenFile(p.logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(p.argv[0], p.argv[1:]...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), p.env...), log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	for _, f := range attach {
+		f(cmd)
+	}
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("starting %s: %w", p.name, err)
+	}
+	p.cmd = cmd
+	p.pid.Store(int64(cmd.Process.Pid))
+	return nil
+}
+
+func kill(processes ...*process) {
+	var dying sync.WaitGroup
+	for _, p := range processes {
+		if p.pid.Swap(0) != 0 {
+			_ = p.cmd.Process.Kill()
+			dying.Go(func() { _ = p.cmd.Wait() })
+		}
+	}
+	dying.Wait()
+}
+
+func start(processes ...*process) (err error) {
+	for _, p := range processes {
+		err = errors.Join(err, p.start())
+	}
+	return err
+}
+
+func (w *world) close() {
+	kill(slices.Concat(w.crowds, w.relays, w.stores, w.controllers)...)
+	for _, front := range w.fronts {
+		front.Close()
+	}
+}
+
+func (w *world) newAddress() string {
+	w.addresses++
+	return fmt.Sprintf("127.%s.%d", w.subnet, w.addresses)
+}
+
+// server describes a process of Fleetwave's own, and returns the address at which others reach it.
+func (w *world) server(role, name string, cores int, far bool) (*process, string, error) {
+	ip := w.newAddress()
+	listen := net.JoinHostPort(ip, port)
+	p := &process{
+		name: name, logFile: filepath.Join(w.Dir, name+".log"), env: []string{fmt.Sprint("GOMAXPROCS=", cores)},
+		argv: []string{
+			w.Fleetwave, role, "--identity", filepath.Join(w.Dir, "identity", name), "--data", filepath.Join(w.Dir, "data", name),
+			"--listen", listen, "--debug-listen", net.JoinHostPort(ip, debugPort),
+		},
+	}
+	if !far {
+		return p, listen, nil
+	}
+	front, err := net.Listen("tcp", net.JoinHostPort(w.newAddress(), port))
+	if err != nil {
+		return nil, "", err
+	}
+	w.fronts = append(w.fronts, front)
+	go w.wan.serve(front, listen)
+	return p, front.Addr().String(), nil
+}
+
+func (w *world) startControllers() (err error) {
+	w.subnet = fmt.Sprintf("%d.%d", 128+rand.N(100), rand.N(256))
+	var nodes []*api.Node
+	for i := range controllers {
+		p, address, err := w.server("controller", fmt.Sprint("controller", i), controllerCores, true)
+		if err != nil {
+			return err
+		}
+		w.controllers = append(w.controllers, p)
+		nodes = append(nodes, &api.Node{Name: p.name, Role: api.Role_ROLE_CONTROLLER, Region: regionName(i), Address: address})
+	}
+	dir := filepath.Join(w.Dir, "identity")
+	if err := identity.CreateFleet(dir, nodes); err != nil {
+		return err
+	}
+	if w.admin, err = identity.Load(filepath.Join(dir, identity.FirstAdmin)); err != nil {
+		return err
+	}
+	w.Client = client.New(w.admin)
+	w.Patience = patience
+	return start(w.controllers...)
+}
+
+func (w *world) token(ctx context.Context, role api.Role) (string, error) {
+	made, err := w.CreateToken(ctx, &api.CreateTokenRequest{Role: role, TtlMs: time.Hour.Milliseconds()})
+	return made.GetToken(), err
+}
+
+// startServers starts relays or stores, dealing them to the regions in turn.
+func (w *world) startServers(ctx context.Context, role api.Role, n int, list *[]*process) error {
+	token, err := w.token(ctx, role)
+	if err != nil {
+		return err
+	}
+	for i := range n {
+		kind := identity.RoleName(role)
+		p, address, err := w.server(kind, fmt.Sprint(kind, i), serverCores, role == api.Role_ROLE_STORE)
+		if err != nil {
+			return err
+		}
+		p.argv = append(p.argv, "--name", p.name, "--region", regionName(i%regions), "--advertise", address, "--token", token)
+		*list = append(*list, p)
+	}
+	if err := start(*list...); err != nil {
+		return err
+	}
+	return until(ctx, "the servers to enrol", func() bool {
+		return w.RefreshRoster(ctx) == nil && len(w.admin.Servers(role)) == n
+	})
+}
+
+func (w *world) startCrowds() error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	for i := range (w.Hosts + maxCrowd - 1) / maxCrowd {
+		p := &process{name: fmt.Sprint("crowd", i), argv: []string{self}}
+		p.logFile = filepath.Join(w.Dir, p.name+".log")
+		p.env = []string{crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), fmt.Sprint("GOMAXPROCS=", serverCores)}
+		var ends pipes
+		err := p.start(func(cmd *exec.Cmd) {
+			ends.WriteCloser, _ = cmd.StdinPipe()
+			ends.Reader, _ = cmd.StdoutPipe()
+		})
+		if err != nil {
+			return err
+		}
+		p.crowd, w.crowds = rpc.NewClient(ends), append(w.crowds, p)
+	}
+	return nil
+}
+
+// serveProfiles gives a crowd what --debug-listen gives the servers.
+func serveProfiles() {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	go (&http.Server{Addr: os.Getenv(crowdEnv), Handler: mux, ReadHeaderTimeout: time.Minute}).ListenAndServe()
+}
+
+// tellCrowds calls a method of every Crowd at once, each with its own argument and place for the answer.
+func (w *world) tellCrowds(ctx context.Context, method string, args func(crowd int) (in, out any)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for i, p := range w.crowds {
+		in, out := args(i)
+		group.Go(func() error {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case call := <-p.crowd.Go("Crowd."+method, in, out, nil).Done:
+				if call.Error != nil {
+					return fmt.Errorf("%s: %w (see %s)", p.name, call.Error, p.logFile)
+				}
+				return nil
+			}
+		})
+	}
+	return group.Wait()
+}
+
+// power is "Stop" or "Start".
+func (w *world) power(ctx context.Context, method string, hosts []int) error {
+	return w.tellCrowds(ctx, method, func(int) (any, any) { return hosts, new(struct{}) })
+}
+
+// mostTook returns the wall time by which 99.5% of the hosts had taken a step, or false if they have not.
+func (w *world) mostTook(ctx context.Context, s step) (unixMs int64, ok bool) {
+	parts := make([][]int64, len(w.crowds))
+	if w.tellCrowds(ctx, "Times", func(i int) (any, any) { return s, &parts[i] }) != nil {
+		return 0, false
+	}
+	times := slices.Concat(parts...)
+	if len(times) < w.needed() {
+		return 0, false
+	}
+	slices.Sort(times)
+	return times[w.needed()-1], true
+}
+
+// leader returns the controller that leads, and what it says of the fleet.
+func (w *world) leader(ctx context.Context) (leader *process, says *api.DescribeResponse, err error) {
+	err = until(ctx, "a leader", func() bool {
+		for _, node := range w.admin.Servers(api.Role_ROLE_CONTROLLER) {
+			c := client.Pinned(w.admin, node)
+			says, _ = c.Describe(ctx, &api.DescribeRequest{})
+			if c.Close(); says.GetIsLeader() {
+				leader = w.controllers[slices.IndexFunc(w.controllers, func(p *process) bool { return p.name == node.Name })]
+				return true
+			}
+		}
+		return false
+	})
+	return leader, says, err
+}
+
+// until waits for a condition, for as long as anything here should ever take.
+func until(ctx context.Context, what string, done func() bool) error {
+	for deadline := time.Now().Add(patience); !done(); {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("waited %v for %s", patience, what)
+		}
+		if !sleep(ctx, 100*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
