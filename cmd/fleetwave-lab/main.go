@@ -12,10 +12,12 @@ import (
 
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
+	"github.com/fleetwave/fleetwave/internal/lab/swell"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 )
 
 func main() {
+	swell.BeCrowd()
 	handled, err := testbed.Internal(os.Args[1:])
 	if !handled {
 		root := &cobra.Command{
@@ -27,6 +29,7 @@ func main() {
 		}
 		root.AddCommand(
 			runCommand(),
+			swellCommand(),
 			deltaCommand(),
 			rivalCommand(),
 			httpWorkerCommand(),

@@ -200,7 +200,7 @@ func TestStatusIsForOperators(t *testing.T) {
 	if err := watch.Err(); err != nil {
 		t.Fatalf("waiting for a change, and then for it to age: %v", err)
 	}
-	r.lead(&api.FromLeader{Term: 2}) // who knows no such service
+	r.lead(&api.FromLeader{Term: 2, Statuses: []*api.ServiceStatus{{Service: "web", Deleted: true}}})
 	for watch.Receive() {
 	}
 	if connect.CodeOf(watch.Err()) != connect.CodeNotFound {

@@ -63,11 +63,12 @@ func (b *Board) Heard() {
 // Put records the statuses that have changed, and removes those marked deleted. They must not be modified afterwards.
 func (b *Board) Put(statuses []*api.ServiceStatus) { b.update(statuses, false) }
 
-// Reset is Put for a new leader's first word, which is complete: it also removes every service that is not listed.
+// Reset is Put for a new leader's first word. Its clock may be behind the last one's. Services that it leaves out stay,
+// because it shows each only once that is safe.
 func (b *Board) Reset(statuses []*api.ServiceStatus) { b.update(statuses, true) }
 
-func (b *Board) update(statuses []*api.ServiceStatus, complete bool) {
-	if len(statuses) == 0 && !complete {
+func (b *Board) update(statuses []*api.ServiceStatus, newLeader bool) {
+	if len(statuses) == 0 {
 		return
 	}
 	entries := make([]*entry, len(statuses))
@@ -77,11 +78,8 @@ func (b *Board) update(statuses []*api.ServiceStatus, complete bool) {
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if complete {
+	if newLeader {
 		b.ahead = -clock.Boot()
-		for _, name := range b.names {
-			b.remove(name)
-		}
 	}
 	for _, e := range entries {
 		b.ahead = max(b.ahead, fleet.Millis(e.full.At.GetFleetMs())-clock.Boot())

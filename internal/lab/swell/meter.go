@@ -30,11 +30,11 @@ type Load struct {
 	// A status request is timed until some relay has answered it.
 	StatusRequests int     `json:"status_requests"`
 	StatusP99Ms    float64 `json:"status_p99_ms"`
-	// What passed between the controllers and all relays and stores.
-	RecordsIn  float64 `json:"leader_records_in_per_s"`
-	RecordsOut float64 `json:"leader_records_out_per_s"`
-	MbitIn     float64 `json:"leader_mbit_in"`
-	MbitOut    float64 `json:"leader_mbit_out"`
+	// What passed between the controllers and all relays and stores, the followers' beats included.
+	RecordsIn  float64 `json:"controllers_records_in_per_s"`
+	RecordsOut float64 `json:"controllers_records_out_per_s"`
+	MbitIn     float64 `json:"controllers_mbit_in"`
+	MbitOut    float64 `json:"controllers_mbit_out"`
 }
 
 // Usage is of the busiest process of a role.

@@ -34,9 +34,9 @@ type Config struct {
 	RoundTrip       time.Duration
 	// Phases are those of AllPhases to run once the fleet is up. None means all.
 	Phases []string
-	// Fleetwave is the product's binary, and Dir an empty folder for keys, data and logs.
-	Fleetwave, Dir string
-	Progress       io.Writer
+	// Fleetwave is the product's binary, Dir an empty folder for keys and data, and Logs a folder for logs.
+	Fleetwave, Dir, Logs string
+	Progress             io.Writer
 }
 
 // A Result is what a run found.
@@ -135,7 +135,7 @@ func (p *Phase) print(out io.Writer) {
 	}
 	l := p.Load
 	fmt.Fprintf(out, "  busiest controller %v; busiest relay %v; all hosts %.1f cores\n", l.Controller, l.Relay, l.HostCores)
-	fmt.Fprintf(out, "  the leader hears %.0f records/s (%.1f Mbit/s) and says %.0f (%.1f Mbit/s); status p99 %.0f ms of %d\n",
+	fmt.Fprintf(out, "  controllers hear %.0f records/s (%.1f Mbit/s) and say %.0f (%.1f Mbit/s); status p99 %.0f ms of %d\n",
 		l.RecordsIn, l.MbitIn, l.RecordsOut, l.MbitOut, l.StatusP99Ms, l.StatusRequests)
 }
 

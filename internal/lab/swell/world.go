@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/client"
@@ -103,6 +104,25 @@ func (w *world) close() {
 	}
 }
 
+func (w *world) newLog(name string) string {
+	path := filepath.Join(w.Logs, name+".log")
+	_ = os.Remove(path) // an earlier run's
+	return path
+}
+
+// raiseLoopback is for a new network namespace. Anywhere else it is up already, and failing does not matter.
+func raiseLoopback() {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(socket)
+	if lo, err := unix.NewIfreq("lo"); err == nil && unix.IoctlIfreq(socket, unix.SIOCGIFFLAGS, lo) == nil && lo.Uint16()&unix.IFF_UP == 0 {
+		lo.SetUint16(lo.Uint16() | unix.IFF_UP)
+		_ = unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, lo)
+	}
+}
+
 func (w *world) newAddress() string {
 	w.addresses++
 	return fmt.Sprintf("127.%s.%d", w.subnet, w.addresses)
@@ -113,7 +133,7 @@ func (w *world) server(role, name string, cores int, far bool) (*process, string
 	ip := w.newAddress()
 	listen := net.JoinHostPort(ip, port)
 	p := &process{
-		name: name, logFile: filepath.Join(w.Dir, name+".log"), env: []string{fmt.Sprint("GOMAXPROCS=", cores)},
+		name: name, logFile: w.newLog(name), env: []string{fmt.Sprint("GOMAXPROCS=", cores)},
 		argv: []string{
 			w.Fleetwave, role, "--identity", filepath.Join(w.Dir, "identity", name), "--data", filepath.Join(w.Dir, "data", name),
 			"--listen", listen, "--debug-listen", net.JoinHostPort(ip, debugPort),
@@ -132,6 +152,7 @@ func (w *world) server(role, name string, cores int, far bool) (*process, string
 }
 
 func (w *world) startControllers() (err error) {
+	raiseLoopback()
 	w.subnet = fmt.Sprintf("%d.%d", 128+rand.N(100), rand.N(256))
 	var nodes []*api.Node
 	for i := range controllers {
@@ -189,7 +210,7 @@ func (w *world) startCrowds() error {
 	}
 	for i := range (w.Hosts + maxCrowd - 1) / maxCrowd {
 		p := &process{name: fmt.Sprint("crowd", i), argv: []string{self}}
-		p.logFile = filepath.Join(w.Dir, p.name+".log")
+		p.logFile = w.newLog(p.name)
 		p.env = []string{crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), fmt.Sprint("GOMAXPROCS=", serverCores)}
 		var ends pipes
 		err := p.start(func(cmd *exec.Cmd) {

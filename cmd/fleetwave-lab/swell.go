@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/lab/swell"
+)
+
+func swellCommand() *cobra.Command {
+	c := &cobra.Command{
+		Use:   "swell --hosts N --out DIR",
+		Short: "Put the real control plane under a very large fleet, on this machine",
+		Args:  cobra.NoArgs,
+	}
+	config, flags := swell.Config{Progress: os.Stdout}, c.Flags()
+	self, _ := os.Executable()
+	flags.IntVar(&config.Hosts, "hosts", 12_000, "how many hosts; 120,000 take about 32 cores and 40 GB")
+	flags.IntVar(&config.Watchers, "watchers", 2000, "how many people watch")
+	flags.DurationVar(&config.RoundTrip, "round-trip", 80*time.Millisecond, "the delay between regions")
+	flags.StringSliceVar(&config.Phases, "phases", nil, "run only these of "+strings.Join(swell.AllPhases, ","))
+	flags.StringVar(&config.Fleetwave, "fleetwave", filepath.Join(filepath.Dir(self), "fleetwave"), "the `BINARY` to test")
+	flags.StringVar(&config.Logs, "out", filepath.Join("out", "swell"), "the `DIR` for result.json and the logs")
+	data := flags.String("data", "", "the `DIR` in which nodes keep their files (default: $TMPDIR)")
+	c.RunE = func(*cobra.Command, []string) error {
+		if err := errors.Join(os.RemoveAll(filepath.Join(config.Logs, "result.json")), os.MkdirAll(config.Logs, 0o755)); err != nil {
+			return err
+		}
+		// With a network of its own, the fleet does not use up the machine's ports.
+		return machine.Sandboxed(*data, false, func(ctx context.Context, box machine.Sandbox) error {
+			config.Dir = box.Scratch
+			result, err := swell.Run(ctx, config)
+			if result == nil {
+				return err
+			}
+			text, _ := json.MarshalIndent(result, "", "  ")
+			if err := errors.Join(err, os.WriteFile(filepath.Join(config.Logs, "result.json"), text, 0o644)); err != nil {
+				return err
+			}
+			if fmt.Println("\nok:", result.OK); !result.OK {
+				return machine.ExitError(1)
+			}
+			return nil
+		})
+	}
+	return c
+}
