@@ -88,10 +88,11 @@ func (x *Offer) GetBase() string {
 	return ""
 }
 
+// A piece follows it, outside any message so that it is never copied.
 type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Chunk         uint32                 `protobuf:"varint,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	Piece         []byte                 `protobuf:"bytes,2,opt,name=piece,proto3" json:"piece,omitempty"`
+	PieceBytes    uint32                 `protobuf:"varint,2,opt,name=piece_bytes,json=pieceBytes,proto3" json:"piece_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,11 +134,11 @@ func (x *Delivery) GetChunk() uint32 {
 	return 0
 }
 
-func (x *Delivery) GetPiece() []byte {
+func (x *Delivery) GetPieceBytes() uint32 {
 	if x != nil {
-		return x.Piece
+		return x.PieceBytes
 	}
-	return nil
+	return 0
 }
 
 type Receipt struct {
@@ -404,10 +405,11 @@ const file_store_proto_rawDesc = "" +
 	"\x05Offer\x12(\n" +
 	"\x04seal\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x12\n" +
-	"\x04base\x18\x03 \x01(\tR\x04base\"6\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\"A\n" +
 	"\bDelivery\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\rR\x05chunk\x12\x14\n" +
-	"\x05piece\x18\x02 \x01(\fR\x05piece\"\x8c\x01\n" +
+	"\x05chunk\x18\x01 \x01(\rR\x05chunk\x12\x1f\n" +
+	"\vpiece_bytes\x18\x02 \x01(\rR\n" +
+	"pieceBytes\"\x8c\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05lacks\x18\x01 \x03(\rR\x05lacks\x12\x1d\n" +
 	"\n" +

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,9 +18,8 @@ import (
 )
 
 const (
-	// maxReaders bounds the chunks being read and compressed at once, and maxQueued those waiting for the network.
+	// maxReaders bounds the chunks being read, compressed or sent at once.
 	maxReaders = 8
-	maxQueued  = 16
 	// maxReceiptBytes has room to list every chunk of the largest build.
 	maxReceiptBytes = 4 << 20
 	// stallTimeout is how long a store may keep talking while it gains nothing, as one with a hung disk would.
@@ -98,10 +96,9 @@ func (u *upload) deliver(ctx context.Context, chunks []uint32) error {
 			return fmt.Errorf("it asked for chunk %d of %d", i, m.NumChunks())
 		}
 	}
-	frames := make(chan []byte, maxQueued)
 	readers, ctx := errgroup.WithContext(ctx)
-	var next atomic.Int64
-	for range min(maxReaders, runtime.GOMAXPROCS(0)) {
+	var next, waiting atomic.Int64
+	for range maxReaders {
 		readers.Go(func() error {
 			plain, packed := make([]byte, m.ChunkBytes()), make([]byte, m.ChunkBytes())
 			for n := int(next.Add(1)); n <= len(chunks) && ctx.Err() == nil; n = int(next.Add(1)) {
@@ -109,27 +106,23 @@ func (u *upload) deliver(ctx context.Context, chunks []uint32) error {
 				if err != nil {
 					return hopeless{err}
 				}
-				if len(frames) > maxQueued/2 {
+				if waiting.Load() >= maxReaders/2 {
 					piece = artifact.Encode(piece, packed)
 				}
-				frame, err := wire.Frame(&api.Delivery{Chunk: chunks[n-1], Piece: piece})
+				header, err := wire.Frame(&api.Delivery{Chunk: chunks[n-1], PieceBytes: uint32(len(piece))})
 				if err != nil {
 					return err
 				}
-				frames <- frame
+				// Counted first, because the store's last receipt can arrive before the write returns.
+				u.sent.Add(int64(len(piece)))
+				waiting.Add(1)
+				if u.conn.WriteAll(header, piece) != nil {
+					return nil
+				}
+				waiting.Add(-1)
 			}
 			return nil
 		})
 	}
-	go func() {
-		for frame := range frames {
-			// Counted first, because the store's last receipt can arrive before the write returns.
-			u.sent.Add(int64(len(frame)))
-			if u.conn.WriteAll(frame) != nil {
-				u.sent.Add(-int64(len(frame)))
-			}
-		}
-	}()
-	defer close(frames)
 	return readers.Wait()
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ const (
 	maxCheckers = 8
 	// maxRounds bounds how often one upload is asked for chunks. A second round means that the disk lost some.
 	maxRounds = 3
-	// envelopeBytes is the room for all that travels around a manifest or a piece.
+	// envelopeBytes is the room for all that travels beside a manifest or a piece.
 	envelopeBytes = 4 << 10
 	receiptEvery  = 200 * time.Millisecond
 	// publisherTimeout is how long one message may take to arrive: a whole chunk at 0.3 Mbit/s.
@@ -205,17 +206,18 @@ func (u *upload) collect(c *depot.Copy, lacks []uint32) error {
 		return err
 	}
 	checkers, failed := errgroup.WithContext(context.Background())
-	checkers.SetLimit(maxCheckers)
-	for range lacks {
-		delivery := new(api.Delivery)
-		if err := u.receive(delivery, c.Manifest().ChunkBytes()+envelopeBytes); err != nil {
-			return errors.Join(checkers.Wait(), err)
-		}
-		if failed.Err() != nil {
-			break
+	buffers := make(chan []byte, maxCheckers)
+	for range maxCheckers {
+		buffers <- make([]byte, c.Manifest().ChunkBytes())
+	}
+	for n := 0; n < len(lacks) && failed.Err() == nil; n++ {
+		chunk, piece, err := u.receivePiece(<-buffers)
+		if err != nil {
+			return cmp.Or(checkers.Wait(), err)
 		}
 		checkers.Go(func() error {
-			err := c.PutPiece(int(delivery.Chunk), delivery.Piece)
+			defer func() { buffers <- piece[:cap(piece)] }()
+			err := c.PutPiece(chunk, piece)
 			if errors.Is(err, depot.ErrBadPiece) {
 				return rejection{err}
 			}
@@ -223,6 +225,21 @@ func (u *upload) collect(c *depot.Copy, lacks []uint32) error {
 		})
 	}
 	return checkers.Wait()
+}
+
+func (u *upload) receivePiece(buf []byte) (chunk int, piece []byte, err error) {
+	delivery := new(api.Delivery)
+	if err := u.receive(delivery, envelopeBytes); err != nil {
+		return 0, nil, err
+	}
+	if int(delivery.PieceBytes) > len(buf) {
+		return 0, nil, rejection{fmt.Errorf("a piece of %d bytes is too large for a chunk of %d", delivery.PieceBytes, len(buf))}
+	}
+	piece = buf[:delivery.PieceBytes]
+	if _, err := io.ReadFull(u.conn, piece); err != nil {
+		return 0, nil, fmt.Errorf("the upload was cut short: %w", err)
+	}
+	return int(delivery.Chunk), piece, nil
 }
 
 func (u *upload) receive(m proto.Message, maxBytes int) error {

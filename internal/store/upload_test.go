@@ -16,6 +16,11 @@ func (r *rig) offer(b *build) *api.Offer {
 	return &api.Offer{Seal: r.fleet.Sign(&api.Seal{Build: b.id}), Manifest: b.source.Manifest.Bytes()}
 }
 
+func delivery(chunk uint32, piece []byte) []byte {
+	header, _ := wire.Frame(&api.Delivery{Chunk: chunk, PieceBytes: uint32(len(piece))})
+	return append(header, piece...)
+}
+
 func dialUpload(t testing.TB, id *identity.Identity, s *rigStore) (*wire.Conn, error) {
 	conn, err := wire.Dial(t.Context(), id, s.node, wire.Upload)
 	if err == nil {
@@ -58,11 +63,11 @@ func TestBadUploadsAreRejected(t *testing.T) {
 	other, good := newBuild(t, random(100)), r.offer(b)
 	m := b.source.Manifest
 	first := b.content[:m.ChunkLen(0)]
-	deliverAll := func(d *api.Delivery) func(*wire.Conn) {
+	deliverAll := func(d []byte) func(*wire.Conn) {
 		return func(c *wire.Conn) {
 			c.Send(good)
 			for range maxRounds * m.NumChunks() {
-				c.Send(d)
+				c.Write(d)
 			}
 		}
 	}
@@ -79,10 +84,10 @@ func TestBadUploadsAreRejected(t *testing.T) {
 		"another build's seal":    {offer(r.offer(other).Seal, good.Manifest), "the seal is for"},
 		"half a manifest":         {offer(good.Seal, good.Manifest[:len(good.Manifest)/2]), "manifest"},
 		"an enormous offer":       {func(c *wire.Conn) { c.Write(binary.BigEndian.AppendUint32(nil, 1<<31)) }, "too large"},
-		"an oversized chunk":      {deliverAll(&api.Delivery{Piece: b.content[:2*len(first)]}), "too large"},
-		"the wrong bytes":         {deliverAll(&api.Delivery{Chunk: 1, Piece: first}), "does not match"},
-		"a chunk beyond the last": {deliverAll(&api.Delivery{Chunk: 1 << 31, Piece: first}), "no chunk"},
-		"one chunk over and over": {deliverAll(&api.Delivery{Piece: first}), "still missing"},
+		"an oversized chunk":      {deliverAll(delivery(0, b.content[:2*len(first)])), "too large"},
+		"the wrong bytes":         {deliverAll(delivery(1, first)), "does not match"},
+		"a chunk beyond the last": {deliverAll(delivery(1<<31, first)), "no chunk"},
+		"one chunk over and over": {deliverAll(delivery(0, first)), "still missing"},
 	} {
 		conn, err := dialUpload(t, r.builder, east)
 		must(t, err)
@@ -106,7 +111,7 @@ func TestATruncatedUploadIsResumed(t *testing.T) {
 	conn.Send(r.offer(b))
 	m := b.source.Manifest
 	for i := range m.NumChunks() {
-		frame, _ := wire.Frame(&api.Delivery{Chunk: uint32(i), Piece: b.content[m.ChunkOffset(i):][:m.ChunkLen(i)]})
+		frame := delivery(uint32(i), b.content[m.ChunkOffset(i):][:m.ChunkLen(i)])
 		if i == m.NumChunks()-1 {
 			frame = frame[:len(frame)-1]
 		}
@@ -130,8 +135,7 @@ func FuzzUpload(f *testing.F) {
 	r := newRig(f)
 	east, b := r.store("east", quiet), newBuild(f, random(40<<10))
 	offer, _ := wire.Frame(r.offer(b))
-	delivery, _ := wire.Frame(&api.Delivery{Chunk: 1, Piece: []byte{1, 0x28, 0xb5, 0x2f, 0xfd}})
-	f.Add(true, delivery)
+	f.Add(true, delivery(1, []byte{1, 0x28, 0xb5, 0x2f, 0xfd}))
 	f.Add(false, offer[:len(offer)/2])
 	f.Fuzz(func(t *testing.T, offered bool, data []byte) {
 		conn, err := dialUpload(t, r.builder, east)

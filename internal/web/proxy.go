@@ -127,8 +127,8 @@ func (p *proxy) status(w http.ResponseWriter, r *http.Request) {
 			return
 		case e := <-events:
 			held := time.Since(e.heard).Milliseconds()
-			e.status.AgeMs, e.status.FleetMs = e.status.AgeMs+held, e.status.FleetMs+held
-			if data, err := encode.Marshal(e.status); err == nil {
+			now := &api.StatusResponse{Services: e.status.Services, AgeMs: e.status.AgeMs + held, FleetMs: e.status.FleetMs + held}
+			if data, err := encode.Marshal(now); err == nil {
 				fmt.Fprintf(w, "event: %s\ndata: %s\n\n", e.name, data)
 			}
 		}

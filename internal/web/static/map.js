@@ -5,7 +5,7 @@ import {h, bar, card} from './dom.js';
 import {count, number, percent} from './format.js';
 
 export const phases = {
-  healthy: 'Healthy', starting: 'Switching', staged: 'Has the build', fetching: 'Fetching', failing: 'Failing', silent: 'Silent',
+  healthy: 'Healthy', starting: 'Switching', staged: 'Staged', fetching: 'Fetching', failing: 'Failing', silent: 'Silent',
 };
 
 // split puts each host in one phase. The fleet's counts overlap, so each takes only what is left by those before it.
