@@ -29,3 +29,7 @@ checkout whose build was cut short is made anew, because a half-written object f
 refused. A process that escaped its group could still swap the output between that check and the reading of it.
 Webhooks are plain HTTP: they only bring a poll forward, but GitLab sends its token in the clear, so put a TLS proxy in
 front. Submodules and LFS are left to the build command.
+
+**Found in the first run with faults** (14 commits; a builder killed, one frozen, the leader killed). Every commit
+arrived and the culprit was named. But the frozen builder had two calls waiting for work, was given two commits, and
+sat on both for 4 s. Now one job asks at a time.

@@ -43,7 +43,9 @@ func badCommit(format string, args ...any) error { return commitError{fmt.Errorf
 func (b *builder) work(ctx context.Context) {
 	trouble := complaint{log: b.log, what: "asking for a commit to build"}
 	for pause, rest := time.Duration(0), minRest; sleep(ctx, pause); {
+		b.claiming.Lock()
 		claim, err := call(ctx, b.controllers.ClaimCommit, &api.ClaimCommitRequest{})
+		b.claiming.Unlock()
 		if trouble.note(ctx, err); claim.GetCommit() == nil {
 			pause = idleGap
 			continue

@@ -68,6 +68,9 @@ type builder struct {
 	log         *slog.Logger
 	dir         string
 	account     account
+	// One job asks at a time, so that commits that come together go to different machines, and a builder that is
+	// frozen sits on one at most.
+	claiming sync.Mutex
 
 	mu         sync.Mutex
 	watchers   map[string]*watcher

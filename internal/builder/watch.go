@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/client"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -105,7 +104,7 @@ func (b *builder) look(ctx context.Context, w *watcher, m *mirror) error {
 		return err
 	}
 
-	if err := b.observe(ctx, w.service, m, known.Head, found); client.Refused(err) && b.headHasMoved(ctx, w.service, known.Head) {
+	if err := b.observe(ctx, w.service, m, known.Head, found); err != nil && b.headHasMoved(ctx, w.service, known.Head) {
 		return nil // another builder was first, and the next look makes sure that it told all
 	} else if err != nil {
 		return err
