@@ -187,8 +187,10 @@ func (n *Node) boot() (err error) {
 func (n *Node) exited(status string) {
 	n.bed.Recorder.Record(history.Event{Exit: &history.Exit{Node: n.Name, Status: status}})
 	n.bed.Log.Warn("a node ended by itself, and will be started again", "node", n.Name, "status", status, "log", n.log.Name())
+	n.bed.abandon(fmt.Errorf("%s ended (%s): see %s", n.Name, status, n.log.Name()))
+	n.change(func() error { n.downs[machine.Main]++; return nil })
 	if Sleep(n.bed.life, restartDelay) {
-		n.change(func() error { return nil })
+		n.change(func() error { n.downs[machine.Main]--; return nil })
 	}
 }
 

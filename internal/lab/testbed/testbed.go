@@ -4,6 +4,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,6 +75,8 @@ type Bed struct {
 	life    context.Context
 	end     context.CancelFunc
 	workers sync.WaitGroup
+	// abandon makes Open fail, if it has not returned yet.
+	abandon context.CancelCauseFunc
 
 	probeRequests atomic.Int64
 	joining       sync.Mutex
@@ -89,8 +92,11 @@ type Bed struct {
 func Open(ctx context.Context, c Config) (_ *Bed, err error) {
 	b := &Bed{Config: c, services: map[string]*Service{}, tokens: map[scenario.Role]string{}, shippers: map[int]bool{}}
 	b.life, b.end = context.WithCancel(context.Background())
+	ctx, b.abandon = context.WithCancelCause(ctx)
+	defer b.abandon(nil)
 	defer func() {
 		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
 			b.Close()
 		}
 	}()
