@@ -25,6 +25,7 @@ type stateHeader struct{ Format, LastCommandTerm uint64 }
 type machine struct {
 	fsm             raft.FSM
 	blank           []byte
+	used            bool // the FSM may not be blank
 	replica         *replica
 	lastCommandTerm uint64
 }
@@ -46,9 +47,8 @@ func newMachine(fsm raft.FSM) (*machine, error) {
 
 // reset makes ready for a run of Raft, which will apply its snapshot, if it has one, and then its log.
 func (m *machine) reset(r *replica) error {
-	used := m.replica != nil
 	m.replica = r
-	if used && r.disk.snapshot().index == 0 {
+	if m.used && r.disk.snapshot().index == 0 {
 		return m.Restore(io.NopCloser(bytes.NewReader(m.blank)))
 	}
 	return nil
@@ -62,6 +62,7 @@ func (m *machine) Apply(entry *raft.Log) any {
 	}
 	var result any = m.lastCommandTerm
 	if !proposed.Barrier {
+		m.used = true
 		result, m.lastCommandTerm = m.fsm.Apply(entry), entry.Term
 	}
 	if t := m.replica.term.Load(); t != nil && t.Number == entry.Term {
@@ -86,7 +87,7 @@ func (m *machine) Restore(state io.ReadCloser) error {
 	if header.Format != stateFormat {
 		return fmt.Errorf("a snapshot has format %d, and this version reads only %d: upgrade it", header.Format, stateFormat)
 	}
-	m.lastCommandTerm = header.LastCommandTerm
+	m.used, m.lastCommandTerm = true, header.LastCommandTerm
 	return m.fsm.Restore(state)
 }
 

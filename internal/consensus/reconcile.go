@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/hashicorp/raft"
 )
@@ -85,20 +86,34 @@ func (r *replica) receiveHeartbeat(ctx context.Context, req *raft.AppendEntriesR
 // receivePreVote takes on the candidate's present term before encouraging it. So a vote is only ever cast in a term
 // once a majority has reached the one before, which is why a fence of one term outdates every forgotten vote.
 func (r *replica) receivePreVote(ctx context.Context, req *raft.RequestPreVoteRequest) (any, error) {
-	if (position{req.LastLogTerm, req.LastLogIndex}).below(r.floor) {
+	theirs := position{req.LastLogTerm, req.LastLogIndex}
+	if theirs.below(r.floor) {
 		return &raft.RequestPreVoteResponse{Term: r.raft.CurrentTerm()}, nil
 	}
-	resp, err := r.deliver(ctx, req, nil)
-	if err == nil && resp.(*raft.RequestPreVoteResponse).Granted {
+	answer, err := r.deliver(ctx, req, nil)
+	if err != nil {
+		return nil, err
+	}
+	resp := answer.(*raft.RequestPreVoteResponse)
+	// Raft would refuse until its own timer ran out, and then campaign in vain against the longer log.
+	if r.leaderIsSilent() && req.Term > resp.Term && r.disk.last().below(theirs) {
+		resp.Granted = true
+	}
+	if resp.Granted {
 		err = r.raiseTerm(ctx, req.Term-1)
 	}
 	return resp, err
+}
+
+func (r *replica) leaderIsSilent() bool {
+	return r.raft.State() == raft.Follower && time.Since(r.raft.LastContact()) > heartbeatTimeout
 }
 
 func (r *replica) receiveVote(ctx context.Context, req *raft.RequestVoteRequest) (any, error) {
 	if req.Term <= r.bootTerm || (position{req.LastLogTerm, req.LastLogIndex}).below(r.floor) {
 		return &raft.RequestVoteResponse{Term: r.raft.CurrentTerm()}, nil
 	}
+	req.LeadershipTransfer = r.leaderIsSilent() // which only makes Raft overlook its leader
 	return r.deliver(ctx, req, nil)
 }
 

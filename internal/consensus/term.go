@@ -42,10 +42,11 @@ type Term struct {
 	// too, until one of them commits a command: so the first command should be the one that deals with it.
 	Amnesic bool
 
-	r     *replica
-	ctx   context.Context
-	end   context.CancelCauseFunc
-	slots chan struct{}
+	r        *replica
+	ctx      context.Context
+	end      context.CancelCauseFunc
+	slots    chan struct{}
+	changing turn // the members
 
 	mu         sync.Mutex
 	lastSerial uint64
@@ -67,8 +68,9 @@ type round struct {
 
 // lead begins a term, and delivers it once its barrier is through.
 func (r *replica) lead(number uint64) {
-	t := &Term{Number: number, r: r, slots: make(chan struct{}, maxProposals), proposals: map[uint64]chan outcome{},
-		security: security{held: map[string]uint64{}, marked: map[string]uint64{}, changed: make(chan struct{})}}
+	t := &Term{Number: number, r: r, slots: make(chan struct{}, maxProposals), changing: newTurn(),
+		proposals: map[uint64]chan outcome{},
+		security:  security{held: map[string]uint64{}, marked: map[string]uint64{}, changed: make(chan struct{})}}
 	t.ctx, t.end = context.WithCancelCause(r.ctx)
 	r.term.Store(t)
 	r.tasks.Go(t.keepWitnesses)

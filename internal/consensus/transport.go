@@ -35,8 +35,21 @@ func encode(v any) (body []byte) {
 
 func decode(body []byte, into any) error { return codec.NewDecoderBytes(body, msgpack).Decode(into) }
 
+// send is the gate through which every request of Raft's leaves.
+func (r *replica) send(ctx context.Context, to raft.ServerID, protocol string, req request) (*flight, error) {
+	// Raft's loop is stuck in the write, and its other goroutines would keep the followers from electing another.
+	if err := errors.Join(r.disk.trouble(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	return r.link(string(to), protocol).start(ctx, &api.GuardCall{Raft: encode(req)})
+}
+
 func (r *replica) ask(ctx context.Context, to raft.ServerID, protocol string, req request, resp any) error {
-	reply, err := r.link(string(to), protocol).call(ctx, &api.GuardCall{Raft: encode(req)})
+	f, err := r.send(ctx, to, protocol, req)
+	if err != nil {
+		return err
+	}
+	reply, err := f.wait(ctx)
 	if err != nil {
 		return err
 	}
@@ -67,8 +80,12 @@ func (r *replica) RequestVote(to raft.ServerID, _ raft.ServerAddress, req *raft.
 func (r *replica) beat(ctx context.Context, to string, term uint64) (backed bool, roster uint64) {
 	me := []byte(r.name)
 	header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: me, Addr: me}
-	body := encode(request{Heartbeat: &raft.AppendEntriesRequest{RPCHeader: header, Term: term}})
-	reply, err := r.link(to, wire.Guard).call(ctx, &api.GuardCall{Raft: body})
+	req := request{Heartbeat: &raft.AppendEntriesRequest{RPCHeader: header, Term: term}}
+	f, err := r.send(ctx, raft.ServerID(to), wire.Guard, req)
+	if err != nil {
+		return false, 0
+	}
+	reply, err := f.wait(ctx)
 	var resp raft.AppendEntriesResponse
 	if err != nil || decode(reply.Raft, &resp) != nil || !resp.Success {
 		return false, 0
@@ -79,9 +96,6 @@ func (r *replica) beat(ctx context.Context, to string, term uint64) (backed bool
 
 // heartbeat answers from earlier replies. Raft would wait for each, and leave a far follower in silence meanwhile.
 func (r *replica) heartbeat(to raft.ServerID, term uint64, resp *raft.AppendEntriesResponse) error {
-	if err := r.disk.trouble(); err != nil {
-		return err // a leader that cannot write must let another be elected
-	}
 	go r.beat(r.ctx, string(to), term)
 	if at, ok := r.heard.Load(to); !ok || time.Since(at.(time.Time)) > leaderPatience {
 		return errors.New("no answer")
@@ -120,13 +134,13 @@ func (r *replica) insist(to raft.ServerID, term uint64, req request, resp any) e
 		if err == nil {
 			return nil
 		}
-		for backed := false; !backed; {
+		for ready := false; !ready; {
 			if !sleep(r.ctx, retryEvery) || !r.leads(term) || !r.isMember(string(to)) {
 				return err
 			}
-			// Any answer will do: one from a later term must reach Raft too.
+			// A snapshot is too large to be sent on the off chance.
 			reply, _ := r.link(string(to), wire.Guard).call(r.ctx, &api.GuardCall{Probe: true})
-			backed = reply.GetStanding().GetRunning() && !reply.GetStanding().GetStuck()
+			ready = reply.GetStanding().GetRunning() && !reply.GetStanding().GetStuck()
 		}
 	}
 }
@@ -177,10 +191,7 @@ func (r *replica) AppendEntriesPipeline(to raft.ServerID, _ raft.ServerAddress) 
 }
 
 func (p *pipeline) AppendEntries(req *raft.AppendEntriesRequest, resp *raft.AppendEntriesResponse) (raft.AppendFuture, error) {
-	if err := p.ctx.Err(); err != nil {
-		return nil, err
-	}
-	flight, err := p.r.link(string(p.to), wire.Raft).start(p.ctx, &api.GuardCall{Raft: encode(request{Append: req})})
+	flight, err := p.r.send(p.ctx, p.to, wire.Raft, request{Append: req})
 	if err != nil {
 		return nil, err
 	}
