@@ -16,7 +16,7 @@ import (
 const (
 	// A follower campaigns after one to three heartbeatTimeouts of silence. Heartbeats do not wait for their replies,
 	// so a long round trip does not count as silence. journal/failover.md has the measurements.
-	heartbeatTimeout = 500 * time.Millisecond
+	heartbeatTimeout = 600 * time.Millisecond
 	electionTimeout  = 600 * time.Millisecond
 	// A leader steps down once a majority has been silent for this long, plus heartbeatTimeout.
 	leaderPatience = time.Second
