@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -146,12 +147,19 @@ func (a *app) connected(run action) action {
 			return err
 		}
 		defer a.client.Close()
-		// An operator runs no daemon, so this is where the certificate is renewed. It has months left if this fails.
-		if client.RenewalDue(a.id) {
-			a.briefly(ctx, func(ctx context.Context) error { return a.client.RenewNow(ctx, "") })
-		}
+		var upkeep sync.WaitGroup
+		defer upkeep.Wait()
+		upkeep.Go(func() { a.briefly(ctx, a.keepCurrent) })
 		return run(ctx, args)
 	}
+}
+
+// keepCurrent does, beside each command, what a node does in the background. If it fails, a later command will do it.
+func (a *app) keepCurrent(ctx context.Context) error {
+	if client.RenewalDue(a.id) {
+		return a.client.RenewNow(ctx, "")
+	}
+	return a.client.RefreshRoster(ctx)
 }
 
 func (a *app) connect() error {

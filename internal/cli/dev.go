@@ -88,7 +88,10 @@ func runWithFleet(ctx context.Context, fleet *dev.Fleet, args []string) error {
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, brief
 	err := cmd.Run()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() > 0 {
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		if status := exit.Sys().(syscall.WaitStatus); status.Signaled() {
+			return &exitError{code: 128 + int(status.Signal())} // As a shell does.
+		}
 		return &exitError{code: exit.ExitCode()}
 	} else if err != nil {
 		return fmt.Errorf("running %s: %w", args[0], err)

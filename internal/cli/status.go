@@ -93,6 +93,9 @@ func (a *app) sayService(s *api.ServiceStatus) {
 
 func regionTable(s *api.ServiceStatus, withBars bool) *table {
 	t := newTable("REGION", "HOSTS", "SILENT", "HAVE IT", "SWITCHED", "HEALTHY", "FALTERED")
+	if withBars {
+		(*t)[0] = append((*t)[0], "")
+	}
 	add := func(name string, c *api.Counts, flow *api.Flow) {
 		cells := []any{name, c.GetHosts(), c.GetHosts() - min(c.GetPresent(), c.GetHosts()), c.GetHolding(), c.GetServing(), c.GetHealthy(), c.GetFaltered()}
 		if withBars {

@@ -217,7 +217,7 @@ func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyReq
 	case ctx.Err() != nil:
 		f.code, f.err = connect.CodeUnavailable, fmt.Errorf("controller %s did not answer in time: %w", to.Address, ctx.Err())
 	default:
-		f.code, f.err = connect.CodeUnavailable, fmt.Errorf("cannot reach controller %s: %w", to.Address, cause(err))
+		f.code, f.err = connect.CodeUnavailable, fmt.Errorf("cannot reach controller %s: %w", to.Address, errors.Unwrap(err))
 	}
 	return nil, f
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -80,7 +81,11 @@ func (c *Client) RefreshRoster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.id.AdoptRoster(roster)
+	err = c.id.AdoptRoster(roster)
+	if _, unsaved := errors.AsType[*fs.PathError](err); unsaved {
+		return nil // It is in force all the same, and a CI job's credentials are often read-only.
+	}
+	return err
 }
 
 // RenewNow gets and adopts a new certificate for the same key. An empty address means the present one.

@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"net/http"
-	"net/url"
 )
 
 type addressKey struct{}
@@ -24,12 +23,4 @@ func (r router) Do(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.URL.Host, request.Host = address, address
 	return r.http.Do(request)
-}
-
-// cause strips the method and the URL from a failure of the network.
-func cause(err error) error {
-	if e, ok := errors.AsType[*url.Error](err); ok {
-		return e.Err
-	}
-	return err
 }

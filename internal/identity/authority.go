@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// Backdating is how far apart the issuer's clock and a verifier's may be.
-	Backdating = 7 * 24 * time.Hour
 	// CertificateLife is long because revocation, not expiry, is what shuts a stolen key out.
 	CertificateLife = 365 * 24 * time.Hour
 	// RenewBefore leaves a node that is switched off most of its certificate's life in which to return.
@@ -91,9 +89,10 @@ func (a *Authority) IssueAt(n *api.Node, now time.Time) ([]byte, error) {
 		return nil, fmt.Errorf("the public key of %s is not an Ed25519 key", n.Name)
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: n.Name, OrganizationalUnit: []string{RoleName(n.Role)}},
-		URIs:        []*url.URL{describe(n)},
-		NotBefore:   now.Add(-Backdating),
+		Subject: pkix.Name{CommonName: n.Name, OrganizationalUnit: []string{RoleName(n.Role)}},
+		URIs:    []*url.URL{describe(n)},
+		// A later start would protect nothing, and an issuer whose clock ran ahead would lock the node out until then.
+		NotBefore:   a.root.NotBefore,
 		NotAfter:    now.Add(CertificateLife),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},

@@ -78,11 +78,11 @@ func TestNodesCannotSmuggleFieldsIntoTheirCertificates(t *testing.T) {
 	}
 }
 
-func TestClocksMayBeDaysWrong(t *testing.T) {
+func TestIssuersClockMayBeMonthsWrong(t *testing.T) {
 	f := identitytest.NewFleet(t)
 	id := f.Identity(host())
 	const day = 24 * time.Hour
-	for issued, good := range map[time.Duration]bool{6 * day: true, -300 * day: true, 8 * day: false, -366 * day: false} {
+	for issued, good := range map[time.Duration]bool{300 * day: true, -300 * day: true, -366 * day: false} {
 		der := check(f.IssueAt(id.Node(), time.Now().Add(issued)))(t)
 		if _, err := id.Verify(check(x509.ParseCertificate(der))(t)); (err == nil) != good {
 			t.Errorf("issued %v from now: %v", issued, err)

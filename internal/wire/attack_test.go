@@ -38,7 +38,6 @@ func (b *bench) intruders(n *api.Node) map[string]*tls.Certificate {
 	return map[string]*tls.Certificate{
 		"another fleet's": identitytest.NewFleet(b.t).Identity(n).Certificate(),
 		"expired":         b.reissue(b.Identity(n), -2*identity.CertificateLife).Certificate(),
-		"not yet valid":   b.reissue(b.Identity(n), 2*identity.Backdating).Certificate(),
 		"revoked":         revoked.Certificate(),
 		"without its key": {Certificate: b.Identity(n).Certificate().Certificate, PrivateKey: identity.NewKey()},
 	}
@@ -222,7 +221,7 @@ func TestHTTPTellsIntrudersWhyAndLetsNoneThrough(t *testing.T) {
 	intruders["none"], intruders["honest"] = &tls.Certificate{}, b.host.Certificate()
 	for name, want := range map[string]string{
 		"honest": "from [host]", "none": "needs a client certificate", "another fleet's": "another fleet's", "revoked": "revoked",
-		"expired": "enrol again", "not yet valid": "correct the clock", "without its key": "no answer",
+		"expired": "enrol again", "without its key": "no answer",
 	} {
 		for _, h2 := range []bool{false, true} {
 			got := b.post(carelessClient(intruders[name], h2), apiconnect.ControlRollbackProcedure, nil, "")

@@ -236,3 +236,30 @@ func BenchmarkBulkUnbatched(b *testing.B) {
 		io.ReadFull(conn, into)
 	}
 }
+
+// BenchmarkCrowd is a relay's hosts all coming back at once. The figures are for both ends together.
+func BenchmarkCrowd(b *testing.B) {
+	const hosts = 8000
+	for b.Loop() {
+		bench, before := newBench(b), heapBytes()
+		var crowd sync.WaitGroup
+		for range hosts {
+			crowd.Go(func() {
+				if conn, err := Dial(b.Context(), bench.host, bench.to, HostLink); err != nil {
+					b.Error(err)
+					bench.server.Close()
+				} else {
+					go func() { conn.Receive(&api.Done{}, 0); conn.Close() }()
+				}
+			})
+		}
+		for range hosts {
+			conn, err := bench.listener.AcceptConn()
+			bench.ok(err)
+			go conn.Receive(&api.Done{}, 0)
+		}
+		crowd.Wait()
+		b.ReportMetric(float64(heapBytes()-before)/hosts, "heap-B/host")
+		bench.server.Close()
+	}
+}

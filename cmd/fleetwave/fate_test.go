@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/dev"
+	"github.com/fleetwave/fleetwave/internal/identity"
+)
+
+// TestClientsAreToldTheTruthWhileControllersFreeze has operators of little patience give orders while first the leader
+// and then a majority is frozen. What they were told is then held against the audit trail.
+func TestClientsAreToldTheTruthWhileControllersFreeze(t *testing.T) {
+	t.Parallel()
+	const (
+		operators      = 16
+		ordersPerPhase = 5
+	)
+	ok := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	program, err := exec.LookPath("fleetwave")
+	ok(err)
+	fleet, err := dev.Start(ctx, dev.Config{Dir: t.TempDir(), Program: program, HostsPerRegion: 1, Log: slog.New(slog.DiscardHandler)})
+	ok(err)
+	defer fleet.Stop()
+	admin, err := identity.Load(fleet.Admin())
+	ok(err)
+	steady := client.New(admin)
+	steady.Patience = patience
+	_, err = steady.ApplyService(ctx, &api.ApplyServiceRequest{Service: &api.Service{Name: "s", Run: &api.Run{Command: []string{"true"}}}})
+	ok(err)
+
+	var (
+		mu      sync.Mutex
+		told    = map[*api.ServiceOrder]error{}
+		clients [operators]*client.Client
+	)
+	for i := range clients {
+		clients[i] = client.New(admin)
+		clients[i].Patience = time.Duration(i%2) * time.Second
+	}
+	// phase has every operator give a few orders, and sends the signal once the first have been answered.
+	phase := func(signal syscall.Signal, controllers ...string) {
+		var (
+			running sync.WaitGroup
+			fault   sync.Once
+		)
+		for i, c := range clients {
+			running.Go(func() {
+				for range ordersPerPhase {
+					order := &api.ServiceOrder{Service: "s", Reason: "<" + client.NewKey() + ">"}
+					ctx, cancel := context.WithTimeout(ctx, time.Duration(1+i)*100*time.Millisecond)
+					_, err := c.Freeze(ctx, order)
+					cancel()
+					mu.Lock()
+					told[order] = err
+					mu.Unlock()
+					fault.Do(func() {
+						for _, name := range controllers {
+							fleet.Signal(name, signal)
+						}
+					})
+				}
+			})
+		}
+		running.Wait()
+	}
+	leader := func() string {
+		for {
+			d, err := steady.Describe(ctx, &api.DescribeRequest{})
+			if ok(err); d.Leader != "" {
+				return d.Leader
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	first := leader()
+	phase(syscall.SIGSTOP, first)
+	_, err = steady.Thaw(ctx, &api.ServiceOrder{Service: "s"})
+	ok(err)
+	second := leader()
+	phase(syscall.SIGSTOP, second)
+	phase(syscall.SIGCONT, first, second)
+
+	// Repeating the orders in doubt settles them, and must not run them twice.
+	tally := map[string]int{}
+	for order, err := range told {
+		switch {
+		case err == nil:
+			tally["done"]++
+		case client.Refused(err):
+			tally["refused"]++
+		default:
+			tally["unknown"]++
+			_, told[order] = steady.Freeze(ctx, order)
+			ok(told[order])
+		}
+	}
+	t.Log(tally)
+	if len(tally) < 3 {
+		t.Errorf("the faults should have led to every kind of answer: %v", tally)
+	}
+	audit, err := steady.ListAudit(ctx, &api.ListAuditRequest{Limit: 1000})
+	ok(err)
+	trail := fmt.Sprint(audit)
+	for order, err := range told {
+		if times := strings.Count(trail, order.Reason); err == nil && times != 1 || err != nil && times != 0 {
+			t.Errorf("an order was carried out %d times, and its operator was told: %v", times, err)
+		}
+	}
+}
