@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
 
 	"github.com/vishvananda/netlink"
@@ -39,6 +40,12 @@ func (e Endpoint) Intercept(port uint16) (l net.Listener, err error) {
 	config := net.ListenConfig{Control: setOption(unix.SOL_IP, unix.IP_TRANSPARENT, 1)}
 	config.SetMultipathTCP(false)
 	err = e.Do(func() error {
+		// By the rule above, the true peer's answers come from a local address, which the kernel takes for a forgery.
+		for name, value := range map[string]string{"all/accept_local": "1", "all/rp_filter": "0", "eth0/rp_filter": "0"} {
+			if err := os.WriteFile("/proc/sys/net/ipv4/conf/"+name, []byte(value), 0); err != nil {
+				return err
+			}
+		}
 		l, err = config.Listen(context.Background(), "tcp4", netip.AddrPortFrom(netip.IPv4Unspecified(), port).String())
 		return err
 	})

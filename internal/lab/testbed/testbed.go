@@ -4,7 +4,6 @@
 package testbed
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,7 +95,9 @@ func Open(ctx context.Context, c Config) (_ *Bed, err error) {
 	defer b.abandon(nil)
 	defer func() {
 		if err != nil {
-			err = cmp.Or(context.Cause(ctx), err)
+			if cause := context.Cause(ctx); cause != ctx.Err() {
+				err = cause
+			}
 			b.Close()
 		}
 	}()
