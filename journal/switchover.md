@@ -27,9 +27,18 @@ clients, is active during that probation.
 election or a move to another relay. The time is counted between asks, so a freeze adds nothing. Any grant ends it,
 even one that holds the release back. The price is that a cut-off host's clients wait 6 s; the keeper holds them for 15.
 
-**No bridging.** A host that can reach the controllers, has nothing running and does not yet hold its goal waits for the
-download, although it may hold the fallback. P4 names the fallback only for a build that cannot be kept alive. On a
-full disk that wait lasts until someone makes room, and the host says so.
+**Finishing a rollback.** At first a host in a wave went for its candidate and nothing else, since P4 names the
+fallback only for a build that cannot be kept alive. `scenarios/host-faults.yaml` showed what that costs. A crashing
+build was rolled back, and the next rollout, of one that never gets ready, opened its first wave 2 s later. Its three
+hosts killed the good build that they were still starting. `rollback_s` was 20.3, against a limit of 20, with nothing
+serving on them for most of it. Trains make this order of events usual. Now a host that has not yet started its
+candidate goes back to the stable release first if it serves a build that was taken back; or if nothing healthy serves,
+and the stable release is already starting or the candidate is not on disk yet. It needs a permit as ever, and it is no
+flip, because the candidate has not run. Having the leader wait for every host instead would let one sleeping host hold
+up the fleet. The same scenario then gave a `rollback_s` of 4.8, of which 2.5 is the old build's start-up.
+
+A host that is not in a wave, has nothing running and does not hold the stable release still waits for the download,
+although it may hold an older build. On a full disk that lasts until someone makes room, and the host says so.
 
 **The memory on disk.** A new file and a rename need free space, so a host with a full disk could not save a rollback,
 and so could not act on it. Instead there are two files with room to spare, overwritten and synced in turn.

@@ -3,7 +3,9 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -152,6 +154,8 @@ func (c *control) received(conn *wire.Conn, m *api.RelayToHost, err error) {
 	}
 	if err == nil {
 		err = c.hear(m)
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = fmt.Errorf("it left a report unanswered for %v", answerTimeout)
 	}
 	if err != nil {
 		c.drop(err)

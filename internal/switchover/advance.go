@@ -20,9 +20,7 @@ func (m *Machine) advance() {
 		return
 	}
 
-	p := m.program(func(p *api.Program) bool {
-		return runs(p, m.want) && !faulty(p) && p.Phase != api.Program_PHASE_DRAINING
-	})
+	p := m.coming(m.want)
 	if p != nil {
 		m.noteStarted(m.want)
 	}
@@ -136,6 +134,8 @@ func (m *Machine) reason() string {
 	switch {
 	case m.excepted:
 		return "no controller answers, nothing healthy is running, and it is the last good build"
+	case m.retreating():
+		return "the host goes back to it before it tries the candidate"
 	case m.want != m.assigned.Release:
 		return "it is the goal's fallback"
 	}

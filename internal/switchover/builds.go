@@ -34,6 +34,12 @@ func sameRelease(r *api.Release) func(*api.Release) bool {
 	return func(other *api.Release) bool { return other.Id == r.Id }
 }
 
+// lacks reports whether the release's build is known not to be whole here.
+func (m *Machine) lacks(r *api.Release) bool {
+	held := m.Holding(r.Build)
+	return !held.Whole && !held.Counting
+}
+
 // known returns every release that the host could yet be told, or be driven, to run.
 func (m *Machine) known() []*api.Release {
 	if m.goal.Candidate == nil || !fleet.Member(m.goal, m.Host) {

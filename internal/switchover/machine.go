@@ -200,6 +200,11 @@ func (m *Machine) serving() *api.Program {
 	return m.program(func(p *api.Program) bool { return p.Phase == api.Program_PHASE_SERVING })
 }
 
+// coming returns the release's sound program, whether it is starting, ready or serving.
+func (m *Machine) coming(r *api.Release) *api.Program {
+	return m.program(func(p *api.Program) bool { return runs(p, r) && !faulty(p) && p.Phase != api.Program_PHASE_DRAINING })
+}
+
 // served reports whether clients are being served by anything healthy.
 func (m *Machine) served() bool { return m.serving().GetHealthy() }
 

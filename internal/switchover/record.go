@@ -36,19 +36,21 @@ type snag struct {
 	until        time.Duration
 }
 
-// target returns the goal's release, or its fallback if the host has given up.
+// target returns the goal's release, or its fallback if the host has given up or has a rollback to finish.
 func (m *Machine) target() *api.Release {
 	release, fallback := m.assigned.Release, m.assigned.Fallback
 	mine, other := m.record(release), m.record(fallback)
+	if m.retreating() {
+		return fallback
+	}
 	if !mine.GetGaveUp() || fallback == nil {
 		return release
 	}
 	if release != m.goal.Stable {
 		return fallback // a candidate gets no second chance
 	}
-	held := m.Holding(fallback.Build)
 	switch {
-	case !held.Whole && !held.Counting && !runs(m.serving(), fallback):
+	case m.lacks(fallback) && !runs(m.serving(), fallback):
 		return release // better than nothing, while the fallback is fetched
 	case other.GetGaveUp():
 		if other.Strikes < mine.Strikes {
@@ -59,6 +61,27 @@ func (m *Machine) target() *api.Release {
 		return release
 	}
 	return fallback
+}
+
+// retreating reports whether the host is to get back on the stable release before it first tries the candidate. The
+// next rollout can reach a host before the last one's rollback has, or has finished. Going straight on would leave the
+// bad build serving, or nothing at all, for as long as the new one takes to arrive or to fail.
+func (m *Machine) retreating() bool {
+	candidate, stable, serving := m.assigned.Release, m.assigned.Fallback, m.serving()
+	if stable == nil || stable != m.goal.Stable || m.record(candidate).GetStarted() || runs(serving, candidate) {
+		return false
+	}
+	// The candidate may be the very fix for a stable release that no longer runs here.
+	if m.lacks(stable) || m.record(stable).GetGaveUp() || m.snag.release == stable.Id && m.snag.count >= MaxTries {
+		return false
+	}
+	if serving != nil {
+		good := slices.ContainsFunc(m.good(), sameRelease(serving.Release))
+		if !good || serving.Healthy {
+			return !good
+		}
+	}
+	return m.lacks(candidate) || m.coming(stable) != nil
 }
 
 // judge enters each failed program in the record, once.
