@@ -30,6 +30,7 @@ func main() {
 		root.AddCommand(
 			runCommand(),
 			swellCommand(),
+			exploreCommand(),
 			deltaCommand(),
 			rivalCommand(),
 			httpWorkerCommand(),

@@ -1,0 +1,296 @@
+package explore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+)
+
+const (
+	// freshWithin is how long before the leader's decision a counted host must last have been healthy.
+	freshWithin = 3200 * ms
+	// unseenDamage is how long a flipped bit can escape the check before a start.
+	unseenDamage = 5 * time.Second
+	// backWithin is how long, with no fault in force, a host may go on serving what was taken from it.
+	backWithin = 20 * time.Second
+	// electionCost is the most that each election after the first may add to a rollout.
+	electionCost = 5 * time.Second
+)
+
+// A judge sees everything, and holds it against the promises. It works from what hosts really do, not what they report.
+type judge struct {
+	w      *world
+	policy *api.Policy
+
+	rollouts []*watched
+	started  map[string]string // rollout, by key
+	goals    map[uint64]*api.Goal
+	// succeeded has every build that has ever been in a success.
+	succeeded map[string]bool
+	spells    map[*host][]spell
+	offGoal   map[*host]time.Duration
+	lastShown uint64
+}
+
+type watched struct {
+	id         string
+	acceptedAt time.Duration
+	elections  int
+	excused    time.Duration
+	waves      int
+	// When a leader last proposed that a wave was reached, and that the rollout had succeeded.
+	reachedAt, successAt time.Duration
+	// seenRunning is set once anybody could have been told that it was accepted, and ending once of how it ended.
+	seenRunning bool
+	ending      *api.Ending
+	unsecured   bool
+}
+
+// A spell is a time in which a host served one release, healthy and without a break. An open one has no end.
+type spell struct {
+	release  string
+	from, to time.Duration
+}
+
+func newJudge(w *world, policy *api.Policy) *judge {
+	return &judge{
+		w: w, policy: policy, started: map[string]string{}, goals: map[uint64]*api.Goal{}, succeeded: map[string]bool{},
+		spells: map[*host][]spell{}, offGoal: map[*host]time.Duration{},
+	}
+}
+
+func (j *judge) watching(id string) *watched {
+	i := slices.IndexFunc(j.rollouts, func(r *watched) bool { return r.id == id })
+	if i < 0 {
+		j.rollouts = append(j.rollouts, &watched{id: id, acceptedAt: j.w.now, elections: j.w.counts.Elections})
+		i = len(j.rollouts) - 1
+	}
+	return j.rollouts[i]
+}
+
+// proposed notes when the leader that can commit made a decision.
+func (j *judge) proposed(cmd *api.Command) {
+	if reach := cmd.GetReachWave(); reach != nil {
+		j.watching(reach.Rollout).reachedAt = j.w.now
+	}
+	if success := cmd.GetSucceed(); success != nil {
+		j.watching(success.Rollout).successAt = j.w.now
+	}
+}
+
+// committed looks at each entry as it is committed.
+func (j *judge) committed(cmd *api.Command, result ledger.Result) {
+	w, svc := j.w, j.w.log.service()
+	w.note("commit %T; epoch %d; rollout %q; error %v", cmd.Kind, svc.Goal.Epoch, result.Rollout, result.Err)
+	if result.Err != nil {
+		return
+	}
+	if r := svc.Running(); r != nil {
+		j.watching(r.Id)
+	}
+	switch kind := cmd.Kind.(type) {
+	case *api.Command_StartRollout:
+		if first := j.started[cmd.Key]; first != result.Rollout && slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == first }) {
+			w.violate("P8", "one order started both rollout %s and rollout %s", first, result.Rollout)
+		}
+		j.started[cmd.Key] = result.Rollout
+	case *api.Command_BuildStored:
+		if b := svc.Build(kind.BuildStored.Build); b.GetReady() != nil && len(b.Stores) < 2 {
+			w.violate("P7", "build %s is ready, but is only in %v", fleet.Short(b.Id), b.Stores)
+		}
+	case *api.Command_Succeed:
+		j.checkSuccess(svc.Latest())
+	case *api.Command_OpenWave:
+		r, seen := svc.Running(), j.watching(kind.OpenWave.Rollout)
+		if opened := len(r.Waves) > seen.waves; opened && len(r.Waves) > 1 && r.Waves[len(r.Waves)-2].PromotedBy == "" {
+			if baked := w.now - seen.reachedAt; baked < fleet.Millis(j.policy.BakeMs)*98/100 {
+				w.violate("P6", "wave %d of rollout %s opened after a bake of %v", len(r.Waves), r.Id, baked)
+			}
+		}
+		seen.waves = len(r.Waves)
+	case *api.Command_Rollback:
+		if svc.EndedIndex != svc.ChangedIndex && svc.ChangedIndex == w.log.truth.Index() {
+			w.counts.Withdrawals++
+		}
+	}
+}
+
+// checkSuccess counts the hosts that really were healthy through the last bake.
+func (j *judge) checkSuccess(r *api.Rollout) {
+	w, healthy := j.w, 0
+	j.succeeded[r.Release.Build] = true
+	decidedAt := j.watching(r.Id).successAt
+	for _, h := range w.hosts {
+		baked := slices.ContainsFunc(j.spells[h], func(s spell) bool {
+			if s.to == 0 {
+				s.to = w.now
+			}
+			return s.release == r.Release.Id && s.to-s.from >= fleet.Millis(j.policy.BakeMs)*98/100 && s.to >= decidedAt-freshWithin
+		})
+		listed := slices.ContainsFunc(r.Ending.Missing, func(m *api.MissingHost) bool { return m.Name == h.name })
+		switch {
+		case baked:
+			healthy++
+		case !listed:
+			w.violate("P6", "rollout %s counted %s, which was not healthy on it through the last bake", r.Id, h.name)
+		}
+	}
+	if healthy*1000 < len(w.hosts)*995 {
+		w.violate("P6", "rollout %s succeeded with %d of %d hosts healthy", r.Id, healthy, len(w.hosts))
+	}
+}
+
+// shown looks at what a leader would tell anybody who asked.
+func (j *judge) shown(t *term, svc *ledger.Service) {
+	w := j.w
+	mark := t.number<<32 | svc.ChangedIndex
+	if mark == j.lastShown {
+		return
+	}
+	j.lastShown = mark
+	for _, seen := range j.rollouts {
+		i := slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == seen.id })
+		if i < 0 {
+			if seen.seenRunning && t == w.log.current {
+				w.violate("P10", "rollout %s was accepted, and is gone", seen.id)
+			}
+			continue
+		}
+		switch ending := svc.Rollouts[i].Ending; {
+		case ending == nil && seen.ending != nil && t == w.log.current:
+			w.violate("P1", "rollout %s had ended as %v, and is running again", seen.id, seen.ending.Outcome)
+		case ending == nil:
+			seen.seenRunning = true
+		case seen.ending == nil:
+			seen.ending, seen.unsecured = proto.CloneOf(ending), svc.EndedIndex > uint64(w.log.secured)
+			w.note("rollout %s is shown as %v: %s", seen.id, ending.Outcome, ending.Reason)
+			if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
+				w.counts.Successes++
+			} else {
+				w.counts.Rollbacks++
+			}
+		case ending.Outcome != seen.ending.Outcome || !seen.unsecured && !proto.Equal(ending, seen.ending):
+			// A rollback that was shown unsecured, at the deadline, may be repeated in other words.
+			w.violate("P1", "the ending of rollout %s changed from %v to %v", seen.id, seen.ending, ending)
+		}
+	}
+}
+
+func (j *judge) goalShown(goal *api.Goal) {
+	if earlier := j.goals[goal.Epoch]; earlier != nil && !proto.Equal(earlier, goal) {
+		j.w.violate("P10", "two different goals have the epoch %d", goal.Epoch)
+	}
+	j.goals[goal.Epoch] = goal
+}
+
+func (j *judge) goalTaken(a *agent, goal *api.Goal) {
+	if goal.Epoch < a.goal.GetEpoch() {
+		j.w.violate("P4", "%s went back from epoch %d to %d", a.name, a.goal.Epoch, goal.Epoch)
+	}
+}
+
+// allowed returns the releases that a goal lets a host activate: its own, and then its fallback.
+func allowed(goal *api.Goal, h *host) []*api.Release {
+	wave := roaring.New()
+	if len(goal.GetWaveHosts()) > 0 {
+		wave = ledger.Hosts(goal.WaveHosts)
+	}
+	if goal.GetCandidate() != nil && (goal.LastWave || wave.Contains(h.Number)) {
+		return []*api.Release{goal.Candidate, goal.Stable}
+	}
+	return []*api.Release{goal.GetStable(), goal.GetFallback()}
+}
+
+func (j *judge) assigns(h *host, release *api.Release) bool {
+	return slices.ContainsFunc(allowed(j.w.log.service().Goal, h), func(r *api.Release) bool { return r.GetId() == release.Id })
+}
+
+// activating is a start or a switch, at the instant that it happens.
+func (j *judge) activating(h *host, release *api.Release, known *api.Goal, cutOff bool) {
+	j.w.counts.Activations++
+	switch lastGood := j.succeeded[release.Build] && !slices.Contains(known.GetWithdrawn(), release.Build); {
+	case cutOff && lastGood:
+		j.w.counts.CutOffStarts++
+	case j.assigns(h, release):
+	case j.w.log.service().Barred(release.Build) != nil:
+		j.w.violate("P5", "%s activated build %s after its rollback", h.name, fleet.Short(release.Build))
+	default:
+		j.w.violate("P4", "%s activated build %s, which the goal does not assign to it", h.name, fleet.Short(release.Build))
+	}
+}
+
+func (j *judge) starting(h *host, release *api.Release) {
+	if c := h.disk.find(release.Build); c == nil || c.damagedAt != 0 && j.w.now-c.damagedAt > unseenDamage {
+		j.w.violate("P2", "%s started build %s, which is missing or damaged there", h.name, fleet.Short(release.Build))
+	}
+}
+
+func (j *judge) stopping(h *host, p *api.Program, known *api.Goal) {
+	if p.Phase == api.Program_PHASE_SERVING && allowed(known, h)[0] != nil {
+		j.w.violate("P3", "%s stopped the program that was serving", h.name)
+	}
+}
+
+// serves notes that a host has begun to serve a release, or nothing.
+func (j *judge) serves(h *host, release *api.Release) {
+	if spells := j.spells[h]; len(spells) > 0 && spells[len(spells)-1].to == 0 {
+		spells[len(spells)-1].to = j.w.now
+	}
+	if release != nil {
+		j.spells[h] = append(j.spells[h], spell{release: release.Id, from: j.w.now})
+	}
+}
+
+// watch checks, once a second, the promises that are about time.
+func (j *judge) watch() {
+	w := j.w
+	if r := w.log.service().Running(); r != nil {
+		seen := j.watching(r.Id)
+		if len(w.log.electable()) == 0 {
+			seen.excused += time.Second
+		}
+		limit := deadline + seen.excused + electionCost*time.Duration(max(0, w.counts.Elections-seen.elections-1))
+		if took := w.now - seen.acceptedAt; took > limit {
+			w.violate("P1", "rollout %s has had no ending for %v", r.Id, took)
+		}
+	}
+	for _, h := range w.hosts {
+		p := h.keeper.serving()
+		if p == nil || j.assigns(h, p.Release) || w.activeFaults > 0 || w.log.service().Barred(p.Release.Build) == nil {
+			j.offGoal[h] = w.now
+		} else if w.now-max(j.offGoal[h], w.calmSince) > backWithin {
+			w.violate("P5", "%s still serves build %s, %v after its rollback", h.name, fleet.Short(p.Release.Build), backWithin)
+		}
+	}
+}
+
+// unsettled says what has yet to happen before the fleet has converged, or nothing if it has.
+func (j *judge) unsettled() string {
+	w, svc := j.w, j.w.log.service()
+	if last := w.people.commits[len(w.people.commits)-1]; svc.CommitByID(last).GetShipped() == nil {
+		return fmt.Sprintf("%s has not shipped", last)
+	}
+	for _, id := range w.people.commits {
+		if svc.CommitByID(id).GetShipped() == nil {
+			return fmt.Sprintf("%s has been lost", id)
+		}
+	}
+	for _, seen := range j.rollouts {
+		if seen.seenRunning && seen.ending == nil {
+			return fmt.Sprintf("rollout %s has no ending to show", seen.id)
+		}
+	}
+	for _, h := range w.hosts {
+		if h.keeper.serving().GetRelease().GetId() != svc.Stable().GetId() {
+			return fmt.Sprintf("%s is not on its goal", h.name)
+		}
+	}
+	return ""
+}
