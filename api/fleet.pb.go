@@ -1593,6 +1593,8 @@ type Rollout struct {
 	ToSeq   uint64 `protobuf:"varint,15,opt,name=to_seq,json=toSeq,proto3" json:"to_seq,omitempty"`
 	// Why the train took this build.
 	ChosenBecause string `protobuf:"bytes,16,opt,name=chosen_because,json=chosenBecause,proto3" json:"chosen_because,omitempty"`
+	// Time that the fleet's clock lost with some entries of the log, and that counts against the deadline all the same.
+	LostMs        int64 `protobuf:"varint,30,opt,name=lost_ms,json=lostMs,proto3" json:"lost_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1737,6 +1739,13 @@ func (x *Rollout) GetChosenBecause() string {
 		return x.ChosenBecause
 	}
 	return ""
+}
+
+func (x *Rollout) GetLostMs() int64 {
+	if x != nil {
+		return x.LostMs
+	}
+	return 0
 }
 
 type Wave struct {
@@ -2324,7 +2333,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\"\xe1\x04\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\"\xfa\x04\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -2346,7 +2355,8 @@ const file_fleet_proto_rawDesc = "" +
 	"withdrawal\x12\x19\n" +
 	"\bfrom_seq\x18\x0e \x01(\x04R\afromSeq\x12\x15\n" +
 	"\x06to_seq\x18\x0f \x01(\x04R\x05toSeq\x12%\n" +
-	"\x0echosen_because\x18\x10 \x01(\tR\rchosenBecause\"\x97\x01\n" +
+	"\x0echosen_because\x18\x10 \x01(\tR\rchosenBecause\x12\x17\n" +
+	"\alost_ms\x18\x1e \x01(\x03R\x06lostMs\"\x97\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +

@@ -5,3 +5,5 @@ One line each: what was wrong, how it was found, and the fix.
 - A store on S3 listed a build whose object was damaged, if another store refilled its wiped cache before it had read that object. Found by `TestS3`. Now only objects that the process has written or read back count.
 - An agent killed between writing the two copies of its memory, and then cut from power during the next save, came back with an older goal than it had acted on. Found by TestMemorySurvivesPowerCuts, which tries every pair of cuts. A save now overwrites the copy that is behind first, and a copy is synced when it is loaded.
 - A host that the next rollout reached before it had finished a rollback dropped the good build for the new candidate, and was left on the bad build, or on nothing, until that candidate got ready or failed (P5). Found by scenarios/host-faults.yaml: rollback_s was 20.3 against a limit of 20. Such a host now goes back to the stable release first; 4.8.
+- The fleet's clock could leap forward at an election and cut a bake short. Found by `explore`. Followers now follow the leader's clock backwards too.
+- A rollout that survived an election which lost entries ran past its deadline by the time that was lost. Found by `explore`. The wall clock's excess is now charged to it.

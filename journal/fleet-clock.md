@@ -12,6 +12,11 @@ wrong.
 4. The same, but every controller keeps an estimate: the time in the newest entry that it applied, plus its own boot
    clock since then. A failover loses only the time that one entry took to arrive. Chosen (`ledger.Clock`).
 
+**A wrong guess.** The estimate first only ever rose: the greater of its own reading and the entry's. `explore` showed
+bakes cut short (seeds 242 and 556 of its first 600). A restarted controller, a little behind, had led for a while; the
+next leader had kept the older, truer time, and so the clock leapt forward at the election. Now a follower takes each
+entry's time as it is, even if that is a step back.
+
 A controller that restarts knows the time only as of the last entry. So the leader adds an empty entry when the log has
 been quiet for a quarter of the rollout's slack (15 s for a deadline of 45 minutes), or for a minute when nothing runs.
 The slack is a tenth of the deadline, at least 5 s and at most a minute: a rollout is given up that much early, so that
@@ -25,7 +30,8 @@ thinks that there is time left, and could end the same rollout as a success.
 So the boot guard says when an election may have lost such entries (the term is *amnesic*), and that term's first
 command looks again at every running rollout. Rolling them all back would be simplest and is safe, but a sound
 controller that restarts beside a bare majority would then cost a rollout. Instead a rollout goes on only if the wall
-clock agrees with the fleet's clock, and also says that there is time left. A wall clock that is hours wrong, either
+clock agrees with the fleet's clock, and also says that there is time left; the difference between the two is charged
+to its deadline (`explore` found a rollout that ran 7 s over without that). A wall clock that is hours wrong, either
 way, costs the rollout and nothing else. What is still assumed is in docs/GUARANTEES.md: that the new leader's wall clock
 is not behind by just about the time that was lost.
 

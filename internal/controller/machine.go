@@ -1,10 +1,10 @@
 package controller
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"sync"
-	"time"
 
 	"github.com/hashicorp/raft"
 	"google.golang.org/protobuf/proto"
@@ -20,6 +20,8 @@ type machine struct {
 	sync.Mutex
 	state *ledger.State
 	clock ledger.Clock
+	// leading is the context of the last term in which this controller led.
+	leading context.Context
 }
 
 func newMachine() *machine {
@@ -52,7 +54,9 @@ func (m *machine) Apply(entry *raft.Log) any {
 }
 
 func (m *machine) keepUp() {
-	m.clock.Observe(clock.Boot(), time.Duration(m.state.Now().GetFleetMs())*time.Millisecond)
+	if m.leading == nil || m.leading.Err() != nil {
+		m.clock.Follow(clock.Boot(), m.state)
+	}
 }
 
 func (m *machine) Snapshot() (raft.FSMSnapshot, error) {

@@ -58,6 +58,7 @@ type outcome struct {
 func newTerm(c *controller, elected *consensus.Term) *term {
 	c.machine.Lock()
 	defer c.machine.Unlock()
+	c.machine.leading = elected.Context()
 	leader := rollout.NewLeader(c.machine.state, c.machine.now(), rollout.Config{
 		Begin: &api.BeginTerm{
 			Amnesic: elected.Amnesic, MinSerial: elected.Number * serialsPerTerm,

@@ -1,10 +1,17 @@
 package ledger
 
-import "time"
+import (
+	"time"
 
-// A Clock is one controller's estimate of the fleet's time: that of the newest entry that it has applied, plus what has
-// passed on its own boot clock since. A follower keeps it too, so a new leader goes on from where the old one would
-// be, and no wall clock comes into it. It can be behind by the time that an entry takes to arrive, and never ahead.
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A Clock is one controller's estimate of the fleet's time. The leader's is the fleet's time. A follower's is that of
+// the newest entry that it has applied, plus what has passed on its own boot clock since. So a new leader goes on from
+// where the old one would be, and no wall clock comes into it.
+//
+// An estimate is behind by the time that an entry took to arrive, which costs a little of a deadline's slack. It must
+// not be ahead, or an election would cut a bake short. So a follower goes back when the leader is behind it.
 type Clock struct {
 	offset time.Duration
 }
@@ -15,5 +22,7 @@ func StartClock(boot time.Duration) Clock { return Clock{offset: -boot} }
 // Read returns the fleet's time.
 func (c *Clock) Read(boot time.Duration) time.Duration { return boot + c.offset }
 
-// Observe notes that the fleet's time has reached at least this.
-func (c *Clock) Observe(boot, fleetTime time.Duration) { c.offset = max(c.offset, fleetTime-boot) }
+// Follow sets the clock by the entry that has just been applied. A leader does not call it.
+func (c *Clock) Follow(boot time.Duration, s *State) {
+	c.offset = fleet.Millis(s.Now().GetFleetMs()) - boot
+}

@@ -244,7 +244,8 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 		if r := svc.Running(); r != nil {
 			byWall := fleet.Millis(s.data.Now.WallUnixMs - r.Accepted.WallUnixMs)
 			byFleet := fleet.Millis(s.data.Now.FleetMs - r.Accepted.FleetMs)
-			if max(byWall, byFleet) >= fleet.TimeAllowed(r.Policy) || byWall < byFleet-wallSlack {
+			r.LostMs = max(r.LostMs, (byWall - byFleet).Milliseconds())
+			if s.now() >= GiveUpAt(r) || byWall < byFleet-wallSlack {
 				s.rollBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE,
 					"the deadline may have passed while too few controllers were up to keep time")
 			}

@@ -34,7 +34,7 @@ func (s *State) FindRollout(prefix string) (*Service, *api.Rollout, error) {
 
 // GiveUpAt is the fleet time at which a rollout that has not ended is rolled back.
 func GiveUpAt(r *api.Rollout) time.Duration {
-	return fleet.Millis(r.Accepted.FleetMs) + fleet.TimeAllowed(r.Policy)
+	return fleet.Millis(r.Accepted.FleetMs-r.LostMs) + fleet.TimeAllowed(r.Policy)
 }
 
 // Needed is how many hosts must prove their health for a success.

@@ -257,7 +257,8 @@ func (j *judge) watch() {
 			seen.excused += time.Second
 		}
 		limit := deadline + seen.excused + electionCost*time.Duration(max(0, w.counts.Elections-seen.elections-1))
-		if took := w.now - seen.acceptedAt; took > limit {
+		// One whose rollback was shown and then lost is not running for anybody: shown checks that it stays so.
+		if took := w.now - seen.acceptedAt; took > limit && seen.ending == nil {
 			w.violate("P1", "rollout %s has had no ending for %v", r.Id, took)
 		}
 	}

@@ -153,7 +153,9 @@ func (c *controller) forget() { c.state, c.clock = ledger.New(), ledger.StartClo
 func (c *controller) catchUp(entries []*api.Command) (last ledger.Result) {
 	for i := int(c.state.Index()); i < len(entries); i++ {
 		last = c.state.Apply(uint64(i+1), entries[i])
-		c.clock.Observe(c.boot(), time.Duration(c.state.Now().FleetMs)*ms)
+		if c.term == nil {
+			c.clock.Follow(c.boot(), c.state)
+		}
 	}
 	return last
 }
