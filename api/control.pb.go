@@ -1328,10 +1328,12 @@ func (x *GetCommitResponse) GetBakeMs() int64 {
 }
 
 type ListCommitsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	AfterSeq      uint64                 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Service  string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	AfterSeq uint64                 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
+	Limit    uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Where there are more than the limit, give the newest instead of the oldest.
+	Newest        bool `protobuf:"varint,4,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1385,6 +1387,13 @@ func (x *ListCommitsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListCommitsRequest) GetNewest() bool {
+	if x != nil {
+		return x.Newest
+	}
+	return false
 }
 
 type ListCommitsResponse struct {
@@ -3573,11 +3582,12 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"transferMs\x12\x19\n" +
 	"\bstart_ms\x18\v \x01(\x03R\astartMs\x12\x17\n" +
-	"\abake_ms\x18\f \x01(\x03R\x06bakeMs\"a\n" +
+	"\abake_ms\x18\f \x01(\x03R\x06bakeMs\"y\n" +
 	"\x12ListCommitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"E\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06newest\x18\x04 \x01(\bR\x06newest\"E\n" +
 	"\x13ListCommitsResponse\x12.\n" +
 	"\acommits\x18\x01 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\"\xbe\x01\n" +
 	"\x10ListHostsRequest\x122\n" +

@@ -1400,9 +1400,11 @@ func (x *Catalogue) GetBuilds() []*CatalogueEntry {
 }
 
 type CatalogueEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Stage         *Stage                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Stage   *Stage                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	// No host needs it yet and no newer build is ready. The next train can take whichever of these is ready first.
+	Contender     bool `protobuf:"varint,3,opt,name=contender,proto3" json:"contender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1449,6 +1451,13 @@ func (x *CatalogueEntry) GetStage() *Stage {
 		return x.Stage
 	}
 	return nil
+}
+
+func (x *CatalogueEntry) GetContender() bool {
+	if x != nil {
+		return x.Contender
+	}
+	return false
 }
 
 // Every build that a store holds whole, verified and synced.
@@ -1612,10 +1621,11 @@ const file_link_proto_rawDesc = "" +
 	"\x04macs\x18\x03 \x03(\fR\x04macs\"[\n" +
 	"\tCatalogue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
-	"\x06builds\x18\x02 \x03(\v2\x1c.fleetwave.v1.CatalogueEntryR\x06builds\"U\n" +
+	"\x06builds\x18\x02 \x03(\v2\x1c.fleetwave.v1.CatalogueEntryR\x06builds\"s\n" +
 	"\x0eCatalogueEntry\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12)\n" +
-	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\"#\n" +
+	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
+	"\tcontender\x18\x03 \x01(\bR\tcontender\"#\n" +
 	"\tInventory\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06buildsB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 

@@ -7,3 +7,5 @@ One line each: what was wrong, how it was found, and the fix.
 - A host that the next rollout reached before it had finished a rollback dropped the good build for the new candidate, and was left on the bad build, or on nothing, until that candidate got ready or failed (P5). Found by scenarios/host-faults.yaml: rollback_s was 20.3 against a limit of 20. Such a host now goes back to the stable release first; 4.8.
 - The fleet's clock could leap forward at an election and cut a bake short. Found by `explore`. Followers now follow the leader's clock backwards too.
 - A rollout that survived an election which lost entries ran past its deadline by the time that was lost. Found by `explore`. The wall clock's excess is now charged to it.
+- `ship` uploaded across the WAN: an operator has no region, and the roster's first store is whichever enrolled first. Seen on the dashboard, where a 30 MB build was "in none yet" for 6 s. Now the store that answers soonest goes first.
+- No train left while commits came faster than a build crossed between the stores, because the second store always turned to the newest. Seen on the dashboard; `scenarios/thin-store-link.yaml` repeats it. Now a build under way is finished first.

@@ -153,7 +153,11 @@ func (control) GetCommit(ctx context.Context, req *api.GetCommitRequest) (*api.G
 func (control) ListCommits(ctx context.Context, req *api.ListCommitsRequest) (*api.ListCommitsResponse, error) {
 	return read(ctx, lookAtService(req.Service, func(_ *term, svc *ledger.Service) *api.ListCommitsResponse {
 		list := &api.ListCommitsResponse{}
-		for _, c := range svc.Commits {
+		commits := svc.Commits
+		if req.Newest {
+			commits = commits[max(0, len(commits)-limit(req.Limit)):]
+		}
+		for _, c := range commits {
 			if c.Seq > req.AfterSeq && len(list.Commits) < limit(req.Limit) {
 				list.Commits = append(list.Commits, proto.CloneOf(c))
 			}

@@ -130,9 +130,11 @@ func (s *State) Catalogue() *api.Catalogue {
 			staged[stage.Build] = true
 			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: stage})
 		}
+		contender := true
 		for _, b := range slices.Backward(svc.Builds) {
-			if !staged[b.Id] {
-				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: newStage(b.Id, b.SizeBytes, svc.Base())})
+			if contender = contender && b.Ready == nil; !staged[b.Id] {
+				stage := newStage(b.Id, b.SizeBytes, svc.Base())
+				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: stage, Contender: contender})
 			}
 		}
 	}

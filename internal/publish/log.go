@@ -141,7 +141,7 @@ func (l *logWriter) copyTo(ctx context.Context, logs apiconnect.BuildLogsClient,
 func ReadLog(ctx context.Context, id *identity.Identity, service, commit string, follow bool, w io.Writer) error {
 	req := &api.ReadLogRequest{Service: service, Commit: commit, Follow: follow}
 	var failures []error
-	for _, store := range nearestFirst(id, id.Servers(api.Role_ROLE_STORE)) {
+	for _, store := range nearestFirst(ctx, id, id.Servers(api.Role_ROLE_STORE)) {
 		err := readLog(ctx, id, store, req, w)
 		switch {
 		case err == nil || ctx.Err() != nil:

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -66,7 +67,7 @@ func Register(ctx context.Context, registry Registry, id *identity.Identity, ser
 		return nil, errors.New("the fleet has no store to publish to: start `fleetwave store` in two regions")
 	}
 	return &Publication{
-		Build: m.ID(), registry: registry, id: id, source: source, stores: nearestFirst(id, answer.Stores),
+		Build: m.ID(), registry: registry, id: id, source: source, stores: nearestFirst(ctx, id, answer.Stores),
 		offer: &api.Offer{Seal: answer.Seal, Manifest: m.Bytes(), Base: answer.Base},
 	}, nil
 }
@@ -130,17 +131,46 @@ func (p *Publication) AwaitReady(ctx context.Context) error {
 	}
 }
 
-// nearestFirst puts the stores of the caller's own region first, and otherwise keeps their order.
-func nearestFirst(id *identity.Identity, stores []*api.Node) []*api.Node {
+// nearestFirst puts the stores of one region first, and otherwise keeps their order. That region is the caller's if it
+// has a store. An operator belongs to none, and is taken to be where a store answers soonest.
+func nearestFirst(ctx context.Context, id *identity.Identity, stores []*api.Node) []*api.Node {
+	region := id.Node().Region
+	if !slices.ContainsFunc(stores, func(store *api.Node) bool { return store.Region == region }) {
+		region = quickest(ctx, stores).GetRegion()
+	}
 	var near, far []*api.Node
 	for _, store := range stores {
-		if store.Region == id.Node().Region {
+		if store.Region == region {
 			near = append(near, store)
 		} else {
 			far = append(far, store)
 		}
 	}
 	return append(near, far...)
+}
+
+// quickest returns the store that first accepts a connection, or nil if none does.
+func quickest(ctx context.Context, stores []*api.Node) *api.Node {
+	ctx, cancel := context.WithTimeout(ctx, fleet.LinkTimeout)
+	defer cancel()
+	answers := make(chan *api.Node, len(stores))
+	for _, store := range stores {
+		go func() {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", store.Address)
+			if err != nil {
+				answers <- nil
+				return
+			}
+			answers <- store
+			conn.Close()
+		}()
+	}
+	for range stores {
+		if store := <-answers; store != nil {
+			return store
+		}
+	}
+	return nil
 }
 
 // pause reports whether the time passed before ctx ended.

@@ -184,11 +184,10 @@ func (s *store) hear(ctx context.Context, term uint64, catalogue *api.Catalogue)
 
 // fetch has the swarm bring what the catalogue lists. Builds that are whole stay wanted, which is what repairs them.
 func (s *store) fetch(ctx context.Context, catalogue *api.Catalogue) {
-	wanted := map[string][]*api.Stage{}
 	for _, entry := range catalogue.Builds {
-		wanted[entry.Service] = append(wanted[entry.Service], entry.GetStage())
 		s.tend(ctx, entry.GetStage().GetBuild())
 	}
+	wanted := fetchOrder(catalogue, s.swarm.Flow)
 	for service, stages := range wanted {
 		s.swarm.Want(service, stages)
 	}

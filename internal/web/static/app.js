@@ -87,10 +87,11 @@ async function readDetail() {
   try {
     const rollout = chosen && chosen !== status.rollout?.id ? await call('GetRollout', {rollout: chosen}) : status.rollout;
     const live = rollout?.id === status.rollout?.id;
-    const newest = +(rollout?.toSeq ?? 0) + (live ? status.queuedCommits : 0), afterSeq = Math.max(+(rollout?.fromSeq ?? 0), newest - maxCommits);
+    const carried = live ? 0 : Math.min(rollout.toSeq - rollout.fromSeq, maxCommits);
     const [{rollouts}, {commits}, troubled, build] = await Promise.all([
       call('ListRollouts', {service, limit: maxRollouts}),
-      newest > afterSeq ? call('ListCommits', {service, afterSeq, limit: newest - afterSeq}) : {commits: []},
+      live ? call('ListCommits', {service, newest: true, limit: maxCommits})
+        : carried > 0 ? call('ListCommits', {service, afterSeq: rollout.toSeq - carried, limit: carried}) : {commits: []},
       live && call('ListHosts', {service, onlyTroubled: true, limit: maxHosts}),
       rollout && call('GetBuild', {build: rollout.release.build}).catch(() => null), // an old one may have been collected
     ]);

@@ -59,9 +59,9 @@ export function drawMap() {
   const colours = Object.fromEntries([...Object.keys(phases), 'text'].map(name => [name, style.getPropertyValue(`--${name}`)]));
   // One size of cell for all regions: the largest at which the biggest region still fits its share of the screen.
   const most = Math.max(1, ...regions.map(r => r.racks.length)), room = regions.length > 6 ? 120 : 160;
-  let pitch = 64;
-  while (pitch > 7 && Math.ceil(most / Math.floor(width / pitch)) * pitch > room) pitch--;
-  const columns = Math.max(1, Math.floor(width / pitch)), gap = pitch > 24 ? 5 : pitch > 12 ? 2 : 1, side = pitch - gap;
+  let columns = Math.ceil(width / 64);
+  while (width / columns >= 8 && Math.ceil(most / columns) * width / columns > room) columns++;
+  const pitch = Math.floor(width / columns), gap = pitch > 24 ? 6 : pitch > 12 ? 2 : 1, side = pitch - gap;
   grid = {columns, pitch};
 
   canvases.forEach((canvas, r) => {
@@ -81,7 +81,7 @@ export function drawMap() {
 }
 
 function drawRack(pen, colours, counts, x, y, side) {
-  const across = Math.ceil(Math.sqrt(counts.hosts)), dot = side / across;
+  const across = Math.ceil(Math.sqrt(counts.hosts)), dot = Math.floor(side / across);
   let filled = 0;
   for (const [phase, n] of split(counts)) {
     pen.fillStyle = colours[phase];

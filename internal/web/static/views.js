@@ -28,15 +28,15 @@ export const serviceList = (services, chosen) => services.map(s =>
     bar(split(s.counts), s.counts?.hosts)));
 
 export function servicePage({status, rollout, detail, now, mayOrder}) {
-  const live = rollout?.id === status.rollout?.id;
+  const live = rollout?.id === status.rollout?.id, target = undoable(status, detail.history);
   const top = h('div.title', h('h1', status.service), badge(standing(rollout)),
     h('span.about', rollout && ['build ', h('code', short(rollout.release.build)), ` · ${bytes(rollout.release.sizeBytes)}`,
       rollout.release.commit && [' · commit ', search(rollout.release.commit, h('code', short(rollout.release.commit)))],
       ` · ordered by ${rollout.orderedBy}`]),
     live ? h('button.danger', {
-      id: 'rollback', 'data-action': 'rollback', disabled: !mayOrder || !undoable(status, detail.history),
+      id: 'rollback', 'data-action': 'rollback', disabled: !mayOrder || !target,
       title: !mayOrder && 'Your role may only view',
-    }, 'Roll back…') : h('a', {href: link(status.service)}, 'Back to what is happening now'));
+    }, target && target !== rollout ? `Withdraw ${short(target.release.build)}…` : 'Roll back…') : h('a', {href: link(status.service)}, 'Back to what is happening now'));
   const story = rollout && [timelineCard(rollout, detail.build, now)];
   const notes = h('div.notes', live && waiting(status, now), rollout && verdict(rollout));
   if (!live) return [top, notes, h('div.columns', h('div', commitsCard(status, rollout, detail), missingCard(rollout)), h('div', story, historyCard(detail.history, rollout)))];
@@ -46,10 +46,11 @@ export function servicePage({status, rollout, detail, now, mayOrder}) {
 }
 
 function waiting(status, now) {
-  const left = status.waitingUntilFleetMs - now;
+  const left = status.waitingUntilFleetMs - now, [what, ...why] = status.waitingFor.split(': ');
   return [
-    status.frozenBecause && h('p.note.warn', h('b', 'Frozen. '), sentence(status.frozenBecause)),
-    status.waitingFor && h('p.note.busy', h('b', 'Waiting for '), status.waitingFor, left > 0 && h('small', `${duration(left)} at most`)),
+    status.frozenBecause && h('p.note.warn', h('span', h('b', 'Frozen. '), sentence(status.frozenBecause))),
+    status.waitingFor && h('p.note.busy', h('span', h('b', 'Waiting for '), what, h('span.why', why.join(': '))),
+      left > 0 && h('small', `${duration(left)} at most`)),
   ];
 }
 
@@ -61,9 +62,9 @@ const causes = {
 function verdict(r) {
   const {ending, withdrawal} = r;
   return [
-    withdrawal && h('p.note.bad', h('b', `Withdrawn by ${withdrawal.orderedBy}. `), sentence(withdrawal.reason)),
+    withdrawal && h('p.note.bad', h('span', h('b', `Withdrawn by ${withdrawal.orderedBy}. `), sentence(withdrawal.reason))),
     ending && h('p.note.' + (succeeded(r) ? 'good' : 'bad'), {id: 'verdict'},
-      h('b', succeeded(r) ? 'Succeeded. ' : `Rolled back ${causes[ending.cause] ?? ''}. `), sentence(ending.reason),
+      h('span', h('b', succeeded(r) ? 'Succeeded' : `Rolled back ${causes[ending.cause] ?? ''}`), h('span.why', sentence(ending.reason))),
       h('small', `after ${duration(ending.ended.fleetMs - r.accepted.fleetMs)}`)),
   ];
 }
@@ -73,7 +74,8 @@ function progressCard(status) {
   if (!status.build) return h('section.card', `${count(hosts, 'host')}, and no build yet. Merge a commit, or run `, h('code', 'fleetwave ship'), '.');
   return h('section.card.progress', {id: 'progress'},
     h('div.figures',
-      h('div.total', h('b', percent(status.counts.healthy, hosts)), h('span', `of ${count(hosts, 'host')} healthy on `, h('code', short(status.build)))),
+      h('div.total', h('b', percent(status.counts.healthy, hosts)), h('span', `of ${count(hosts, 'host')} healthy on `, h('code', short(status.build)),
+        status.build !== status.rollout?.release.build && ', the last good build')),
       parts.map(([phase, n]) => h(n ? 'div' : 'div.none', h('b', number(n)), h('span', h('i.swatch.' + phase), phases[phase])))),
     bar(parts, hosts));
 }
@@ -84,7 +86,7 @@ function timelineCard(r, build, now) {
   const steps = [];
   const step = (phase, name, from, to, note) => steps.push({phase, name, from: Math.max(start, at(from)), to: Math.max(start, at(to)), open: !to && !r.ending, note});
   const first = r.waves[0]?.opened, over = r.ending?.decided ?? r.ending?.ended;
-  if (build && (build.ready || !first)) step('stored', 'Store in two regions', r.accepted, build.ready ?? over);
+  if (build && (build.ready ? build.ready.fleetMs > start : !first)) step('stored', 'Store in two regions', r.accepted, build.ready ?? over);
   step('staged', 'Stage', r.accepted, first ?? over);
   r.policy.wavesPercent.forEach((share, i) => {
     const wave = r.waves[i], name = `Wave ${i + 1} · ${wave ? count(wave.size, 'host') : `${share}%`}`;
@@ -126,7 +128,8 @@ function commitState(c, rollout) {
 function commitsCard(status, rollout, {commits}) {
   const carried = rollout ? Math.max(0, rollout.toSeq - rollout.fromSeq) : 0;
   if (!commits.length) return null;
-  return card('Commits', `${number(carried)} in this rollout` + (rollout?.id === status.rollout?.id ? `, ${number(status.queuedCommits)} queued` : ''),
+  const queued = rollout?.id === status.rollout?.id ? status.queuedCommits - (rollout?.ending ? 0 : carried) : 0;
+  return card('Commits', `${number(carried)} in this rollout` + (queued > 0 ? `, ${number(queued)} queued` : ''),
     table(['Commit', 'Subject', 'Author', 'State'], commits.toReversed().map(c =>
       [search(c.id, h('code', c.id.slice(0, 8))), c.subject, c.author, badge(commitState(c, rollout))])));
 }

@@ -1,0 +1,38 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// underWayDivisor makes a build count as under way once a tenth of it is here.
+const underWayDivisor = 10
+
+// fetchOrder returns each service's builds in the order in which to fetch them: the catalogue's, except that a
+// contender which is under way is finished before a newer one is begun. Newest first alone would never finish any, while
+// commits come faster than a build crosses the WAN, and then no train would leave.
+func fetchOrder(catalogue *api.Catalogue, flow func(build string) *api.Flow) map[string][]*api.Stage {
+	order := map[string][]*api.Stage{}
+	firstContender := map[string]int{}
+	for _, entry := range catalogue.Builds {
+		stages, stage := order[entry.Service], entry.GetStage()
+		at := len(stages)
+		if entry.Contender {
+			if _, seen := firstContender[entry.Service]; !seen {
+				firstContender[entry.Service] = at
+			}
+			if underWay(stage, flow(stage.GetBuild())) {
+				at = firstContender[entry.Service]
+			}
+		}
+		order[entry.Service] = slices.Insert(stages, at, stage)
+	}
+	return order
+}
+
+// underWay needs some bytes to have been fetched: those that were copied from an earlier build cost nothing.
+func underWay(stage *api.Stage, f *api.Flow) bool {
+	fetched := f.GetStoreBytes() + f.GetWanBytes() + f.GetRegionBytes()
+	return fetched > 0 && f.GetDoneBytes() >= stage.GetSizeBytes()/underWayDivisor
+}
