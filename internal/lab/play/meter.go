@@ -13,7 +13,11 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 )
 
-const hostsPage = 1000
+const (
+	hostsPage = 1000
+	meterPoll = 20 * time.Millisecond
+	listPoll  = 200 * time.Millisecond
+)
 
 // A meter counts a step's bytes until the last reachable host holds its build, and CPU time until its ending too. It
 // stops sooner if the next step starts.
@@ -29,7 +33,6 @@ type meter struct {
 	cpu       time.Duration
 	allStaged time.Duration
 	stopped   time.Duration
-	doubted   bool
 }
 
 func newMeter(ctx context.Context, st *step) *meter {
@@ -52,13 +55,21 @@ func (m *meter) readTraffic() network.Traffic {
 
 func (m *meter) run() {
 	defer close(m.done)
+	before, ended := m.traffic, func() bool { return m.ended() > 0 }
 	if m.spec.Rollback != nil {
-		testbed.Await(m.ctx, func() bool { return m.ended() > 0 })
-	} else {
-		m.awaitAllStaged()
+		testbed.Await(m.ctx, ended)
+		m.traffic = m.readTraffic().Since(before)
 	}
-	m.traffic = m.readTraffic().Since(m.traffic)
-	testbed.Await(m.ctx, func() bool { return m.ended() > 0 })
+	// A host that was cut off, and is back before the ending, is reachable after all.
+	for again := m.spec.Ship != nil; again; {
+		var holders []string
+		m.allStaged, holders = m.awaitAllStaged()
+		m.traffic = m.readTraffic().Since(before)
+		again = false
+		for holders != nil && !again && !ended() && testbed.Sleep(m.ctx, meterPoll) {
+			again = len(m.reachable()) > len(holders)
+		}
+	}
 	m.cpu = m.Usage().CPU - m.cpu
 }
 
@@ -80,42 +91,39 @@ func (m *meter) holdings() []testbed.Holding {
 	return nil
 }
 
-func (m *meter) awaitAllStaged() {
-	for {
-		var reachable []string
-		var counted time.Duration
-		testbed.Await(m.ctx, func() bool {
-			reachable = reachable[:0]
-			for _, n := range m.service.Hosts() {
-				if !m.faults.CutOff(n.Node) {
-					reachable = append(reachable, n.Name)
-				}
-			}
-			holdings := m.holdings()
-			i := slices.IndexFunc(holdings, func(h testbed.Holding) bool { return h.Hosts >= max(len(reachable), 1) })
-			if i >= 0 {
-				counted = holdings[i].At
-			}
-			return i >= 0
-		})
-		switch {
-		case counted > 0 && len(reachable) == len(m.service.Hosts()):
-			m.allStaged = counted
-			return
-		case counted == 0 || m.ctx.Err() != nil:
-			return
+func (m *meter) reachable() (hosts []string) {
+	for _, n := range m.service.Hosts() {
+		if !m.faults.CutOff(n.Node) {
+			hosts = append(hosts, n.Name)
 		}
-		// The count may include a host that has just been cut off, in the place of one that is still fetching.
-		asked := clock.Boot()
-		if m.allHold(reachable) {
-			if m.allStaged = counted; m.doubted {
-				m.allStaged = asked
-			}
-			return
-		}
-		m.doubted = true
-		testbed.Sleep(m.ctx, 200*time.Millisecond)
 	}
+	return hosts
+}
+
+// awaitAllStaged returns when every reachable host held the build, and which those were; or nothing, if the meter was
+// stopped first.
+func (m *meter) awaitAllStaged() (at time.Duration, hosts []string) {
+	for since, more := m.allStaged, true; more; {
+		// News that came just before the stop still counts.
+		more = testbed.Sleep(m.ctx, meterPoll)
+		hosts = m.reachable()
+		holdings := m.holdings()
+		i := slices.IndexFunc(holdings, func(h testbed.Holding) bool { return h.Hosts >= max(len(hosts), 1) })
+		if i < 0 {
+			continue
+		}
+		if len(hosts) == len(m.service.Hosts()) {
+			return holdings[i].At, hosts
+		}
+		// The count may include a host that has since been cut off, in the place of one that is still fetching.
+		asked := clock.Boot()
+		if m.allHold(hosts) {
+			return max(since, holdings[i].At), hosts
+		}
+		since = asked + listPoll
+		testbed.Sleep(m.ctx, listPoll)
+	}
+	return 0, nil
 }
 
 func (m *meter) allHold(hosts []string) bool {
