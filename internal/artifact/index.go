@@ -34,7 +34,7 @@ func NewIndex(base Base, workers int) (*Index, error) {
 	m := base.Manifest
 	x := &Index{base: base, stretch: int(max(m.Size()/maxStretches, minStretchBytes))}
 	x.slots = make([]atomic.Uint64, 2<<bits.Len64(uint64(m.Size())/uint64(x.stretch)))
-	return x, m.EachChunk(workers, func(i int, buf []byte) error {
+	err := m.EachChunk(workers, func(i int, buf []byte) error {
 		if _, err := base.Stream.ReadAt(buf, m.ChunkOffset(i)); err != nil {
 			return err
 		}
@@ -45,6 +45,10 @@ func NewIndex(base Base, workers int) (*Index, error) {
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return x, nil
 }
 
 // Size is the memory that the index takes, in bytes.

@@ -17,11 +17,13 @@ const (
 
 func (c *Copy) begin(base string) error {
 	c.mu.Lock()
-	if c.begun = true; base != c.base {
-		c.base = base
+	if c.begun = true; base != c.bases[0] {
+		copy(c.bases[1:], c.bases[:])
+		c.bases[0] = base
 		clear(c.baseless)
 	}
 	c.mu.Unlock()
+	c.depot.warm(c.depot.peek(base))
 	c.resume()
 	if c.IsWhole() {
 		return nil

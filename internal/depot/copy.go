@@ -31,6 +31,8 @@ type Copy struct {
 	tree     string
 	pieces   pieceCache
 
+	encoding [64]sync.Mutex // by chunk, so that peers who ask at once share one encoding
+
 	resumed sync.Once
 	syncing sync.Mutex   // one flush at a time; taken before shape
 	shape   sync.RWMutex // shared to write chunks; exclusive to make, replace or give up files; taken before mu
@@ -46,7 +48,7 @@ type Copy struct {
 	isWhole   bool
 	collected bool
 	begun     bool
-	base      string
+	bases     [4]string    // the present one first; a delta against an earlier one may still be on its way
 	baseless  map[int]bool // chunks whose delta this disk's base could not decode
 	watchers  []*func(i int)
 }
@@ -213,10 +215,13 @@ func (c *Copy) store(i int, plain []byte, sum artifact.Checksum) error {
 			err = c.write(i, plain, sum)
 		}
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.settle()
 	}
-	return c.settle()
+	if c.IsWhole() {
+		c.depot.warm(c) // the newest build is the likeliest base of the next, and is still in memory
+	}
+	return err
 }
 
 var errUnshaped = errors.New("the build's files are not all in place")

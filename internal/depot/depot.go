@@ -59,11 +59,13 @@ type Options struct {
 
 // Depot is the builds in one folder, which it owns. It is safe for concurrent use, and holds no file open.
 type Depot struct {
-	dir                string
-	disk               disk
-	seed               bool
-	workers            int
-	encoding, decoding buffers
+	dir     string
+	disk    disk
+	seed    bool
+	workers int
+	indexes indexes
+
+	encoding, decoding, checking buffers
 
 	admitting sync.Mutex // held while a build's folder is added or removed
 	mu        sync.Mutex
@@ -84,7 +86,7 @@ func OpenWith(dir string, o Options) (*Depot, error) {
 	if d.workers = runtime.GOMAXPROCS(0); !o.Seed {
 		d.workers = min(d.workers, guestWorkers)
 	}
-	d.encoding, d.decoding = newBuffers(d.workers), newBuffers(d.workers)
+	d.encoding, d.decoding, d.checking = newBuffers(d.workers), newBuffers(d.workers), newBuffers(d.workers)
 	// Whatever the umask, a program's own user must be able to reach its files.
 	if err := errors.Join(durable.MkdirAll(dir, 0o755), os.Chmod(dir, 0o755)); err != nil {
 		return nil, fmt.Errorf("opening the folder of builds: %w", err)

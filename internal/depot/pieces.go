@@ -1,8 +1,10 @@
 package depot
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fleetwave/fleetwave/internal/artifact"
 )
@@ -40,19 +42,53 @@ func (c *Copy) PutPiece(i int, piece []byte) error {
 	}
 	buf := c.depot.decoding.take(m.ChunkLen(i))
 	defer func() { c.depot.decoding <- buf }()
-	plain, err := m.Decode(i, piece, buf)
+	plain, base, err := c.decode(i, piece, buf)
 	if err != nil {
 		return err
 	}
 	// Cached first, because storing announces the chunk and the first request follows at once.
-	c.pieces.put(pieceKey{chunk: i}, piece)
+	c.pieces.put(pieceKey{i, base}, piece)
 	return c.store(i, plain, artifact.Sum(plain))
+}
+
+// decode also names the base that the piece needed, if any.
+func (c *Copy) decode(i int, piece, buf []byte) (plain []byte, baseID string, err error) {
+	m, tag := c.manifest, c.manifest.BaseOf(i, piece)
+	if tag == "" {
+		plain, err = m.Decode(i, piece, buf)
+		return plain, "", err
+	}
+	if baseID = c.offered(tag); baseID == "" {
+		return nil, "", fmt.Errorf("%w: chunk %d came as a delta against %s, which was never offered", ErrBadPiece, i, tag)
+	}
+	if base := c.depot.peek(baseID); base == nil {
+		err = fmt.Errorf("chunk %d of build %.12s: %w", i, m.ID(), ErrNoBase)
+	} else if plain, err = m.DecodeDelta(i, piece, buf, base.asBase(base.readAt)); err != nil {
+		// The chunk's hash has just checked the base too. Only now is it worth finding out which side is at fault.
+		plain, err = m.DecodeDelta(i, piece, buf, base.asBase(base.readChecked))
+	}
+	if errors.Is(err, ErrNoBase) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.baseless[i] = true
+	}
+	return plain, baseID, err
+}
+
+// offered gives the base, among those that Begin was given, whose name starts with tag.
+func (c *Copy) offered(tag string) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.IndexFunc(c.bases[:], func(id string) bool { return strings.HasPrefix(id, tag) }); i >= 0 {
+		return c.bases[i]
+	}
+	return ""
 }
 
 // BaseFor names the build to offer as a base when asking a peer for chunk i, or is empty if this disk has none.
 func (c *Copy) BaseFor(i int) string {
 	c.mu.Lock()
-	id, failed := c.base, c.baseless[i]
+	id, failed := c.bases[0], c.baseless[i]
 	c.mu.Unlock()
 	// With much of the base missing, most deltas would be fetched in vain.
 	if base := c.depot.peek(id); failed || base == nil || base == c || base.HeldBytes() < base.manifest.Size()/4*3 {
@@ -67,20 +103,55 @@ func (c *Copy) Piece(i int, base string, buf []byte) ([]byte, error) {
 	if !c.Has(i) {
 		return nil, c.missing(i)
 	}
-	key := pieceKey{chunk: i}
-	piece, known := c.pieces.get(key, buf)
-	if len(piece) > 0 {
+	if base != "" {
+		if piece := c.delta(i, base, buf); piece != nil {
+			return piece, nil
+		}
+	}
+	piece, err := c.encoded(pieceKey{chunk: i}, buf, artifact.Encode)
+	if piece == nil && err == nil {
+		return c.ReadChunk(i, buf)
+	}
+	return piece, err
+}
+
+// delta is nil if there is none to forward, and this depot cannot make one that is worthwhile.
+func (c *Copy) delta(i int, base string, buf []byte) []byte {
+	if piece, known := c.pieces.get(pieceKey{i, base}, buf); known {
+		return piece
+	}
+	index := c.depot.awaitIndex(base)
+	if index == nil {
+		return nil
+	}
+	piece, _ := c.encoded(pieceKey{i, base}, buf, func(plain, spare []byte) []byte {
+		return index.Delta(plain, c.manifest.ChunkOffset(i), spare)
+	})
+	return piece
+}
+
+// encoded returns the piece under key, calling encode only if no one has before. If encode makes nothing smaller
+// than the chunk, this call returns what it did make, and later calls return nil.
+func (c *Copy) encoded(key pieceKey, buf []byte, encode func(plain, spare []byte) []byte) ([]byte, error) {
+	if piece, known := c.pieces.get(key, buf); known {
 		return piece, nil
 	}
-	plain, err := c.ReadChunk(i, buf)
-	if err != nil || known {
-		return plain, err
+	turn := &c.encoding[key.chunk%len(c.encoding)]
+	turn.Lock()
+	defer turn.Unlock()
+	if piece, known := c.pieces.get(key, buf); known {
+		return piece, nil
+	}
+	plain, err := c.ReadChunk(key.chunk, buf)
+	if err != nil {
+		return nil, err
 	}
 	spare := c.depot.encoding.take(len(plain))
 	defer func() { c.depot.encoding <- spare }()
-	if piece = artifact.Encode(plain, spare); len(piece) == len(plain) {
+	piece := encode(plain, spare)
+	if piece == nil || len(piece) == len(plain) {
 		c.pieces.put(key, nil)
-		return plain, nil
+		return piece, nil
 	}
 	c.pieces.put(key, piece)
 	return append(plain[:0], piece...), nil
