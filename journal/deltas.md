@@ -1,0 +1,82 @@
+# Deltas
+
+A relink moves addresses all through a program, so two builds share almost no chunk: 9 of 898 after a one-line
+change. The early experiments showed that subtracting a window of the old build beats the alternatives. This entry is
+about making that work for each chunk alone, lazily, on a store.
+
+## The result
+
+    scripts/real-pairs.sh DIR
+    bin/fleetwave-lab delta DIR/go-old DIR/go-new
+
+The command decodes every piece and compares it. The shares include the manifest. The speeds are for one core of a
+shared machine, and decoding includes the SHA-256, which alone runs at about 1,300 MB/s.
+
+| Pair | MB | Sent | zstd alone | Index / encode / decode, MB/s |
+|---|--:|--:|--:|--:|
+| Go program, one line changed | 118 | **0.75%** | 21.4% | 1,295 / 134 / 779 |
+| libtorch_cpu.so 2.9.0 to 2.9.1 | 437 | **1.27%** | 26.2% | 1,446 / 114 / 707 |
+| The Go program with compressed DWARF | 81 | 15.7%, and a warning | 33.4% | 1,899 / 123 / 810 |
+| Random bytes relinked, 0.5% rewritten | 200 | 0.56% | 100% | 1,664 / 204 / 933 |
+| Random bytes, unrelated | 200 | 100% | 100% | 1,298 / 3,838 / 1,299 |
+| The Go program against libtorch, unrelated | 118 | 21.4% | 21.4% | 400 / 41 / 484 |
+
+## How it works
+
+1. An index of the base holds one anchor for each 512 bytes. A new chunk's anchors are looked up in it.
+2. The hits choose windows of the base, up to twice the chunk's length and 64 KiB more.
+3. One alignment of chunk and windows is followed until another is clearly better, as in bsdiff.
+4. Copies, gaps, digits and literals are compressed apart.
+
+A store does this when a chunk is first asked for, against the base that the requester names. Hosts never encode
+deltas. They keep the pieces that they received in a file, and forward those.
+
+## What was tried
+
+Percent sent, without the manifest. These came from a throwaway harness that varied one constant at a time, so each
+row stands beside the figure of the version that it was tried on. "Relink" is the random pair above.
+
+| Trial | Go | libtorch | Relink | Encode MB/s |
+|---|--:|--:|--:|--:|
+| The version of these trials | 0.77 | 1.30 | 0.54 | 75-91 |
+| The same windows as a zstd dictionary, default level | 5.18 | 4.87 | 1.40 | 31-35 |
+| The same, level "better" | 5.02 | 4.63 | 1.39 | 20-22 |
+| Differences byte by byte, with no carry | 1.23 | 1.71 | 0.77 | 78-86 |
+| Chunks of 32 KiB | 1.25 | 1.97 | 0.68 | 70-92 |
+| Chunks of 1 MiB | 0.59 | 0.93 | 0.49 | 71-76 |
+| Chunks of 1 MiB and an anchor for each 2,560 bytes, as at 10 GB | 0.59 | 0.96 | 0.49 | 73-96 |
+| Windows of 2 chunks, not 4 (kept) | 0.76 | 1.31 | 0.54 | 87-119 |
+| Windows of 8 chunks | 0.77 | 1.30 | 0.54 | 74-99 |
+| An anchor for each 256 bytes | 0.75 | 1.29 | 0.54 | index at half the speed |
+| An anchor for each 2,048 bytes | 0.97 | 1.37 | 0.54 | index at twice the speed |
+| Anchors of 24 bytes, not 48 (kept: they survive a denser relink) | 0.78 | 1.35 | 0.54 | 69-89 |
+| Every position of the windows in the fine table, not every fourth | 0.76 | 1.26 | 0.54 | 37-57 |
+
+**Carries** were the cheapest gain, a quarter to a third. Adding 64 to an address changes one byte or two, depending
+on the address. Taken as a little-endian sum with signed digits, it is always the same one digit.
+
+**The windows mattered more than the matcher.** The first version sent 1.29% and 2.67%, and no setting of the matcher
+moved that much. Wider margins made it worse (2.59% for Go), which gave the cause away: programs repeat themselves,
+most hits pointed at mere likenesses, and those used up the windows. Two rules fixed it. An anchor that the base has
+twice is ignored, and a hit counts only if a neighbour agrees with it to the byte.
+
+**Wrong guesses.** Letting neighbours agree within 256 bytes seemed kinder to insertions: 1.09% and 1.57%, against
+0.86% and 1.35% for exact agreement. Spending the rest of the budget on lone hits seemed free: it ended slightly worse
+(0.77% against 0.74%) and a quarter slower, and was removed.
+
+**A chunk with no hit** is tried against the same place in the base, unless it looks random. That finds tables in which
+every entry changed, and is worth a great deal: 1.26% against 2.45% for libtorch. The price is that an unrelated but
+compressible build encodes at 41 MB/s a core, where zstd alone does 200. Random data pays only for a few look-ups.
+
+## Whose fault is a delta that fails?
+
+The piece carries no checksum of its windows. A host decodes from its base unchecked, and the chunk's hash covers both.
+Only on a mismatch does it decode again, checking each chunk of the base as it reads. If one is damaged, that chunk is
+dropped and the piece is asked for again without a base. If none is, the sender lied. A store always checks its base
+as it encodes, since a delta made from damaged bytes would make every host blame it.
+
+## Limits
+
+- Compressed debug sections defeat all of this. `Source.Warnings` says so, and names the linker flag.
+- Random data with a changed word in every 24 bytes or fewer has no anchors left, and is sent whole.
+- Not measured: real programs over 450 MB, or ones whose functions are reordered between builds.
