@@ -251,11 +251,13 @@ func (j *judge) serves(h *host, release *api.Release) {
 // watch checks, once a second, the promises that are about time.
 func (j *judge) watch() {
 	w := j.w
-	if r := w.log.service().Running(); r != nil {
-		seen := j.watching(r.Id)
-		if len(w.log.electable()) == 0 {
+	if len(w.log.electable()) == 0 {
+		for _, seen := range j.rollouts {
 			seen.excused += time.Second
 		}
+	}
+	if r := w.log.service().Running(); r != nil {
+		seen := j.watching(r.Id)
 		limit := deadline + seen.excused + electionCost*time.Duration(max(0, w.counts.Elections-seen.elections-1))
 		// One whose rollback was shown and then lost is not running for anybody: shown checks that it stays so.
 		if took := w.now - seen.acceptedAt; took > limit && seen.ending == nil {
