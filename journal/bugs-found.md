@@ -9,3 +9,4 @@ One line each: what was wrong, how it was found, and the fix.
 - A rollout that survived an election which lost entries ran past its deadline by the time that was lost. Found by `explore`. The wall clock's excess is now charged to it.
 - `ship` uploaded across the WAN: an operator has no region, and the roster's first store is whichever enrolled first. Seen on the dashboard, where a 30 MB build was "in none yet" for 6 s. Now the store that answers soonest goes first.
 - No train left while commits came faster than a build crossed between the stores, because the second store always turned to the newest. Seen on the dashboard; `scenarios/thin-store-link.yaml` repeats it. Now a build under way is finished first.
+- A train whose build was lost in one store and damaged in the other held every later commit until its deadline (81 s in the lab, 40 minutes by default, which breaks P9). Found by `scenarios/store-faults.yaml`. Now it ends as overtaken 10 s after a later build is ready.

@@ -68,6 +68,12 @@ func (svc *Service) Shippable(c *api.Commit) bool {
 		svc.Build(c.Build).GetReady() != nil && svc.Barred(c.Build) == nil
 }
 
+// Stranded reports whether every store has lost a train's build, while another that carries its commits is ready.
+func (svc *Service) Stranded(r *api.Rollout) bool {
+	return r.ToSeq != 0 && len(svc.Build(r.Release.Build).GetStores()) == 0 &&
+		slices.ContainsFunc(svc.Queue(), func(c *api.Commit) bool { return c.Seq >= r.ToSeq && svc.Shippable(c) })
+}
+
 // observeCommits appends to the queue only at the head that the builder saw, so however many builders report the same
 // push, each commit is queued once and none is skipped.
 func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) error {

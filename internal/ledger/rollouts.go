@@ -261,6 +261,7 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		return err
 	case failure.Cause == api.Cause_CAUSE_VERDICT && len(r.Waves) > 0:
 	case failure.Cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
+	case failure.Cause == api.Cause_CAUSE_OVERTAKEN && svc.Stranded(r):
 	default:
 		return reject(Conflict, "rollout %s has given no grounds for %v", r.Id, failure.Cause)
 	}

@@ -26,7 +26,7 @@ const (
 	giveUpAfter = 2 * time.Minute
 	// While it waits for a second region, a publisher asks the controllers, and checks on the stores, this often.
 	askReadyEvery   = 500 * time.Millisecond
-	offerAgainEvery = 5 * time.Second
+	offerAgainEvery = 2 * time.Second
 )
 
 // Registry is the part of the controllers' API that a publisher uses.
@@ -114,16 +114,17 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 // AwaitReady follows Upload, and returns nil once stores of two regions have the build. Until then the publisher's may
 // be the only other copy, so it keeps checking that some store has one, and uploads again if none does.
 func (p *Publication) AwaitReady(ctx context.Context) error {
-	for offered := time.Now(); ; {
+	for nextOffer := time.Now().Add(offerAgainEvery); ; {
 		// Controllers that do not answer are no reason to stop standing by.
 		if b, err := p.registry.GetBuild(ctx, &api.GetBuildRequest{Build: p.Build}); err == nil && b.Ready != nil {
 			return nil
 		}
-		if time.Since(offered) > offerAgainEvery {
+		if began := time.Now(); began.After(nextOffer) {
 			if err := p.Upload(ctx, nil); err != nil {
 				return err
 			}
-			offered = time.Now()
+			// A store reads the whole build back to answer, so a large one is offered less often.
+			nextOffer = time.Now().Add(max(offerAgainEvery, 2*time.Since(began)))
 		}
 		if !pause(ctx, askReadyEvery) {
 			return fmt.Errorf("waiting for build %s to reach stores of two regions: %w", fleet.Short(p.Build), ctx.Err())

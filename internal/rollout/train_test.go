@@ -111,3 +111,25 @@ func TestBuildersTakeTheNewestFirstAndADeadOnesWork(t *testing.T) {
 		t.Errorf("the former head goes on: %v; the backlog goes on: %v; its builder gets %q", head, backlog, next)
 	}
 }
+
+func TestATrainWhoseBuildIsLostMakesWay(t *testing.T) {
+	r := newRig(t, 3, nil)
+	for _, h := range r.hosts {
+		h.slow = true
+	}
+	r.mergeAndBuild("c1")
+	r.runFor(time.Second)
+	first := r.Svc().Running()
+	r.mergeAndBuild("c2")
+	if r.runFor(time.Minute); r.Svc().Running() != first {
+		t.Fatal("a train that was only slow made way")
+	}
+	r.Must(&api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: first.Release.Build}}})
+	if r.runFor(5 * time.Second); r.Svc().Running() != first {
+		t.Fatal("stores that had just restarted were given no time to find their builds")
+	}
+	r.runFor(10 * time.Second)
+	if first.Ending.GetCause() != api.Cause_CAUSE_OVERTAKEN || r.Svc().Running().GetToSeq() != 2 {
+		t.Fatalf("the service is waiting for %s", r.waitingFor())
+	}
+}

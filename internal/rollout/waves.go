@@ -31,6 +31,7 @@ type progress struct {
 	failure *api.Command
 
 	staged       bool
+	suppliedAt   time.Duration // when the build was last known to be within the hosts' reach
 	nextStaged   uint64
 	mostHealthy  int
 	lastProgress time.Duration
@@ -97,6 +98,12 @@ func (l *Leader) advance(svc *ledger.Service, r *api.Rollout, lane *lane) decisi
 	}
 	if reason := l.judge(v); reason != "" {
 		return l.fail(v, api.Cause_CAUSE_VERDICT, reason)
+	}
+	// Waiting out the deadline for bytes that nobody has would hold up every commit behind this one.
+	if v.suppliedAt == 0 || v.staged || !svc.Stranded(r) {
+		v.suppliedAt = l.time()
+	} else if l.time() > v.suppliedAt+lostAfter {
+		return l.fail(v, api.Cause_CAUSE_OVERTAKEN, "every store has lost or damaged its build, and a later one is ready")
 	}
 
 	d := l.nextMove(v)
