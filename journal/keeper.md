@@ -74,3 +74,10 @@ check is suspended, since either may answer it.
 A host that wakes finds every timeout passed, and would blame the program. So the keeper counts each limit in ten
 slices. A freeze of any length costs at most one, and a slice that ends very late costs none. But a freeze is not
 health either: after more than six seconds with no passed check, "healthy since" starts again.
+
+## Its weight
+
+A keeper has about 7 MB of its own; the binary's pages are shared. With two checks and ten new clients a second it uses
+1.1% of a core (`-bench Quiet -benchtime 10s`, on a machine with a load of 250). I guessed that most of that was the
+runtime waking threads for 32 cores, and tried starting it on one and widening under load. That gave 0.86%, and a burst
+would have waited up to a second for more cores. Not kept.

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,4 +51,26 @@ func BenchmarkRequest(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkQuietKeeper is the CPU that a keeper uses with two checks and ten new clients a second. Use -benchtime 10s.
+func BenchmarkQuietKeeper(b *testing.B) {
+	r := newRig(b, api.Run_FRONT_HTTP)
+	r.run.Health.IntervalMs = 500
+	r.serve(keepertest.Command("v"))
+	pid := r.keeperPID()
+	used := func() (total time.Duration) {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
+		for _, path := range threads {
+			text, _ := os.ReadFile(path)
+			total += time.Duration(number(b, strings.Fields(string(text))[0]))
+		}
+		return total
+	}
+	before := used()
+	for b.Loop() {
+		r.expect("/", "v")
+		time.Sleep(100 * time.Millisecond)
+	}
+	b.ReportMetric(100*float64(used()-before)/float64(b.Elapsed()), "%core")
 }
