@@ -37,7 +37,8 @@ func TestNoRequestFailsThroughARolloutAndARollback(t *testing.T) {
 		t.Helper()
 		run(t, fleet.Program, append(args, "--identity", fleet.Admin())...)
 	}
-	ip, _, _ := net.SplitHostPort(fleet.Of(api.Role_ROLE_HOST)[0].Address)
+	host := fleet.Of(api.Role_ROLE_HOST)[0]
+	ip, _, _ := net.SplitHostPort(host.Address)
 
 	for _, e := range examples {
 		t.Run(e.name, func(t *testing.T) {
@@ -65,7 +66,7 @@ func TestNoRequestFailsThroughARolloutAndARollback(t *testing.T) {
 			keepertest.Eventually(t, "the first version is back", func() bool { return keepertest.Get(address, "/") == first })
 			// The load goes on until the withdrawn program has been drained and stopped.
 			keepertest.Eventually(t, "two programs have stopped", func() bool {
-				log, _ := os.ReadFile(filepath.Join(fleet.Dir, "data", fleet.Of(api.Role_ROLE_HOST)[0].Name, "services", e.name, "program.log"))
+				log, _ := os.ReadFile(filepath.Join(fleet.Dir, "data", host.Name, "services", e.name, "program.log"))
 				return bytes.Count(log, []byte(" stopped\n")) == 2
 			})
 			stopLoad()

@@ -83,7 +83,8 @@ func TestTheAgentMayDieBeforeAnyStepOnTheDisk(t *testing.T) {
 		r.await(api.Fact_KIND_HEALTHY, next.Id)
 		load.Await(t, name)
 		if r.starts(name) != 1 || r.says(api.Fact_KIND_FALTERED, next.Rollout) {
-			t.Fatalf("after a crash before %q, %s was started %d times, and the report is %v", step, name, r.starts(name), r.report())
+			t.Fatalf("after a crash before %q, %s was started %d times, and the report is %v",
+				step, name, r.starts(name), r.report())
 		}
 		stable = next
 		return died
@@ -182,7 +183,8 @@ func TestAStolenRelayCannotActivateAnything(t *testing.T) {
 		func(*api.Ask) *api.Permit { return oldPermit },
 		func(ask *api.Ask) *api.Permit { return &api.Permit{Grant: oldPermit.Grant, Nonce: ask.Nonce} },
 		func(ask *api.Ask) *api.Permit { // genuine, but in answer to another host
-			return &api.Permit{Grant: grantBy(r.fleet)(&api.Ask{Nonce: []byte("other"), Activation: ask.Activation}).Grant, Nonce: ask.Nonce}
+			other := grantBy(r.fleet)(&api.Ask{Nonce: []byte("other"), Activation: ask.Activation})
+			return &api.Permit{Grant: other.Grant, Nonce: ask.Nonce}
 		},
 		func(ask *api.Ask) *api.Permit { // genuine, but for the goal that came next
 			ask.Activation.Epoch++
@@ -244,7 +246,9 @@ func TestAFullDiskHoldsUpARolloutButNotARollback(t *testing.T) {
 	r.assign(v1, nil)
 	r.await(api.Fact_KIND_HEALTHY, v1.Id)
 
-	keepertest.Eventually(t, "v2 is collected", func() bool { return len(must(os.ReadDir(filepath.Join(data, buildsDir)))) == 1 })
+	keepertest.Eventually(t, "v2 is collected", func() bool {
+		return len(must(os.ReadDir(filepath.Join(data, buildsDir)))) == 1
+	})
 	fill()
 	r.assign(v1, v3)
 	keepertest.Eventually(t, "the host says why it waits", func() bool { return strings.Contains(r.report().Trouble, "space") })
@@ -260,7 +264,8 @@ func TestOnlyOperatorsReadAProgramsLog(t *testing.T) {
 	read := func(role api.Role, service string) (*api.ProgramLog, error) {
 		client := wire.HTTPClient(r.fleet.Identity(&api.Node{Name: "someone", Role: role}), api.Role_ROLE_HOST)
 		defer client.CloseIdleConnections()
-		return apiconnect.NewHostClient(client, "https://"+r.host.Address).GetProgramLog(t.Context(), &api.ProgramLogRequest{Service: service})
+		host := apiconnect.NewHostClient(client, "https://"+r.host.Address)
+		return host.GetProgramLog(t.Context(), &api.ProgramLogRequest{Service: service})
 	}
 	keepertest.Eventually(t, "the log has the program's words", func() bool {
 		return bytes.Contains(must(read(api.Role_ROLE_VIEW, "web")).Text, []byte("v1 is starting"))

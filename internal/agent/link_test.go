@@ -1,13 +1,19 @@
 package agent
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/identity/identitytest"
+	"github.com/fleetwave/fleetwave/internal/switchover"
 )
 
 // idle is the payload and the memory of a host that is in no service.
@@ -62,14 +68,59 @@ func TestAHostComesHome(t *testing.T) {
 
 func TestHostsSpreadOverTheirRegionsRelays(t *testing.T) {
 	const hosts = 3000
-	relays := []*api.Node{{Name: "a", Region: "east"}, {Name: "far", Region: "west"}, {Name: "b", Region: "east"}, {Name: "c", Region: "east"}}
+	relays := []*api.Node{
+		{Name: "a", Region: "east"}, {Name: "far", Region: "west"}, {Name: "b", Region: "east"}, {Name: "c", Region: "east"},
+	}
 	first, second := map[string]int{}, map[string]int{}
 	for i := range hosts {
 		host := &api.Node{Name: fmt.Sprint("host-", i), Region: "east"}
 		first[preferredRelays(host, relays, nil)[0].Name]++
 		second[preferredRelays(host, relays, []string{"a"})[0].Name]++
 	}
-	if min(first["a"], first["b"], first["c"]) < hosts*3/10 || min(second["b"], second["c"]) < hosts*45/100 || second["far"] > 0 {
+	if min(first["a"], first["b"], first["c"]) < hosts*3/10 ||
+		min(second["b"], second["c"]) < hosts*45/100 || second["far"] > 0 {
 		t.Fatalf("hosts chose %v, and without a %v", first, second)
 	}
+}
+
+// inert is a Payload, Memory and Keeper that hold every build and do nothing.
+type inert struct{ idle }
+
+func (inert) Save(string, *api.HostMemory) error   { return nil }
+func (inert) Want(string, []*api.Stage)            {}
+func (inert) Drop(string)                          {}
+func (inert) Keep([]string)                        {}
+func (inert) SetNeighbourhood(*api.Neighbourhood)  {}
+func (inert) Holding(string) switchover.Holding    { return switchover.Holding{Whole: true} }
+func (inert) Verify(context.Context, string) error { return nil }
+func (inert) Send(*api.KeeperOrder)                {}
+
+// FuzzHear gives a host anything that a relay could send. It must not crash, nor take a goal that was not signed.
+func FuzzHear(f *testing.F) {
+	authority := identitytest.NewFleet(f)
+	id := authority.Identity(&api.Node{Name: "h1", Role: api.Role_ROLE_HOST, Number: 1})
+	goal := authority.Sign(&api.Goal{Service: "web", Epoch: 1, Stable: &api.Release{Id: "r", Build: "b"}})
+	f.Add(must(proto.Marshal(&api.RelayToHost{
+		Roster: id.SignedRoster(), Goals: []*api.Signed{goal}, Neighbourhoods: []*api.Neighbourhood{{Service: "web"}},
+		Permit: grantBy(authority)(&api.Ask{Activation: &api.Activation{}}), Challenge: &api.Challenge{Service: "web"},
+	})))
+	f.Add(must(proto.Marshal(&api.RelayToHost{Goals: []*api.Signed{goal, {}}})))
+	f.Add(must(proto.Marshal(&api.RelayToHost{Roster: &api.Signed{}, Permit: &api.Permit{}})))
+
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m := new(api.RelayToHost)
+		if proto.Unmarshal(data, m) != nil {
+			return
+		}
+		c := &control{ctx: t.Context(), Host: Host{
+			Identity: id, Payload: inert{}, Memory: inert{}, Log: slog.New(slog.DiscardHandler),
+			Keeper: func(context.Context, string, func(*api.KeeperState)) Keeper { return inert{} },
+		}}
+		_ = c.hear(m)
+		c.stepServices()
+		signed := slices.ContainsFunc(m.Goals, func(g *api.Signed) bool { return bytes.Equal(g.Body, goal.Body) })
+		if len(c.services) > 0 && !signed {
+			t.Fatalf("the host is in service %q", c.services[0].name)
+		}
+	})
 }

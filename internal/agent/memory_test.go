@@ -65,7 +65,8 @@ func FuzzParseMemory(f *testing.F) {
 	f.Add(must(encodeMemory(numbered(7, 3))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if memory, err := parseMemory(data); err == nil {
-			if again, err := parseMemory(must(encodeMemory(memory))); proto.Size(memory) > 0 && (err != nil || !equal(again, memory)) {
+			again, err := parseMemory(must(encodeMemory(memory)))
+			if proto.Size(memory) > 0 && (err != nil || !equal(again, memory)) {
 				t.Fatalf("%v came back as %v, %v", memory, again, err)
 			}
 		}

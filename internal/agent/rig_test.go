@@ -110,7 +110,9 @@ func newRigOn(t *testing.T, data string) *rig {
 	store := identitytest.At(storeID, server.Addr().String())
 	r.fleet.SetServers(r.relay.node, store)
 
-	id := r.fleet.Identity(&api.Node{Name: "h1", Role: api.Role_ROLE_HOST, Region: "east", Rack: "r1", Number: 1, Address: keepertest.Address()})
+	id := r.fleet.Identity(&api.Node{
+		Name: "h1", Role: api.Role_ROLE_HOST, Region: "east", Rack: "r1", Number: 1, Address: keepertest.Address(),
+	})
 	check(id.SaveTo(r.dir))
 	r.host = id.Node()
 	r.place = swarm.NewLayout("web", []*api.Node{r.host}, []*api.Node{store}).Neighbourhood("h1")
@@ -179,7 +181,8 @@ func (r *rig) publish(name string, habits ...string) *api.Release {
 	}}
 	fleet.FillDefaults(service)
 	return &api.Release{
-		Id: fleet.ReleaseID(build, service.Run), Build: build, Run: service.Run, SizeBytes: source.Manifest.Size(), Rollout: "to-" + name,
+		Id: fleet.ReleaseID(build, service.Run), Build: build, Run: service.Run, SizeBytes: source.Manifest.Size(),
+		Rollout: "to-" + name,
 	}
 }
 

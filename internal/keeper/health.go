@@ -206,7 +206,8 @@ func newNotifier() (*notifier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("was not started: %w", err)
 	}
-	if err := withFD(conn, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PASSCRED, 1) }); err != nil {
+	nameSenders := func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PASSCRED, 1) }
+	if err := withFD(conn, nameSenders); err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("was not started: %w", err)
 	}

@@ -76,7 +76,8 @@ func TestASwitchIsUndoneIfTheKeeperWasFrozenInTheMiddle(t *testing.T) {
 func TestFaultsAreToldApart(t *testing.T) {
 	eachFront(t, func(r *rig) {
 		r.serve(keepertest.Command("good"))
-		r.awaitFault(r.start(keepertest.Command("bad", keepertest.Crashes)), api.Program_FAULT_CRASHED, `status 3, after writing "bad crashes"`)
+		r.awaitFault(r.start(keepertest.Command("bad", keepertest.Crashes)), api.Program_FAULT_CRASHED,
+			`status 3, after writing "bad crashes"`)
 		r.awaitFault(r.start([]string{"./missing"}), api.Program_FAULT_CRASHED, "no such file")
 		r.run.Health.StartTimeoutMs = 300
 		r.awaitFault(r.start(keepertest.Command("slow", keepertest.NeverReady)), api.Program_FAULT_NEVER_READY, "within 300ms")
@@ -99,7 +100,9 @@ func TestHealthIsFollowed(t *testing.T) {
 			r.Fatalf("got %v", sick)
 		}
 		r.expect("/recover", "")
-		keepertest.Eventually(r, "it is healthy, with a new start", func() bool { return r.program(p.Id).HealthySinceNs > sick.FaultNs })
+		keepertest.Eventually(r, "it is healthy, with a new start", func() bool {
+			return r.program(p.Id).HealthySinceNs > sick.FaultNs
+		})
 	})
 }
 
@@ -112,7 +115,9 @@ func TestAProgramWithoutClientsIsCheckedByCommand(t *testing.T) {
 	if err := os.Remove(filepath.Join(r.build, "well")); err != nil {
 		t.Fatal(err)
 	}
-	keepertest.Eventually(t, "the check's own words are reported", func() bool { return strings.Contains(r.program(id).Why, "cat: well") })
+	keepertest.Eventually(t, "the check's own words are reported", func() bool {
+		return strings.Contains(r.program(id).Why, "cat: well")
+	})
 }
 
 func TestAProgramThatIgnoresSIGTERMIsKilledWithItsChildren(t *testing.T) {
@@ -181,7 +186,8 @@ func TestTheNextAgentAdoptsTheKeeper(t *testing.T) {
 
 func TestAnImpostorOnThePortIsNeverSwitchedTo(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
-	id := r.start(append([]string{"sh", "-c", `echo "port=$PORT"; exec "$@"`, "sh"}, keepertest.Command("v1", keepertest.WaitsForFile)...))
+	wrapper := []string{"sh", "-c", `echo "port=$PORT"; exec "$@"`, "sh"}
+	id := r.start(append(wrapper, keepertest.Command("v1", keepertest.WaitsForFile)...))
 	var port []string
 	keepertest.Eventually(t, "it names its port", func() bool {
 		port = regexp.MustCompile(`port=(\d+)\n`).FindStringSubmatch(r.log())

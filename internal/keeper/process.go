@@ -150,8 +150,9 @@ func tether(group int) (cut func(), err error) {
 		unix.Close(ends[0])
 		unix.Close(ends[1])
 	})
+	settings := [][2]int{{unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETOWN, -group}, {unix.F_SETFL, unix.O_ASYNC}}
 	for _, fd := range ends {
-		for _, setting := range [][2]int{{unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETOWN, -group}, {unix.F_SETFL, unix.O_ASYNC}} {
+		for _, setting := range settings {
 			if _, err := unix.FcntlInt(uintptr(fd), setting[0], setting[1]); err != nil {
 				cut()
 				return nil, fmt.Errorf("tying it to the keeper: %w", err)

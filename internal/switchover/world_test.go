@@ -169,7 +169,9 @@ func parseGoal(words []string) *api.Goal {
 	for _, word := range words[1:] {
 		key, value, _ := strings.Cut(word, "=")
 		build, _, _ := strings.Cut(value, "/")
-		release := &api.Release{Id: build, Build: build, Rollout: value, Run: &api.Run{Health: &api.Health{StartTimeoutMs: 60_000}}}
+		release := &api.Release{
+			Id: build, Build: build, Rollout: value, Run: &api.Run{Health: &api.Health{StartTimeoutMs: 60_000}},
+		}
 		switch key {
 		case "stable":
 			goal.Stable = release

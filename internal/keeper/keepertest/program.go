@@ -139,7 +139,8 @@ func routes(name string) *http.ServeMux {
 	mux.HandleFunc("/sicken", func(http.ResponseWriter, *http.Request) { sick.Store(true) })
 	mux.HandleFunc("/recover", func(http.ResponseWriter, *http.Request) { sick.Store(false) })
 	mux.HandleFunc("/self", func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, "pid %d\nuid %d\n%s\n", os.Getpid(), os.Getuid(), strings.Join(append(os.Args[1:], os.Environ()...), "\n"))
+		fmt.Fprintf(w, "pid %d\nuid %d\n%s\n", os.Getpid(), os.Getuid(),
+			strings.Join(append(os.Args[1:], os.Environ()...), "\n"))
 	})
 	mux.HandleFunc("/read", func(w http.ResponseWriter, r *http.Request) {
 		text, err := os.ReadFile(r.URL.RawQuery)
