@@ -1,0 +1,32 @@
+# From the publisher to two regions
+
+**Speed.** The upload comes before everything else, and 10 GB must not take longer than the 16 s that a host needs.
+`go test ./internal/store -run xxx -bench Upload -benchtime 3x -count 3` times 200 MB of random bytes over loopback
+TLS, until they are verified and synced. The two versions ran alternately, on a busy 32-core machine.
+
+| Version | tmpfs, MB/s | Disk, MB/s |
+|---|---|---|
+| The piece inside a protobuf message | 453-485 | 430-474 |
+| The piece after its message, read into a reused buffer | 1,139-1,311 | 995-1,203 |
+
+The first version copied each piece several times in the one goroutine that reads the connection. A chunk is
+compressed only while others wait for the network, so there is no setting for it. Uploads are not deltas: the publisher
+has no base. Chunks that the store already has are not sent.
+
+**Which store.** First I took the publisher's region, and then the roster's order. An operator has no region, and the
+roster's order is that of enrolment, so `ship` in the lab sent 30 MB across the WAN and took 7.7 s to be ready. Now a
+publisher without a store in its region takes the one that accepts a connection first.
+
+**Until the second region has it,** the publisher keeps offering the build. A store that was wiped or damaged in that
+time gets it again. `scenarios/store-faults.yaml` does both.
+
+**In which order the second store fetches.** Newest first seemed obvious, since a train takes the newest ready build.
+On the dashboard no train left for 15 s: each new commit pushed aside the build that was half fetched.
+`bin/fleetwave-lab run scenarios/thin-store-link.yaml`, one run each, merge to healthy in seconds:
+
+| Order | p50 | p99 | Rollouts |
+|---|---|---|---|
+| Newest first | 21.7 | 36.7 | 1, after the commits had stopped |
+| Newest first, but finish a build once a tenth of it is here | 9.8 | 14.0 | 8 |
+
+The first grows without bound while commits keep coming. Builds older than a ready one get no such favour.
