@@ -143,11 +143,18 @@ func TestCorruptionDuringAPublish(t *testing.T) {
 	halfway, resume := stall(east, b)
 	wait := background(r, b)
 	<-halfway
-	await(t, "the first chunk", func() bool {
+	// Chunks are stored in parallel, so any one of them, even the first, may be among those that the stall holds up.
+	var at int
+	await(t, "a chunk on disk", func() bool {
 		found, _ := os.ReadFile(east.path(b))
-		return len(found) > 0 && slices.Equal(found[:100], b.content[:100])
+		for at = 0; at < len(found); at += b.source.Manifest.ChunkBytes() {
+			if slices.Equal(found[at:][:100], b.content[at:][:100]) {
+				return true
+			}
+		}
+		return false
 	})
-	flip(t, east.path(b), 5)
+	flip(t, east.path(b), int64(at)+5)
 	resume(nil)
 	wait()
 	// No other store has the chunk, so only the publisher that stands by can mend it.
