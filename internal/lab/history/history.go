@@ -112,7 +112,7 @@ type Call struct {
 // A Reading is what a watcher of the Status API saw of one service. It is recorded when anything but Invoked and AgeMs
 // differs from that watcher's last.
 type Reading struct {
-	// Invoked is when the call, or the stream, began.
+	// Invoked is when the call, or the stream, began. Clients named "watcher-" sit on the controller that they watch.
 	Invoked time.Duration `json:"invoked"`
 	Client  string        `json:"client"`
 	Server  string        `json:"server"`

@@ -127,6 +127,9 @@ func inside(s Sandbox, f func(context.Context, Sandbox) error) error {
 
 	var err error
 	if s.UnshapedBecause == "" {
+		// Where the kernel shares cores by session, the lab would get no more than one node does. But it carries every
+		// packet between regions, and a network does not slow down when the hosts are busy.
+		os.WriteFile("/proc/self/autogroup", []byte("-10"), 0)
 		if err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err == nil {
 			err = unix.Mount("proc", "/proc", "proc", 0, "")
 		}

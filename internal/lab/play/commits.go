@@ -169,12 +169,6 @@ func (c *commits) measure(record *result.Record, out *result.Step) {
 	out.Floor = result.Of(float64(c.Scenario.CommitsFloor(c.spec.Commits)))
 	out.Commits = &result.Commits{Rollouts: len(rollouts), Culprits: []int{}}
 	out.Ending, out.MostExposed = c.endings(record, rollouts)
-	ends := map[string]time.Duration{}
-	for _, r := range c.service.Rollouts(c.began()) {
-		if r.Ending != nil {
-			ends[r.Id] = c.endTime(record, r)
-		}
-	}
 	for _, r := range rollouts {
 		if testbed.Outcome(r.Rollout) == scenario.RolledBack {
 			out.RolledBack++
@@ -189,7 +183,7 @@ func (c *commits) measure(record *result.Record, out *result.Step) {
 		if out.Each = append(out.Each, nil); r == nil {
 			continue
 		}
-		took := ends[r.Id] - merge.Began
+		took := r.EndSeen - merge.Began
 		if out.Each[i] = result.Seconds(took); merge.Sound {
 			sound = append(sound, took)
 		}

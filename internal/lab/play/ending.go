@@ -4,41 +4,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 )
 
-// lateNews is how long after its stamp an ending must be heard of for the lab to doubt its own ears.
-const lateNews = 2 * time.Second
-
-func (r *run) hasFault(do string) bool {
-	return slices.ContainsFunc(r.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == do })
-}
-
-// stamped reads a leader's stamp on the lab's clock.
-func stamped(record *result.Record, stamp *api.Stamp) time.Duration {
-	return record.Began + fleet.Millis(stamp.GetWallUnixMs()-record.Begin.WallUnixMs)
-}
-
-// endTime is when the lab heard of an ending. Only if a partition kept the news from it is the leader's word taken.
-func (st *step) endTime(record *result.Record, r testbed.Rollout) time.Duration {
-	written := stamped(record, r.Ending.Ended)
-	if r.EndSeen-written > lateNews && st.hasFault(scenario.Partition) && !st.hasFault(scenario.ClockSkew) {
-		st.note("step %d: a partition kept the ending of %s from the lab, so its time is the leader's", st.number, r.Id)
-		return written
-	}
-	return r.EndSeen
-}
-
-// verdictTime is when the leader decided on an ending, which nobody outside can see.
+// verdictTime is when the leader decided on an ending. Nobody outside can see that, so it is the leader's word: by its
+// wall clock or, if that may be wrong, counted back from the ending.
 func (st *step) verdictTime(record *result.Record, r testbed.Rollout) time.Duration {
-	if st.hasFault(scenario.ClockSkew) {
+	if slices.ContainsFunc(st.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.ClockSkew }) {
 		return r.EndSeen - fleet.Millis(r.Ending.Ended.GetFleetMs()-r.Ending.Decided.GetFleetMs())
 	}
-	return stamped(record, r.Ending.Decided)
+	return record.Began + fleet.Millis(r.Ending.Decided.GetWallUnixMs()-record.Begin.WallUnixMs)
 }
 
 // retried is when the build of a rollout was next rolled out. What happens to it from then on is another story.

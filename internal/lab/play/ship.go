@@ -61,7 +61,7 @@ func (s *ship) measure(record *result.Record, out *result.Step) {
 	out.Transfer = s.meter.figures(s.parcel.SizeBytes)
 	out.Ending, _ = s.endings(record, s.rollouts())
 	if r.GetEnding() != nil {
-		out.Seconds = result.Seconds(s.endTime(record, r) - s.began())
+		out.Seconds = result.Seconds(r.EndSeen - s.began())
 	} else if out.Outcome == unknown {
 		out.Seconds = nil
 	}

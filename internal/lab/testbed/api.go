@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"path"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -77,37 +79,61 @@ func (b *Bed) Leader(ctx context.Context) (leader *Node, err error) {
 	return leader, err
 }
 
-// describeLeader asks all the controllers at once, and takes the first to say that it leads.
-func (b *Bed) describeLeader(ctx context.Context) (*Node, *api.DescribeResponse, error) {
-	type answer struct {
-		from *Node
-		*api.DescribeResponse
-	}
-	controllers := b.Nodes(scenario.Controller)
-	answers := make(chan answer, len(controllers))
-	for _, n := range controllers {
-		b.workers.Go(func() {
-			ctx, cancel := context.WithTimeout(b.life, describeTimeout)
-			defer cancel()
-			response, _ := n.direct().Describe(ctx, &api.DescribeRequest{})
-			answers <- answer{n, response}
-		})
-	}
-	for range controllers {
-		select {
-		case a := <-answers:
-			if a.GetIsLeader() {
-				return a.from, a.DescribeResponse, nil
-			}
-		case <-ctx.Done():
-			return nil, nil, ctx.Err()
+// describeLeader asks all the running controllers at once. One that has just been cut off may still think that it leads,
+// so the highest term wins.
+func (b *Bed) describeLeader(ctx context.Context) (leader *Node, says *api.DescribeResponse, err error) {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	Each(b.Nodes(scenario.Controller), func(n *Node) error {
+		if !n.Running() {
+			return nil
 		}
+		answer, _ := n.describer.Describe(ctx, &api.DescribeRequest{})
+		mu.Lock()
+		defer mu.Unlock()
+		if answer.GetIsLeader() && answer.Term > says.GetTerm() {
+			leader, says = n, answer
+		}
+		return nil
+	})
+	if leader == nil {
+		return nil, nil, errors.New("no controller says that it leads")
 	}
-	return nil, nil, errors.New("no controller that the shipper can reach says that it leads")
+	return leader, says, nil
 }
 
-// direct is the lab's own client of one controller. It keeps its connection, so that asking takes one round trip.
-func (n *Node) direct() *client.Client {
-	n.connect.Do(func() { n.client = n.bed.Pinned("lab", n) })
-	return n.client
+// openWindow gives the lab a way to look at a controller as someone on that very machine would, which neither distance
+// nor a fault in the network can blur. No order goes through it.
+func (n *Node) openWindow() error {
+	l, err := net.Listen("tcp4", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	ctx := n.bed.life
+	context.AfterFunc(ctx, func() { l.Close() })
+	go accept(l, func(near net.Conn) {
+		if far, err := n.Dial(ctx, n.Address); err == nil {
+			defer far.Close()
+			splice(near, far, near, far)
+		}
+	})
+	n.window = n.API()
+	n.window.Address = l.Addr().String()
+	n.describer = recorded(client.Pinned(n.bed.Admin, n.window), "lab", n.bed.Recorder.Record)
+	return nil
+}
+
+// accept serves each connection, and then closes it, until the listener is closed.
+func accept(l net.Listener, serve func(net.Conn)) {
+	for {
+		conn, err := l.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer conn.Close()
+			serve(conn)
+		}()
+	}
 }

@@ -40,15 +40,7 @@ func newLiar(n *Node) (*liar, error) {
 	}
 	l := &liar{node: n}
 	context.AfterFunc(n.bed.life, func() { listener.Close() })
-	go func() {
-		for {
-			conn, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go l.serve(conn)
-		}
-	}()
+	go accept(listener, l.serve)
 	return l, nil
 }
 
@@ -77,7 +69,6 @@ func (n *Node) Lie() (stop func() (lies int64), err error) {
 }
 
 func (l *liar) serve(caller net.Conn) {
-	defer caller.Close()
 	n, to := l.node, caller.LocalAddr().(*net.TCPAddr).AddrPort()
 	to = netip.AddrPortFrom(to.Addr().Unmap(), to.Port())
 	inbound, nodes := to == n.Address, n.bed.Nodes()

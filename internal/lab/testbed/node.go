@@ -76,8 +76,9 @@ type Node struct {
 	log     *os.File
 	gear    Gear
 	liar    *liar
-	connect sync.Once
-	client  *client.Client
+	// Controllers only: see openWindow.
+	window *api.Node
+	describer *client.Client
 
 	mu      sync.Mutex
 	machine *machine.Machine

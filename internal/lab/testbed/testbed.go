@@ -178,7 +178,7 @@ func (b *Bed) startServers(ctx context.Context) error {
 		return err
 	}
 	b.API = b.Client("lab")
-	if err := Each(b.Nodes(scenario.Controller), (*Node).boot); err != nil {
+	if err := Each(b.Nodes(scenario.Controller), func(n *Node) error { return errors.Join(n.openWindow(), n.boot()) }); err != nil {
 		return err
 	}
 	for role, apiRole := range apiRoles {

@@ -134,13 +134,12 @@ func (b *Bed) nearServers() []*Node {
 	return slices.DeleteFunc(b.Nodes(scenario.Relay), func(n *Node) bool { return n.Region != b.Scenario.Fleet.Stores[0] })
 }
 
-// startWatchers listens to every controller and to a relay, so that the lab hears as early as any outsider could, also
-// across an election.
+// startWatchers listens to every controller, so that the lab hears as early as any outsider could, whichever leads.
 func (b *Bed) startWatchers() {
-	for _, n := range append(b.Nodes(scenario.Controller), b.nearServers()[0]) {
+	for _, n := range b.Nodes(scenario.Controller) {
 		w := &watcher{bed: b, name: "watcher-" + n.Name, withCounts: true, last: map[string]history.Reading{}}
 		b.workers.Go(func() {
-			c := client.Pinned(b.Admin, n.API())
+			c := client.Pinned(b.Admin, n.window)
 			defer c.Close()
 			for w.stream(c, n); Sleep(b.life, rewatchDelay); {
 				w.stream(c, n)
