@@ -31,12 +31,13 @@ type commits struct {
 
 	mu     sync.Mutex
 	merges []*history.Merge
+	merged map[string]bool
 	// known is the fleet's account of the commits, by ID.
 	known map[string]*api.Commit
 }
 
 func newCommits(st *step) *commits {
-	c, spec := &commits{step: st}, st.spec.Commits
+	c, spec := &commits{step: st, merged: map[string]bool{}}, st.spec.Commits
 	for position := 1; position <= spec.Count; position++ {
 		c.recipes = append(c.recipes, st.service.Next(spec.Content, spec.BehaviourAt(position)))
 	}
@@ -54,7 +55,7 @@ func (c *commits) act(ctx context.Context) {
 			return
 		}
 		c.mu.Lock()
-		c.merges = append(c.merges, merge)
+		c.merges, c.merged[merge.Commit] = append(c.merges, merge), true
 		c.mu.Unlock()
 	}
 	if err := c.await(ctx); err != nil {
@@ -151,7 +152,7 @@ func (c *commits) rollouts() []testbed.Rollout {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.DeleteFunc(c.service.Rollouts(c.began()), func(r testbed.Rollout) bool {
-		return !slices.ContainsFunc(c.merges, func(m *history.Merge) bool { return m.Commit == r.Release.GetCommit() })
+		return !c.merged[r.Release.GetCommit()]
 	})
 }
 

@@ -113,6 +113,9 @@ func Open(ctx context.Context, c Config) (_ *Bed, err error) {
 }
 
 func (b *Bed) prepare(context.Context) (err error) {
+	if stores := b.Scenario.Fleet.Stores; !slices.ContainsFunc(stores, func(r string) bool { return r != stores[0] }) {
+		return errors.New("no build is ready until stores of two regions have it: add a region to fleet.stores")
+	}
 	if b.lab, err = os.Executable(); err != nil {
 		return err
 	}

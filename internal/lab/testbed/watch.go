@@ -18,7 +18,7 @@ import (
 
 const (
 	// A status stream speaks every second, so one that says nothing for longer is dead.
-	streamSilence = 3 * time.Second
+	streamSilence = 1500 * time.Millisecond
 	rewatchDelay  = 100 * time.Millisecond
 	endingWait    = 30 * time.Second
 	readerTimeout = 5 * time.Second
