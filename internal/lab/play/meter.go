@@ -127,9 +127,13 @@ func (m *meter) awaitAllStaged() (at time.Duration, hosts []string) {
 }
 
 func (m *meter) allHold(hosts []string) bool {
+	leader, err := m.Leader(m.ctx)
+	if err != nil {
+		return false
+	}
 	holds := map[string]bool{}
 	for after := uint32(0); ; {
-		page, err := m.API.ListHosts(m.ctx, &api.ListHostsRequest{Service: m.service.Name, AfterNumber: after, Limit: hostsPage})
+		page, err := leader.Near.ListHosts(m.ctx, &api.ListHostsRequest{Service: m.service.Name, AfterNumber: after, Limit: hostsPage})
 		if err != nil {
 			return false
 		}

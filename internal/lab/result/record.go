@@ -28,7 +28,7 @@ type Record struct {
 	programs  map[string]*history.Program
 	faults    []*span
 	probes    map[client][]history.Event
-	processes []history.Event
+	processes map[client][]history.Event
 	exits     []history.Event
 }
 
@@ -44,7 +44,8 @@ type span struct {
 func NewRecord(events []history.Event) *Record {
 	r := &Record{
 		Begin: events[0].Begin, Began: events[0].At,
-		nodes: map[string]scenario.Node{}, programs: map[string]*history.Program{}, probes: map[client][]history.Event{},
+		nodes: map[string]scenario.Node{}, programs: map[string]*history.Program{},
+		probes: map[client][]history.Event{}, processes: map[client][]history.Event{},
 	}
 	spans := map[int]*span{}
 	for _, e := range events {
@@ -64,7 +65,8 @@ func NewRecord(events []history.Event) *Record {
 			c := client{e.Probe.Host, e.Probe.Service}
 			r.probes[c] = append(r.probes[c], e)
 		case e.Process != nil:
-			r.processes = append(r.processes, e)
+			c := client{e.Process.Host, e.Process.Service}
+			r.processes[c] = append(r.processes[c], e)
 		case e.Exit != nil:
 			r.exits = append(r.exits, e)
 		}
@@ -88,7 +90,7 @@ func (r *Record) Judge(into *Result) {
 		into.Violations = append(into.Violations, fmt.Sprintf("P3: %d requests failed with no excuse, the first on %s at t=%d: %s",
 			into.ProbeFailures, first.Probe.Host, first.At, first.Probe.Error))
 	}
-	for _, e := range r.processes {
+	for _, e := range r.allProcesses() {
 		if p := e.Process; p.What == history.BadPayload && !r.corrupted(p.Host, p.Forked-verifiedBefore, e.At) {
 			into.Violations = append(into.Violations, fmt.Sprintf("P2: %s started %s with a wrong payload: %s", p.Host, p.Program, p.Detail))
 		}
@@ -115,6 +117,13 @@ func (r *Record) Judge(into *Result) {
 
 func compareClients(a, b client) int {
 	return slices.Compare([]string{a.host, a.service}, []string{b.host, b.service})
+}
+
+func (r *Record) allProcesses() (all []history.Event) {
+	for _, c := range slices.SortedFunc(maps.Keys(r.processes), compareClients) {
+		all = append(all, r.processes[c]...)
+	}
+	return all
 }
 
 func (r *Record) corrupted(host string, from, until time.Duration) bool {
@@ -165,11 +174,10 @@ func (r *Record) failed(c client, last *history.Probe, lastGood, now time.Durati
 	if last != nil {
 		switched[last.PID] = true
 	}
-	for _, e := range r.processes {
+	for _, e := range r.processes[c] {
 		switch p := e.Process; {
 		case e.At > now:
 			return false
-		case p.Host != c.host || p.Service != c.service:
 		case p.What == history.Ready && e.At >= lastGood-time.Second:
 			switched[p.PID] = true
 		case (p.What == history.Crashed || p.What == history.Unhealthy) && switched[p.PID] && r.isBad(p):
@@ -187,7 +195,7 @@ func (r *Record) isBad(p *history.Process) bool {
 // Exposed lists the hosts that started a build within a range of time.
 func (r *Record) Exposed(service, build string, from, until time.Duration) []string {
 	hosts := map[string]bool{}
-	for _, e := range r.processes {
+	for _, e := range r.allProcesses() {
 		if p := e.Process; p.What == history.Started && p.Service == service && p.Build == build && from <= e.At && e.At < until {
 			hosts[p.Host] = true
 		}

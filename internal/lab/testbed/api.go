@@ -89,7 +89,7 @@ func (b *Bed) describeLeader(ctx context.Context) (leader *Node, says *api.Descr
 		if !n.Running() {
 			return nil
 		}
-		answer, _ := n.describer.Describe(ctx, &api.DescribeRequest{})
+		answer, _ := n.Near.Describe(ctx, &api.DescribeRequest{})
 		mu.Lock()
 		defer mu.Unlock()
 		if answer.GetIsLeader() && answer.Term > says.GetTerm() {
@@ -120,7 +120,7 @@ func (n *Node) openWindow() error {
 	})
 	n.window = n.API()
 	n.window.Address = l.Addr().String()
-	n.describer = recorded(client.Pinned(n.bed.Admin, n.window), "lab", n.bed.Recorder.Record)
+	n.Near = recorded(client.Pinned(n.bed.Admin, n.window), "lab", n.bed.Recorder.Record)
 	return nil
 }
 

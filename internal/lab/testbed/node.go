@@ -21,9 +21,10 @@ import (
 
 const (
 	restartDelay = time.Second
-	// minHostThreads is the least GOMAXPROCS that an agent is given. Hundreds of agents that each believed they had the
-	// whole computer would run it out of threads.
-	minHostThreads = 4
+	// hostsPerCore is how many hosts may each believe that they have a given core. Hundreds that each believed they had
+	// the whole computer would use up its 32,768 process IDs on threads.
+	hostsPerCore               = 18
+	minHostCores, maxHostCores = 2, 4
 
 	// A node's ports. Those of the services follow.
 	mainPort, innerPort, firstServicePort = 0, 1, 2
@@ -71,14 +72,14 @@ type Node struct {
 	DiskTrouble error
 	// ClockFile is empty without the gear.
 	ClockFile string
+	// Near asks a controller from its own machine. It is for looking, not for orders.
+	Near *client.Client
 
-	bed     *Bed
-	log     *os.File
-	gear    Gear
-	liar    *liar
-	// Controllers only: see openWindow.
-	window *api.Node
-	describer *client.Client
+	bed    *Bed
+	log    *os.File
+	gear   Gear
+	liar   *liar
+	window *api.Node // where Near connects
 
 	mu      sync.Mutex
 	machine *machine.Machine
@@ -164,8 +165,8 @@ func (n *Node) command() (args, env []string) {
 	}
 	if n.Role == scenario.Host {
 		args = append(args, "--rack", n.RackName(), "--bind", n.Loopback.String())
-		share := max(minHostThreads, runtime.NumCPU()/len(b.Nodes(scenario.Host)))
-		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(share, runtime.NumCPU())))
+		share := max(minHostCores, hostsPerCore*runtime.NumCPU()/len(b.Nodes(scenario.Host)))
+		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(share, maxHostCores, runtime.NumCPU())))
 	}
 	if n.ClockFile != "" {
 		env = append(env, clock.OffsetFileEnv+"="+n.ClockFile)
