@@ -11,6 +11,7 @@ const (
 	anchorBytes  = 24 // longer anchors mislead less often, but fewer survive a relink
 	anchorRarity = 6  // one position in 64
 
+	skipStretches   = 4 // after two hits that agree
 	minStretchBytes = 512
 	maxStretches    = 4_000_000 // which bounds an index at 64 MiB
 
@@ -102,13 +103,22 @@ type hit struct {
 	offset int64
 }
 
+func (h hit) agrees(other hit) bool {
+	return other.at != h.at && other.offset-h.offset == int64(other.at-h.at)
+}
+
 // hits appends the anchors of plain, from start to end, that the index knows.
 func (x *Index) hits(found []hit, plain []byte, start, end int) []hit {
 	for at, ok := nextAnchor(plain, start, end); ok; at, ok = nextAnchor(plain, at+1, end) {
 		hash := anchorHash(plain[at:])
 		entry := x.slots[hash&uint64(len(x.slots)-1)].Load()
 		if (entry^hash)&^offsetMask == 0 && entry&offsetMask != common && entry != 0 {
-			found = append(found, hit{at, int64(entry & offsetMask)})
+			h := hit{at, int64(entry & offsetMask)}
+			// While the builds keep in step, more hits would say nothing new.
+			if len(found) > 0 && h.agrees(found[len(found)-1]) {
+				at += skipStretches * x.stretch
+			}
+			found = append(found, h)
 		}
 	}
 	return found

@@ -35,8 +35,7 @@ func chooseWindows(hits []hit, n int, baseSize int64) []span {
 // lone hit is usually a likeness, and not the origin.
 func confirmed(hits []hit) (sure []hit) {
 	for i, h := range hits {
-		agrees := func(other hit) bool { return other.at != h.at && other.offset-h.offset == int64(other.at-h.at) }
-		if slices.ContainsFunc(hits[max(i-witnesses, 0):min(i+witnesses+1, len(hits))], agrees) {
+		if slices.ContainsFunc(hits[max(i-witnesses, 0):min(i+witnesses+1, len(hits))], h.agrees) {
 			sure = append(sure, h)
 		}
 	}

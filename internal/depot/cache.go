@@ -59,6 +59,13 @@ func (p *pieceCache) get(key pieceKey, buf []byte) (piece []byte, known bool) {
 	return piece, true
 }
 
+func (p *pieceCache) knows(key pieceKey) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, known := p.slots[key]
+	return known
+}
+
 func (p *pieceCache) put(key pieceKey, piece []byte) {
 	sum := artifact.Sum(piece)
 	p.mu.Lock()

@@ -31,7 +31,8 @@ type Copy struct {
 	tree     string
 	pieces   pieceCache
 
-	encoding [64]sync.Mutex // by chunk, so that peers who ask at once share one encoding
+	encodingAhead sync.Mutex      // held by the one pass that makes deltas before they are asked for
+	encoding      [256]sync.Mutex // by chunk, so that peers who ask at once share one encoding
 
 	resumed sync.Once
 	syncing sync.Mutex   // one flush at a time; taken before shape

@@ -23,6 +23,7 @@ func newRelinked(t *testing.T) relinked {
 	r.next = program(t, slices.Insert(data, 99, 1, 2, 3)[:len(data)])
 	<-r.store.warm(mustFetch(t, r.store, r.old)).done
 	r.seed = mustFetch(t, r.store, r.next)
+	t.Cleanup(func() { check(t, r.store.Keep(nil)) }) // ends its work in the background
 	return r
 }
 
@@ -72,6 +73,19 @@ func TestDeltasAreMadeByStoresAndForwardedByHosts(t *testing.T) {
 	wantShare(t, "the first host", pull(t, first, r.seed), 0, 0.01)
 	wantShare(t, "its neighbour", pull(t, second, first), 0, 0.01)
 	wantShare(t, "a host without the base", pull(t, newcomer, second), 1, 1)
+}
+
+func TestOneRequestHasTheRestEncoded(t *testing.T) {
+	r := newRelinked(t)
+	_, err := r.seed.Piece(7, r.old.Manifest.ID(), nil)
+	check(t, err)
+	r.seed.encodingAhead.Lock()
+	defer r.seed.encodingAhead.Unlock()
+	for i := range r.next.Manifest.NumChunks() {
+		if !r.seed.pieces.knows(pieceKey{i, r.old.Manifest.ID()}) {
+			t.Errorf("chunk %d was not encoded", i)
+		}
+	}
 }
 
 func TestDamagedBaseOnAHostBlamesNobody(t *testing.T) {
@@ -124,6 +138,7 @@ func TestBaseMayChangeOrGoWhileADeltaIsOnItsWay(t *testing.T) {
 func TestRestartedStoreStillMakesDeltas(t *testing.T) {
 	r := newRelinked(t)
 	store := open(t, r.store.dir, Options{Seed: true})
+	defer store.Keep(nil)
 	seed, _ := store.Get(r.next.Manifest.ID())
 	<-store.warm(store.peek(r.old.Manifest.ID())).done
 	next, _ := r.host(t, true)

@@ -124,9 +124,25 @@ func (c *Copy) delta(i int, base string, buf []byte) []byte {
 	if index == nil {
 		return nil
 	}
-	piece, _ := c.encoded(pieceKey{i, base}, buf, func(plain, spare []byte) []byte {
-		return index.Delta(plain, c.manifest.ChunkOffset(i), spare)
-	})
+	encode := func(i int, buf []byte) []byte {
+		piece, _ := c.encoded(pieceKey{i, base}, buf, func(plain, spare []byte) []byte {
+			return index.Delta(plain, c.manifest.ChunkOffset(i), spare)
+		})
+		return piece
+	}
+	piece := encode(i, buf)
+	// One useful delta means that the rest will be asked for, and a peer's requests are served one by one.
+	if piece != nil && c.encodingAhead.TryLock() {
+		go func() {
+			defer c.encodingAhead.Unlock()
+			_ = c.manifest.EachChunk((c.depot.workers+1)/2, func(i int, buf []byte) error {
+				if c.Has(i) && !c.pieces.knows(pieceKey{i, base}) {
+					encode(i, buf)
+				}
+				return nil
+			})
+		}()
+	}
 	return piece
 }
 
