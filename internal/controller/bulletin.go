@@ -18,7 +18,8 @@ import (
 const (
 	// A status costs time and bytes in proportion to the fleet, so a larger fleet's counts are refreshed less often.
 	// Decisions are shown at once.
-	statusGapPerHost = 2 * time.Microsecond
+	statusGapPerHost = 8 * time.Microsecond
+	minStatusGap     = 20 * time.Millisecond
 	absentGap        = 250 * time.Millisecond
 )
 
@@ -83,11 +84,17 @@ func (b *bulletin) update(state *ledger.State, leader *rollout.Leader, goals []*
 	}
 
 	var changed []*api.ServiceStatus
+	gap := max(minStatusGap, statusGapPerHost*time.Duration(leader.Present().GetCardinality()))
 	for _, svc := range state.Services() {
-		if old := b.statuses[svc.Name()]; leader.MayShow(svc) && old.stale(svc, leader.Mark(svc)) {
-			fresh := &status{item[*api.ServiceStatus]{leader.Status(svc), next}, leader.Mark(svc), svc.ChangedIndex, time.Now()}
-			b.statuses[svc.Name()], news = fresh, true
-			changed = append(changed, fresh.value)
+		old := b.statuses[svc.Name()]
+		if !leader.MayShow(svc) || !old.stale(svc, leader.Mark(svc), gap) {
+			continue
+		}
+		fresh := &status{item[*api.ServiceStatus]{leader.Status(svc), next}, leader.Mark(svc), svc.ChangedIndex, time.Now()}
+		if b.statuses[svc.Name()] = fresh; old != nil && sameButForTime(old.value, fresh.value) {
+			fresh.item = old.item
+		} else {
+			changed, news = append(changed, fresh.value), true
 		}
 	}
 	if len(changed) > 0 {
@@ -103,11 +110,19 @@ func (b *bulletin) update(state *ledger.State, leader *rollout.Leader, goals []*
 	return news
 }
 
-func (s *status) stale(svc *ledger.Service, mark rollout.StatusMark) bool {
+func (s *status) stale(svc *ledger.Service, mark rollout.StatusMark, gap time.Duration) bool {
 	if s == nil || s.changed != svc.ChangedIndex {
 		return true
 	}
-	return s.mark != mark && time.Since(s.at) >= statusGapPerHost*time.Duration(s.value.Counts.Hosts)
+	return s.mark != mark && time.Since(s.at) >= gap
+}
+
+// sameButForTime is true of most services when one host comes or goes.
+func sameButForTime(old, fresh *api.ServiceStatus) bool {
+	at := fresh.At
+	defer func() { fresh.At = at }()
+	fresh.At = old.At
+	return proto.Equal(old, fresh)
 }
 
 // complete reports whether every service has been shown in this term.

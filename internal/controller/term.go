@@ -18,7 +18,8 @@ import (
 const (
 	// serialsPerTerm ties epochs to Raft's terms, which leap after an overruling or a restore.
 	serialsPerTerm = 1000
-	// stepGap keeps a flood of reports from holding the ledger's lock all the time.
+	// A step is followed by a rest of stepGap, and as long again as it took, so that a flood of reports cannot hold the
+	// ledger's lock all the time.
 	stepGap = time.Millisecond
 	// secureRetry follows a failure that did not end the term.
 	secureRetry = 100 * time.Millisecond
@@ -81,8 +82,9 @@ func (t *term) run() {
 	tick := time.NewTicker(rollout.StepEvery)
 	defer tick.Stop()
 	for t.ctx.Err() == nil {
+		began := time.Now()
 		t.takeStep()
-		time.Sleep(stepGap)
+		time.Sleep(min(stepGap+time.Since(began), rollout.StepEvery))
 		select {
 		case <-t.ctx.Done():
 		case <-tick.C:

@@ -1,9 +1,11 @@
 package rollout
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,9 +46,17 @@ type relayView struct {
 }
 
 type tally struct {
-	facts    map[fact]*roaring.Bitmap
+	facts    map[fact]*claimed
 	troubles map[uint32]string
 	flows    []*api.Flow
+}
+
+// claimed is the hosts of which one relay says that a fact holds.
+type claimed struct {
+	encoded []byte
+	hosts   *roaring.Bitmap
+	// heard are those of them that the relay also says are present, as of when that was the set among.
+	heard, among *roaring.Bitmap
 }
 
 type fact struct {
@@ -82,28 +92,35 @@ func (l *Leader) Summary(relay string, s *api.Summary) error {
 		if _, err := l.state.Service(t.Service); err != nil {
 			continue
 		}
-		parsed, err := parseTally(t)
+		old := cmp.Or(view.tallies[t.Service], &tally{})
+		parsed, err := parseTally(t, old)
 		if err != nil {
 			return fmt.Errorf("the tally of %s: %w", t.Service, err)
 		}
 		view.tallies[t.Service] = parsed
-		delete(c.merged, t.Service)
+		maps.DeleteFunc(c.merged[t.Service], func(f fact, _ *roaring.Bitmap) bool { return parsed.facts[f] != old.facts[f] })
 		c.changes[t.Service]++
 	}
 	return nil
 }
 
-func parseTally(t *api.Tally) (*tally, error) {
+// parseTally keeps the sets that have not changed, which in a large fleet is most of the work.
+func parseTally(t *api.Tally, old *tally) (*tally, error) {
 	if len(t.Facts) > maxFactsPerTally || len(t.Flows) > maxFlowsPerTally {
 		return nil, errors.New("it has too many entries")
 	}
-	parsed := &tally{facts: map[fact]*roaring.Bitmap{}, troubles: t.Troubles, flows: t.Flows}
+	parsed := &tally{facts: map[fact]*claimed{}, troubles: t.Troubles, flows: t.Flows}
 	for _, set := range t.Facts {
+		f := fact{set.Fact.GetKind(), set.Fact.GetSubject()}
+		if same := old.facts[f]; same != nil && bytes.Equal(same.encoded, set.Hosts) {
+			parsed.facts[f] = same
+			continue
+		}
 		hosts, err := fleet.DecodeHosts(set.Hosts)
 		if err != nil {
 			return nil, err
 		}
-		parsed.facts[fact{set.Fact.GetKind(), set.Fact.GetSubject()}] = hosts
+		parsed.facts[f] = &claimed{encoded: set.Hosts, hosts: hosts}
 	}
 	return parsed, nil
 }
@@ -116,10 +133,11 @@ func (l *Leader) RelayLost(relay string) {
 }
 
 func (c *census) recount() {
-	c.present = roaring.New()
-	for _, view := range c.relays {
-		c.present.Or(view.present)
+	sets := make([]*roaring.Bitmap, len(c.relays))
+	for i, view := range c.relays {
+		sets[i] = view.present
 	}
+	c.present = roaring.FastOr(sets...)
 	c.heard.Or(c.present)
 	clear(c.merged)
 	c.changes[""]++
@@ -133,23 +151,36 @@ func (c *census) hosts(service string, kind api.Fact_Kind, subject string) *roar
 	if set := c.merged[service][f]; set != nil {
 		return set
 	}
-	set, denied := roaring.New(), roaring.New()
-	for _, view := range c.relays {
-		said := roaring.New()
-		if t := view.tallies[service]; t != nil && t.facts[f] != nil {
-			said = t.facts[f]
-		}
-		set.Or(roaring.And(said, view.present))
-		if kind == api.Fact_KIND_HEALTHY {
-			denied.Or(roaring.AndNot(view.present, said))
-		}
+	sets, presences := make([]*roaring.Bitmap, len(c.relays)), uint64(0)
+	for i, view := range c.relays {
+		sets[i] = view.says(service, f)
+		presences += view.present.GetCardinality()
 	}
-	set.AndNot(denied)
+	set := roaring.FastOr(sets...)
+	if someTwice := presences > c.present.GetCardinality(); someTwice && kind == api.Fact_KIND_HEALTHY {
+		for i, view := range c.relays {
+			sets[i] = roaring.AndNot(view.present, sets[i])
+		}
+		set.AndNot(roaring.FastOr(sets...))
+	}
 	if c.merged[service] == nil {
 		c.merged[service] = map[fact]*roaring.Bitmap{}
 	}
 	c.merged[service][f] = set
 	return set
+}
+
+// says returns the hosts that the relay hears, and of which it says that a fact holds.
+func (v *relayView) says(service string, f fact) *roaring.Bitmap {
+	t := v.tallies[service]
+	if t == nil || t.facts[f] == nil {
+		return roaring.New()
+	}
+	set := t.facts[f]
+	if set.among != v.present {
+		set.heard, set.among = roaring.And(set.hosts, v.present), v.present
+	}
+	return set.heard
 }
 
 // trouble returns a host's own account of what is wrong, if it has given one.

@@ -20,11 +20,8 @@ type directory struct {
 	absent  *roaring.Bitmap
 	stores  []*api.Node
 
-	shape     uint64 // rises when a layout may have changed
-	unplanned bool   // some host may lack its neighbourhood
+	unplanned bool // some neighbourhood may have changed
 }
-
-func (d *directory) reshape() { d.shape, d.unplanned = d.shape+1, true }
 
 func (d *directory) update(nodes []*api.Node) error {
 	for _, n := range nodes {
@@ -36,7 +33,7 @@ func (d *directory) update(nodes []*api.Node) error {
 		}
 		if old := d.hosts[n.Number]; old == nil || old.Version < n.Version {
 			d.hosts[n.Number], d.version = n, max(d.version, n.Version)
-			d.reshape()
+			d.unplanned = true
 		}
 	}
 	return nil
@@ -59,7 +56,7 @@ func (d *directory) setStores(servers []*api.Node) {
 	})
 	if !slices.EqualFunc(stores, d.stores, func(a, b *api.Node) bool { return proto.Equal(a, b) }) {
 		d.stores = stores
-		d.reshape()
+		d.unplanned = true
 	}
 }
 
@@ -69,7 +66,6 @@ func (r *Relay) DirectoryVersion() uint64 { return r.fleet.version }
 // A Survey is a copy of what neighbourhoods depend on. Laying out a large fleet takes too long to hold up goals and
 // permits for, so a Planner does it from the copy, on the side.
 type Survey struct {
-	shape  uint64
 	hosts  []*api.Node
 	absent *roaring.Bitmap
 	stores []*api.Node
@@ -108,7 +104,7 @@ func (r *Relay) Survey() *Survey {
 		}
 	}
 	// A host that is connected here is not absent, whatever the leader last heard.
-	survey := &Survey{shape: d.shape, hosts: slices.Clone(d.hosts), absent: roaring.AndNot(d.absent, r.connected), stores: d.stores}
+	survey := &Survey{hosts: slices.Clone(d.hosts), absent: roaring.AndNot(d.absent, r.connected), stores: d.stores}
 	for _, s := range r.services {
 		if len(local[s]) > 0 {
 			survey.swarms = append(survey.swarms, surveyedSwarm{s.goal, local[s]})
@@ -127,16 +123,17 @@ func (r *Relay) Place(placements []Placement) {
 	}
 }
 
-// A Planner turns one relay's surveys into placements. It remembers layouts, so that a host that merely connects costs
-// little. The zero value is ready, and may be used while the Relay is.
+// A Planner turns one relay's surveys into placements. It remembers its work, and redoes only that which a change
+// touches. The zero value is ready, and may be used while the Relay is.
 type Planner struct {
-	last  *Survey
+	last  Survey
 	plans map[string]plan
 }
 
 type plan struct {
-	hosts  []*api.Node
-	layout *swarm.Layout
+	selector         *api.Selector
+	selected, placed *roaring.Bitmap // with and without the absent
+	layout           *swarm.Layout
 }
 
 // Plan returns the neighbourhoods that differ from what their hosts have. The survey may be nil.
@@ -145,10 +142,10 @@ func (p *Planner) Plan(survey *Survey) []Placement {
 		return nil
 	}
 	var changed []Placement
-	plans := map[string]plan{}
+	plans, news := map[string]plan{}, p.news(survey)
 	for _, s := range survey.swarms {
 		before := p.plans[s.goal.Service]
-		now := p.revise(before, survey, s.goal)
+		now := p.revise(before, survey, s.goal, news)
 		plans[s.goal.Service] = now
 		for _, placed := range s.local {
 			if now.layout == before.layout && placed.id != (placeID{}) {
@@ -164,25 +161,42 @@ func (p *Planner) Plan(survey *Survey) []Placement {
 			}
 		}
 	}
-	p.last, p.plans = survey, plans
+	p.last, p.plans = *survey, plans
 	return changed
 }
 
-// revise returns the old plan if it still holds.
-func (p *Planner) revise(old plan, survey *Survey, goal *api.Goal) plan {
-	if old.layout != nil && survey.shape == p.last.shape && survey.absent.Equals(p.last.absent) {
-		return old
-	}
-	var hosts []*api.Node
-	for _, n := range survey.hosts {
-		if n != nil && !n.Retired && fleet.Member(goal, n) && !survey.absent.Contains(n.Number) {
-			hosts = append(hosts, n)
+// news returns the hosts whose entries have changed since the last survey.
+func (p *Planner) news(survey *Survey) *roaring.Bitmap {
+	news := roaring.New()
+	for i, n := range survey.hosts {
+		if i >= len(p.last.hosts) || n != p.last.hosts[i] {
+			news.AddInt(i)
 		}
 	}
-	if old.layout != nil && slices.Equal(hosts, old.hosts) && slices.Equal(survey.stores, p.last.stores) {
-		return old
+	return news
+}
+
+// revise returns a plan with the old layout if that still holds.
+func (p *Planner) revise(old plan, survey *Survey, goal *api.Goal, news *roaring.Bitmap) plan {
+	if old.layout == nil || !proto.Equal(goal.Hosts, old.selector) {
+		old, news = plan{selected: roaring.New()}, roaring.Flip(roaring.New(), 0, uint64(len(survey.hosts)))
 	}
-	return plan{hosts, swarm.NewLayout(goal.Service, hosts, survey.stores)}
+	next := plan{selector: goal.Hosts, selected: roaring.AndNot(old.selected, news), layout: old.layout}
+	for number := range roaring.Values(news) {
+		if n := survey.hosts[number]; n != nil && !n.Retired && fleet.Member(goal, n) {
+			next.selected.Add(number)
+		}
+	}
+	next.placed = roaring.AndNot(next.selected, survey.absent)
+	if old.layout != nil && next.placed.Equals(old.placed) && !next.placed.Intersects(news) && slices.Equal(survey.stores, p.last.stores) {
+		return next
+	}
+	var hosts []*api.Node
+	for number := range roaring.Values(next.placed) {
+		hosts = append(hosts, survey.hosts[number])
+	}
+	next.layout = swarm.NewLayout(goal.Service, hosts, survey.stores)
+	return next
 }
 
 func idOf(n *api.Neighbourhood) placeID {

@@ -132,8 +132,6 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 			r.wake(h)
 		}
 	}
-	if reselect {
-		r.fleet.reshape()
-	}
+	r.fleet.unplanned = r.fleet.unplanned || reselect
 	return nil
 }

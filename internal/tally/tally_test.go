@@ -428,3 +428,27 @@ func FuzzFromHost(f *testing.F) {
 		b.want("left over", b.services[0].sum, newSum())
 	})
 }
+
+// What a relay of the reference fleet pays, on the side, when one host of 120,000 falls silent.
+func BenchmarkPlan(b *testing.B) {
+	r := newBench(b)
+	first := &api.FromLeader{Goals: []*api.Signed{goal("web", 1)}}
+	for team := range 49 {
+		selector := &api.Selector{Labels: map[string]*api.Values{"team": {AnyOf: []string{fmt.Sprint(team)}}}}
+		first.Goals = append(first.Goals, sign(&api.Goal{Service: fmt.Sprint(team), Epoch: 1, Hosts: selector}))
+	}
+	for i := range uint32(120_000) {
+		n := node(i+1, fmt.Sprint(i/40%9))
+		n.Rack, n.Labels = fmt.Sprint(i/40), map[string]string{"team": fmt.Sprint(i / 40 % 49)}
+		if first.Directory = append(first.Directory, n); n.Region == "0" && i%3 == 0 {
+			r.Join(n)
+		}
+	}
+	l := r.lead(1)
+	r.must(r.FromLeader(0, l, first))
+	r.Place(r.planner.Plan(r.Survey()))
+	for silent := uint32(100); b.Loop(); silent += 360 {
+		r.must(r.FromLeader(0, l, &api.FromLeader{AbsentHosts: fleet.EncodeHosts(roaring.BitmapOf(silent))}))
+		r.Place(r.planner.Plan(r.Survey()))
+	}
+}

@@ -63,6 +63,7 @@ type host struct {
 type Enrolment struct {
 	Token string
 	Hosts []int
+	Fleet int
 }
 
 // Enrol has each host make a key, enrol, and start at once.
@@ -70,6 +71,7 @@ func (c *Crowd) Enrol(e Enrolment, _ *struct{}) error {
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(enrolling)
+	c.diary.fleet = e.Fleet
 	for _, i := range e.Hosts {
 		group.Go(func() error {
 			id, err := client.Enrol(ctx, "", e.Token, hostNode(i))
@@ -115,30 +117,31 @@ func (c *Crowd) each(hosts []int, do func(*host)) error {
 }
 
 // Times returns the wall times, in milliseconds, at which hosts took a step.
-func (c *Crowd) Times(s struct {
-	Rollout string
-	Stage   int
-}, times *[]int64) error {
+func (c *Crowd) Times(s step, times *[]int64) error {
 	c.diary.mu.Lock()
 	defer c.diary.mu.Unlock()
 	*times = c.diary.times[s]
 	return nil
 }
 
-// A step is something that a host does in a rollout. A stage above zero is taking the goal of the wave of that size.
+// A step is something that a host does in a rollout.
 type step = struct {
 	Rollout string
 	Stage   int
 }
 
+// The stages are taking the goal of each wave, then that of the success, and apart from those, switching.
 const (
-	lastWave = -1 - iota // taking the goal of the last wave
-	ended                // taking the goal in which the rollout's release is the stable one
+	firstWave = 1 + iota
+	secondWave
+	lastWave
+	ended
 	switched
 )
 
 // A diary records when a crowd's hosts took each step.
 type diary struct {
+	fleet int      // how many hosts there are in all
 	steps sync.Map // by the signature of a goal
 
 	mu    sync.Mutex
@@ -165,7 +168,9 @@ func (d *diary) stepOf(signed *api.Signed) step {
 	if goal.Candidate == nil {
 		s = step{goal.Stable.GetRollout(), ended}
 	} else if wave, err := fleet.DecodeHosts(goal.WaveHosts); err == nil && !goal.LastWave {
-		s.Stage = int(wave.GetCardinality())
+		if s.Stage = firstWave; float64(wave.GetCardinality()) >= float64(d.fleet)*waves[1]/100 {
+			s.Stage = secondWave
+		}
 	}
 	d.steps.Store(string(signed.GetSignature()), s)
 	return s

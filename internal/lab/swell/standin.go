@@ -93,9 +93,13 @@ func (d *disk) Save(service string, m *api.HostMemory) error {
 	before := d.memories[service]
 	d.memories[service] = m
 	d.mu.Unlock()
-	was := d.diary.stepOf(before.GetGoal())
-	if step := d.diary.stepOf(m.Goal); step != was {
-		d.diary.note(step)
+	// A host may skip a goal that has been overtaken, and has then taken both.
+	was, is := d.diary.stepOf(before.GetGoal()), d.diary.stepOf(m.Goal)
+	if was.Rollout != is.Rollout {
+		was.Stage = 0
+	}
+	for stage := was.Stage + 1; stage <= is.Stage; stage++ {
+		d.diary.note(step{is.Rollout, stage})
 	}
 	return nil
 }

@@ -24,6 +24,8 @@ const (
 	doomedDeadline = 20 * time.Second
 )
 
+var waves = []float64{1, 10, 100}
+
 // A trial is the story of one run.
 type trial struct {
 	*world
@@ -53,7 +55,7 @@ func (t *trial) enrol(ctx context.Context, p *Phase) error {
 	}
 	began := time.Now()
 	err = t.tellCrowds(ctx, "Enrol", func(crowd int) (any, any) {
-		e := Enrolment{Token: token}
+		e := Enrolment{Token: token, Fleet: t.Hosts}
 		for i := crowd; i < t.Hosts; i += len(t.crowds) {
 			e.Hosts = append(e.Hosts, i)
 		}
@@ -121,11 +123,7 @@ func (t *trial) timeRollout(ctx context.Context, p *Phase) error {
 	}
 	last := r.Waves[len(r.Waves)-1]
 	for i, wave := range r.Waves {
-		stage := int(wave.Size)
-		if wave == last {
-			stage = lastWave
-		}
-		p.note(fmt.Sprint("seconds for the goal of wave ", i+1, " to reach 99.5% of hosts"), seconds(wave.Opened.WallUnixMs, took(stage)), 1)
+		p.note(fmt.Sprint("seconds for the goal of wave ", i+1, " to reach 99.5% of hosts"), seconds(wave.Opened.WallUnixMs, took(firstWave+i)), 1)
 	}
 	p.note("seconds for the goal of the success to do so", seconds(r.Ending.Ended.WallUnixMs, took(ended)), 1)
 	p.note("seconds from opening the last wave until 99.5% have switched", seconds(last.Opened.WallUnixMs, took(switched)), 0)
@@ -246,7 +244,7 @@ func (t *trial) disturb(ctx context.Context, p *Phase, target float64, wave int,
 func (t *trial) apply(ctx context.Context, name string, deadline time.Duration) error {
 	s := &api.Service{
 		Name: name, Run: &api.Run{Command: []string{"./server"}, Listen: ":8080"},
-		Policy: &api.Policy{WavesPercent: []float64{1, 10, 100}, BakeMs: bake.Milliseconds(), DeadlineMs: deadline.Milliseconds()},
+		Policy: &api.Policy{WavesPercent: waves, BakeMs: bake.Milliseconds(), DeadlineMs: deadline.Milliseconds()},
 	}
 	if name != mainService {
 		s.Hosts = &api.Selector{Labels: map[string]*api.Values{"team": {AnyOf: []string{name}}}}

@@ -211,7 +211,7 @@ func (w *world) startCrowds() error {
 	for i := range (w.Hosts + maxCrowd - 1) / maxCrowd {
 		p := &process{name: fmt.Sprint("crowd", i), argv: []string{self}}
 		p.logFile = w.newLog(p.name)
-		p.env = []string{crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), fmt.Sprint("GOMAXPROCS=", serverCores)}
+		p.env = []string{crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), fmt.Sprint("GOMAXPROCS=", serverCores), "GOGC=200"}
 		var ends pipes
 		err := p.start(func(cmd *exec.Cmd) {
 			ends.WriteCloser, _ = cmd.StdinPipe()
