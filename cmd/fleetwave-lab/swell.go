@@ -27,6 +27,7 @@ func swellCommand() *cobra.Command {
 	flags.IntVar(&config.Hosts, "hosts", 12_000, "how many hosts; 120,000 take about 32 cores and 40 GB")
 	flags.IntVar(&config.Watchers, "watchers", 2000, "how many people watch")
 	flags.DurationVar(&config.RoundTrip, "round-trip", 80*time.Millisecond, "the delay between regions")
+	flags.DurationVar(&config.Bake, "bake", 2*time.Second, "the bake after each of the three waves")
 	flags.StringSliceVar(&config.Phases, "phases", nil, "run only these of "+strings.Join(swell.AllPhases, ","))
 	flags.StringVar(&config.Fleetwave, "fleetwave", filepath.Join(filepath.Dir(self), "fleetwave"), "the `BINARY` to test")
 	flags.StringVar(&config.Logs, "out", filepath.Join("out", "swell"), "the `DIR` for result.json and the logs")

@@ -29,6 +29,8 @@ const (
 	strandedPatience = 2 * time.Second
 	// How long a host stays away from its own relay. It doubles while that one stays broken.
 	firstExile, maxExile = 15 * time.Second, 5 * time.Minute
+	// The controllers get about a thousand calls a second from 120,000 hosts that can reach no relay.
+	rosterGapPerHost, maxRosterGap = 20 * time.Millisecond, 10 * time.Minute
 	// overlap keeps the old relay's count of the host until the new one's has reached the leader.
 	overlap = 500 * time.Millisecond
 )
@@ -44,6 +46,7 @@ type link struct {
 
 	dialling context.CancelFunc // nil unless it is
 	dialAt   time.Duration
+	rosterAt time.Duration // when the controllers may next be asked for other relays
 	// shunned are the relays that have failed, the latest last. They are tried after all others.
 	shunned                 []string
 	failures, moves, exiles int
@@ -99,8 +102,10 @@ func (c *control) dial(relays []*api.Node, byChoice bool) {
 	l := &c.link
 	ctx, cancel := context.WithCancel(c.ctx)
 	l.dialling = cancel
-	// Every host of a region may be in this position at once, so the controllers are asked less and less often.
-	askForRoster := !byChoice && (len(relays) == 0 || l.failures > 0) && (l.failures < 8 || l.failures%8 == 0)
+	askForRoster := !byChoice && (len(relays) == 0 || l.failures > 0) && clock.Boot() >= l.rosterAt
+	if askForRoster {
+		c.putOffRoster()
+	}
 	go func() {
 		defer cancel()
 		conn, err := dialFirst(ctx, c.Identity, relays)
@@ -111,6 +116,13 @@ func (c *control) dial(relays []*api.Node, byChoice bool) {
 			conn.Close()
 		}
 	}()
+}
+
+// putOffRoster keeps the whole fleet from calling the controllers when it loses its relays. A host's number is the
+// fleet's size when it enrolled, so in a small fleet nobody waits for long.
+func (c *control) putOffRoster() {
+	spread := min(time.Duration(c.Identity.Node().Number)*rosterGapPerHost, maxRosterGap)
+	c.link.rosterAt = clock.Boot() + rand.N(time.Second+spread)
 }
 
 func (c *control) dialled(conn *wire.Conn, err error, byChoice bool) {
@@ -189,6 +201,7 @@ func (c *control) drop(cause error) {
 	c.Log.Warn("lost the relay", "relay", l.conn.Peer().Name, "error", cause)
 	l.shun(l.conn.Peer().Name)
 	l.pause()
+	c.putOffRoster()
 	c.hangUp()
 	if l.dialling != nil {
 		l.dialling() // it was for a better relay, and now any will do

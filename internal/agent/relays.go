@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/http/httptrace"
 	"slices"
 	"time"
 
@@ -18,7 +19,10 @@ import (
 
 const (
 	// dialStagger is how long one relay has to answer before the next is tried as well.
-	dialStagger   = 700 * time.Millisecond
+	dialStagger = 700 * time.Millisecond
+	// busyStagger takes its place once the relay's machine has taken the connection. Hosts arrive in thousands, and if
+	// each began a second handshake whenever the first was slow, all would get slower.
+	busyStagger   = 3 * time.Second
 	dialTimeout   = 5 * time.Second
 	rosterTimeout = 2 * time.Second
 )
@@ -48,8 +52,15 @@ func dialFirst(ctx context.Context, id *identity.Identity, relays []*api.Node) (
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	won, failed := make(chan *wire.Conn), make(chan error, len(relays))
+	stagger := time.NewTimer(dialStagger)
+	defer stagger.Stop()
+	taken := &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
+		if err == nil {
+			stagger.Reset(busyStagger)
+		}
+	}}
 	attempt := func(relay *api.Node) {
-		limited, cancel := context.WithTimeout(ctx, dialTimeout)
+		limited, cancel := context.WithTimeout(httptrace.WithClientTrace(ctx, taken), dialTimeout)
 		defer cancel()
 		conn, err := wire.Dial(limited, id, relay, wire.HostLink)
 		if err != nil {
@@ -65,17 +76,17 @@ func dialFirst(ctx context.Context, id *identity.Identity, relays []*api.Node) (
 
 	var firstErr error
 	for tried, failures := 0, 0; failures < len(relays); {
-		var stagger <-chan time.Time
 		if tried < len(relays) {
+			stagger.Reset(dialStagger)
 			go attempt(relays[tried])
-			tried, stagger = tried+1, time.After(dialStagger)
+			tried++
 		}
 		select {
 		case conn := <-won:
 			return conn, nil
 		case err := <-failed:
 			failures, firstErr = failures+1, cmp.Or(firstErr, err)
-		case <-stagger:
+		case <-stagger.C:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

@@ -31,7 +31,7 @@ const (
 // Config describes a run.
 type Config struct {
 	Hosts, Watchers int
-	RoundTrip       time.Duration
+	RoundTrip, Bake time.Duration
 	// Phases are those of AllPhases to run once the fleet is up. None means all.
 	Phases []string
 	// Fleetwave is the product's binary, Dir an empty folder for keys and data, and Logs a folder for logs.

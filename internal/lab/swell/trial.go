@@ -18,11 +18,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/publish"
 )
 
-const (
-	bake = 2 * time.Second
-	// doomedDeadline is for the rollout that cannot succeed. It leaves ample time to do so wrongly.
-	doomedDeadline = 20 * time.Second
-)
+// doomedSlack is how much longer than an undisturbed rollout the one that must not succeed is given to do so wrongly.
+const doomedSlack = 15 * time.Second
 
 var waves = []float64{1, 10, 100}
 
@@ -128,7 +125,7 @@ func (t *trial) timeRollout(ctx context.Context, p *Phase) error {
 	p.note("seconds for the goal of the success to do so", seconds(r.Ending.Ended.WallUnixMs, took(ended)), 1)
 	p.note("seconds from opening the last wave until 99.5% have switched", seconds(last.Opened.WallUnixMs, took(switched)), 0)
 	p.note("seconds more for their reports to reach the leader", seconds(took(switched), last.Reached.WallUnixMs), 1)
-	p.note("seconds to gather the proofs", seconds(last.Reached.WallUnixMs+bake.Milliseconds(), r.Ending.Decided.WallUnixMs), 0)
+	p.note("seconds to gather the proofs", seconds(last.Reached.WallUnixMs+t.Bake.Milliseconds(), r.Ending.Decided.WallUnixMs), 0)
 	return err
 }
 
@@ -166,11 +163,13 @@ func (t *trial) missing(ctx context.Context, p *Phase) error {
 	if err := t.power(ctx, "Stop", off[spare:]); err != nil {
 		return err
 	}
-	if err := t.apply(ctx, mainService, doomedDeadline); err != nil {
+	if err := t.apply(ctx, mainService, t.undisturbed+doomedSlack); err != nil {
 		return err
 	}
 	r, err = t.rollOut(ctx, mainService, func(r *api.Rollout) error {
 		// Otherwise the rollback could be for slowness, and would show nothing.
+		ctx, cancel := context.WithTimeout(ctx, fleet.TimeAllowed(r.Policy)-2*t.Bake)
+		defer cancel()
 		return t.awaitStatus(ctx, "all the other hosts to be healthy in time", func(s *api.ServiceStatus) bool {
 			return s.Build == r.Release.Build && int(s.Counts.GetHealthy()) == t.Hosts-len(off)
 		})
@@ -199,14 +198,14 @@ func (t *trial) killLeader(ctx context.Context, p *Phase) error {
 	if err != nil {
 		return err
 	}
-	if err := t.disturb(ctx, p, 5, 2, bake-100*time.Millisecond, func() error { kill(leader); return nil }); err != nil {
+	if err := t.disturb(ctx, p, 5, 2, t.Bake-100*time.Millisecond, func() error { kill(leader); return nil }); err != nil {
 		return err
 	}
 	return start(leader)
 }
 
 func (t *trial) killRelay(ctx context.Context, p *Phase) error {
-	if err := t.disturb(ctx, p, 0, 3, bake-100*time.Millisecond, func() error { kill(t.relays[0]); return nil }); err != nil {
+	if err := t.disturb(ctx, p, 0, 3, t.Bake-100*time.Millisecond, func() error { kill(t.relays[0]); return nil }); err != nil {
 		return err
 	}
 	return start(t.relays[0])
@@ -214,7 +213,7 @@ func (t *trial) killRelay(ctx context.Context, p *Phase) error {
 
 // killAllRelays makes every host reconnect at once, to relays that know nothing, when all have just switched.
 func (t *trial) killAllRelays(ctx context.Context, p *Phase) error {
-	return t.disturb(ctx, p, 0, 3, bake/2, func() error { kill(t.relays...); return start(t.relays...) })
+	return t.disturb(ctx, p, 0, 3, t.Bake/2, func() error { kill(t.relays...); return start(t.relays...) })
 }
 
 // disturb brings a fault about some way into a wave's bake. The rollout must still succeed, and every host follow.
@@ -244,7 +243,7 @@ func (t *trial) disturb(ctx context.Context, p *Phase, target float64, wave int,
 func (t *trial) apply(ctx context.Context, name string, deadline time.Duration) error {
 	s := &api.Service{
 		Name: name, Run: &api.Run{Command: []string{"./server"}, Listen: ":8080"},
-		Policy: &api.Policy{WavesPercent: waves, BakeMs: bake.Milliseconds(), DeadlineMs: deadline.Milliseconds()},
+		Policy: &api.Policy{WavesPercent: waves, BakeMs: t.Bake.Milliseconds(), DeadlineMs: deadline.Milliseconds()},
 	}
 	if name != mainService {
 		s.Hosts = &api.Selector{Labels: map[string]*api.Values{"team": {AnyOf: []string{name}}}}

@@ -295,7 +295,7 @@ func until(ctx context.Context, what string, done func() bool) error {
 			return fmt.Errorf("waited %v for %s", patience, what)
 		}
 		if !sleep(ctx, 100*time.Millisecond) {
-			return ctx.Err()
+			return fmt.Errorf("waiting for %s: %w", what, ctx.Err())
 		}
 	}
 	return nil
