@@ -1135,8 +1135,10 @@ type Policy struct {
 	BakeMs             int64     `protobuf:"varint,2,opt,name=bake_ms,json=bakeMs,proto3" json:"bake_ms,omitempty"`
 	DeadlineMs         int64     `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	RollbackDeadlineMs int64     `protobuf:"varint,4,opt,name=rollback_deadline_ms,json=rollbackDeadlineMs,proto3" json:"rollback_deadline_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Made during each bake, and once more after it.
+	Comparisons   []*Comparison `protobuf:"bytes,5,rep,name=comparisons,proto3" json:"comparisons,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -1197,6 +1199,126 @@ func (x *Policy) GetRollbackDeadlineMs() int64 {
 	return 0
 }
 
+func (x *Policy) GetComparisons() []*Comparison {
+	if x != nil {
+		return x.Comparisons
+	}
+	return nil
+}
+
+// A test of the hosts on the new build against those on the old: a Prometheus query, or a command.
+type Comparison struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The query is run for the new hosts and for the old, with $build, $hosts and $window filled in. Lower is better.
+	Prometheus string `protobuf:"bytes,2,opt,name=prometheus,proto3" json:"prometheus,omitempty"`
+	Query      string `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	// The new value is bad if it is above max, or above max_ratio times the old value plus tolerance.
+	Max       *float64 `protobuf:"fixed64,4,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	MaxRatio  *float64 `protobuf:"fixed64,5,opt,name=max_ratio,json=maxRatio,proto3,oneof" json:"max_ratio,omitempty"`
+	Tolerance float64  `protobuf:"fixed64,6,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
+	// Run by the leading controller. It exits with 0 for good and 1 for bad; anything else is missing data.
+	Command    []string `protobuf:"bytes,7,rep,name=command,proto3" json:"command,omitempty"`
+	IntervalMs int64    `protobuf:"varint,8,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	// Without this, a wave waits for missing data until the deadline. Either way it does not count against the build.
+	PassIfMissing bool `protobuf:"varint,9,opt,name=pass_if_missing,json=passIfMissing,proto3" json:"pass_if_missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Comparison) Reset() {
+	*x = Comparison{}
+	mi := &file_fleet_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Comparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Comparison) ProtoMessage() {}
+
+func (x *Comparison) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
+func (*Comparison) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Comparison) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Comparison) GetPrometheus() string {
+	if x != nil {
+		return x.Prometheus
+	}
+	return ""
+}
+
+func (x *Comparison) GetQuery() string {
+	if x != nil {
+		return x.Query
+	}
+	return ""
+}
+
+func (x *Comparison) GetMax() float64 {
+	if x != nil && x.Max != nil {
+		return *x.Max
+	}
+	return 0
+}
+
+func (x *Comparison) GetMaxRatio() float64 {
+	if x != nil && x.MaxRatio != nil {
+		return *x.MaxRatio
+	}
+	return 0
+}
+
+func (x *Comparison) GetTolerance() float64 {
+	if x != nil {
+		return x.Tolerance
+	}
+	return 0
+}
+
+func (x *Comparison) GetCommand() []string {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *Comparison) GetIntervalMs() int64 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
+func (x *Comparison) GetPassIfMissing() bool {
+	if x != nil {
+		return x.PassIfMissing
+	}
+	return false
+}
+
 type Build struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Id           string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1213,7 +1335,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1347,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1360,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{13}
+	return file_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Build) GetId() string {
@@ -1307,7 +1429,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1441,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1454,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14}
+	return file_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Release) GetId() string {
@@ -1390,7 +1512,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1524,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1537,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15}
+	return file_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Stage) GetBuild() string {
@@ -1465,7 +1587,7 @@ type Goal struct {
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1599,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1612,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16}
+	return file_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Goal) GetService() string {
@@ -1601,7 +1723,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1735,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1748,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rollout) GetId() string {
@@ -1756,14 +1878,16 @@ type Wave struct {
 	// When enough hosts were healthy, and the bake began.
 	Reached *Stamp `protobuf:"bytes,3,opt,name=reached,proto3" json:"reached,omitempty"`
 	// The operator who cut the bake short.
-	PromotedBy    string `protobuf:"bytes,4,opt,name=promoted_by,json=promotedBy,proto3" json:"promoted_by,omitempty"`
+	PromotedBy string `protobuf:"bytes,4,opt,name=promoted_by,json=promotedBy,proto3" json:"promoted_by,omitempty"`
+	// What the comparisons found at the end of the bake.
+	Findings      []string `protobuf:"bytes,5,rep,name=findings,proto3" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1899,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1912,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -1819,6 +1943,13 @@ func (x *Wave) GetPromotedBy() string {
 	return ""
 }
 
+func (x *Wave) GetFindings() []string {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
 type Ending struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=fleetwave.v1.Outcome" json:"outcome,omitempty"`
@@ -1836,7 +1967,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1979,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1992,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -1923,7 +2054,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2066,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2079,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MissingHost) GetName() string {
@@ -1977,7 +2108,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2120,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2133,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -2063,7 +2194,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2206,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2219,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Commit) GetId() string {
@@ -2289,13 +2420,31 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.fleetwave.v1.ValuesR\x05value:\x028\x01\"\x1f\n" +
 	"\x06Values\x12\x15\n" +
-	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\x99\x01\n" +
+	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xd5\x01\n" +
 	"\x06Policy\x12#\n" +
 	"\rwaves_percent\x18\x01 \x03(\x01R\fwavesPercent\x12\x17\n" +
 	"\abake_ms\x18\x02 \x01(\x03R\x06bakeMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x03 \x01(\x03R\n" +
 	"deadlineMs\x120\n" +
-	"\x14rollback_deadline_ms\x18\x04 \x01(\x03R\x12rollbackDeadlineMs\"\xed\x01\n" +
+	"\x14rollback_deadline_ms\x18\x04 \x01(\x03R\x12rollbackDeadlineMs\x12:\n" +
+	"\vcomparisons\x18\x05 \x03(\v2\x18.fleetwave.v1.ComparisonR\vcomparisons\"\xa6\x02\n" +
+	"\n" +
+	"Comparison\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"prometheus\x18\x02 \x01(\tR\n" +
+	"prometheus\x12\x14\n" +
+	"\x05query\x18\x03 \x01(\tR\x05query\x12\x15\n" +
+	"\x03max\x18\x04 \x01(\x01H\x00R\x03max\x88\x01\x01\x12 \n" +
+	"\tmax_ratio\x18\x05 \x01(\x01H\x01R\bmaxRatio\x88\x01\x01\x12\x1c\n" +
+	"\ttolerance\x18\x06 \x01(\x01R\ttolerance\x12\x18\n" +
+	"\acommand\x18\a \x03(\tR\acommand\x12\x1f\n" +
+	"\vinterval_ms\x18\b \x01(\x03R\n" +
+	"intervalMs\x12&\n" +
+	"\x0fpass_if_missing\x18\t \x01(\bR\rpassIfMissingB\x06\n" +
+	"\x04_maxB\f\n" +
+	"\n" +
+	"_max_ratio\"\xed\x01\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -2356,13 +2505,14 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfrom_seq\x18\x0e \x01(\x04R\afromSeq\x12\x15\n" +
 	"\x06to_seq\x18\x0f \x01(\x04R\x05toSeq\x12%\n" +
 	"\x0echosen_because\x18\x10 \x01(\tR\rchosenBecause\x12\x17\n" +
-	"\alost_ms\x18\x1e \x01(\x03R\x06lostMs\"\x97\x01\n" +
+	"\alost_ms\x18\x1e \x01(\x03R\x06lostMs\"\xb3\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +
 	"\areached\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\areached\x12\x1f\n" +
 	"\vpromoted_by\x18\x04 \x01(\tR\n" +
-	"promotedBy\"\xb0\x02\n" +
+	"promotedBy\x12\x1a\n" +
+	"\bfindings\x18\x05 \x03(\tR\bfindings\"\xb0\x02\n" +
 	"\x06Ending\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.fleetwave.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -2437,7 +2587,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),           // 0: fleetwave.v1.Role
 	(Outcome)(0),        // 1: fleetwave.v1.Outcome
@@ -2456,23 +2606,24 @@ var file_fleet_proto_goTypes = []any{
 	(*Selector)(nil),    // 14: fleetwave.v1.Selector
 	(*Values)(nil),      // 15: fleetwave.v1.Values
 	(*Policy)(nil),      // 16: fleetwave.v1.Policy
-	(*Build)(nil),       // 17: fleetwave.v1.Build
-	(*Release)(nil),     // 18: fleetwave.v1.Release
-	(*Stage)(nil),       // 19: fleetwave.v1.Stage
-	(*Goal)(nil),        // 20: fleetwave.v1.Goal
-	(*Rollout)(nil),     // 21: fleetwave.v1.Rollout
-	(*Wave)(nil),        // 22: fleetwave.v1.Wave
-	(*Ending)(nil),      // 23: fleetwave.v1.Ending
-	(*MissingHost)(nil), // 24: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),  // 25: fleetwave.v1.Withdrawal
-	(*Commit)(nil),      // 26: fleetwave.v1.Commit
-	nil,                 // 27: fleetwave.v1.Node.LabelsEntry
-	nil,                 // 28: fleetwave.v1.Run.EnvEntry
-	nil,                 // 29: fleetwave.v1.Selector.LabelsEntry
+	(*Comparison)(nil),  // 17: fleetwave.v1.Comparison
+	(*Build)(nil),       // 18: fleetwave.v1.Build
+	(*Release)(nil),     // 19: fleetwave.v1.Release
+	(*Stage)(nil),       // 20: fleetwave.v1.Stage
+	(*Goal)(nil),        // 21: fleetwave.v1.Goal
+	(*Rollout)(nil),     // 22: fleetwave.v1.Rollout
+	(*Wave)(nil),        // 23: fleetwave.v1.Wave
+	(*Ending)(nil),      // 24: fleetwave.v1.Ending
+	(*MissingHost)(nil), // 25: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),  // 26: fleetwave.v1.Withdrawal
+	(*Commit)(nil),      // 27: fleetwave.v1.Commit
+	nil,                 // 28: fleetwave.v1.Node.LabelsEntry
+	nil,                 // 29: fleetwave.v1.Run.EnvEntry
+	nil,                 // 30: fleetwave.v1.Selector.LabelsEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	27, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	28, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	6,  // 2: fleetwave.v1.Roster.servers:type_name -> fleetwave.v1.Node
 	8,  // 3: fleetwave.v1.Roster.limits:type_name -> fleetwave.v1.Limits
 	9,  // 4: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
@@ -2480,43 +2631,44 @@ var file_fleet_proto_depIdxs = []int32{
 	12, // 6: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
 	14, // 7: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
 	16, // 8: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	28, // 9: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	29, // 9: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
 	3,  // 10: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
 	13, // 11: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	29, // 12: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	5,  // 13: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	5,  // 14: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	12, // 15: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	14, // 16: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	18, // 17: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	18, // 18: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	18, // 19: fleetwave.v1.Goal.candidate:type_name -> fleetwave.v1.Release
-	19, // 20: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	18, // 21: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	18, // 22: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	16, // 23: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	5,  // 24: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	22, // 25: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	23, // 26: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	25, // 27: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	5,  // 28: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	5,  // 29: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 30: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 31: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	5,  // 32: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	5,  // 33: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	24, // 34: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	5,  // 35: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	5,  // 36: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	5,  // 37: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	5,  // 38: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	5,  // 39: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	15, // 40: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	30, // 12: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	17, // 13: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	5,  // 14: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	5,  // 15: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	12, // 16: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	14, // 17: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	19, // 18: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	19, // 19: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	19, // 20: fleetwave.v1.Goal.candidate:type_name -> fleetwave.v1.Release
+	20, // 21: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	19, // 22: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	19, // 23: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	16, // 24: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	5,  // 25: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	23, // 26: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	24, // 27: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	26, // 28: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	5,  // 29: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	5,  // 30: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 31: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 32: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	5,  // 33: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	5,  // 34: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	25, // 35: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	5,  // 36: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	5,  // 37: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	5,  // 38: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	5,  // 39: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	5,  // 40: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	15, // 41: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -2524,13 +2676,14 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
+	file_fleet_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

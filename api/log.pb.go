@@ -879,10 +879,12 @@ func (x *Pick) GetAt() *Stamp {
 
 // Opens the next wave, or adds hosts to the open one.
 type OpenWave struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rollout       string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	Wave          uint32                 `protobuf:"varint,2,opt,name=wave,proto3" json:"wave,omitempty"`
-	AddHosts      []byte                 `protobuf:"bytes,3,opt,name=add_hosts,json=addHosts,proto3" json:"add_hosts,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Rollout  string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Wave     uint32                 `protobuf:"varint,2,opt,name=wave,proto3" json:"wave,omitempty"`
+	AddHosts []byte                 `protobuf:"bytes,3,opt,name=add_hosts,json=addHosts,proto3" json:"add_hosts,omitempty"`
+	// About the wave before.
+	Findings      []string `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +936,13 @@ func (x *OpenWave) GetWave() uint32 {
 func (x *OpenWave) GetAddHosts() []byte {
 	if x != nil {
 		return x.AddHosts
+	}
+	return nil
+}
+
+func (x *OpenWave) GetFindings() []string {
+	if x != nil {
+		return x.Findings
 	}
 	return nil
 }
@@ -996,6 +1005,7 @@ type Succeed struct {
 	// The hosts whose proofs the leader checked, and what it knows of the others.
 	ProvenHosts   []byte            `protobuf:"bytes,2,opt,name=proven_hosts,json=provenHosts,proto3" json:"proven_hosts,omitempty"`
 	Reasons       map[uint32]string `protobuf:"bytes,3,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Findings      []string          `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1057,13 @@ func (x *Succeed) GetProvenHosts() []byte {
 func (x *Succeed) GetReasons() map[uint32]string {
 	if x != nil {
 		return x.Reasons
+	}
+	return nil
+}
+
+func (x *Succeed) GetFindings() []string {
+	if x != nil {
+		return x.Findings
 	}
 	return nil
 }
@@ -1635,18 +1652,20 @@ const file_log_proto_rawDesc = "" +
 	"\x04Pick\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\abecause\x18\x02 \x01(\tR\abecause\x12#\n" +
-	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\"U\n" +
+	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\"q\n" +
 	"\bOpenWave\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x12\n" +
 	"\x04wave\x18\x02 \x01(\rR\x04wave\x12\x1b\n" +
-	"\tadd_hosts\x18\x03 \x01(\fR\baddHosts\"9\n" +
+	"\tadd_hosts\x18\x03 \x01(\fR\baddHosts\x12\x1a\n" +
+	"\bfindings\x18\x04 \x03(\tR\bfindings\"9\n" +
 	"\tReachWave\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x12\n" +
-	"\x04wave\x18\x02 \x01(\rR\x04wave\"\xc0\x01\n" +
+	"\x04wave\x18\x02 \x01(\rR\x04wave\"\xdc\x01\n" +
 	"\aSucceed\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12!\n" +
 	"\fproven_hosts\x18\x02 \x01(\fR\vprovenHosts\x12<\n" +
-	"\areasons\x18\x03 \x03(\v2\".fleetwave.v1.Succeed.ReasonsEntryR\areasons\x1a:\n" +
+	"\areasons\x18\x03 \x03(\v2\".fleetwave.v1.Succeed.ReasonsEntryR\areasons\x12\x1a\n" +
+	"\bfindings\x18\x04 \x03(\tR\bfindings\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"c\n" +

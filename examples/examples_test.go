@@ -3,17 +3,15 @@ package examples
 
 import (
 	"bytes"
-	"log/slog"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/dev"
+	"github.com/fleetwave/fleetwave/internal/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
 )
 
@@ -31,38 +29,34 @@ var examples = []struct {
 
 func TestNoRequestFailsThroughARolloutAndARollback(t *testing.T) {
 	os.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin") // t.Setenv does not allow parallel tests
-	need(t, "wrk")
-	fleet := startFleet(t)
-	fleetwave := func(t *testing.T, args ...string) {
-		t.Helper()
-		run(t, fleet.Program, append(args, "--identity", fleet.Admin())...)
-	}
+	devtest.Need(t, "wrk")
+	fleet := devtest.Start(t)
 	host := fleet.Of(api.Role_ROLE_HOST)[0]
 	ip, _, _ := net.SplitHostPort(host.Address)
 
 	for _, e := range examples {
 		t.Run(e.name, func(t *testing.T) {
 			t.Parallel()
-			need(t, e.needs)
+			devtest.Need(t, e.needs)
 			build, address := t.TempDir(), net.JoinHostPort(ip, e.port)
 			if e.build == "" {
-				run(t, "go", "build", "-o", build, "./"+e.name)
+				devtest.Run(t, "go", "build", "-o", build, "./"+e.name)
 			} else if err := os.CopyFS(build, os.DirFS(e.build)); err != nil {
 				t.Fatal(err)
 			}
-			fleetwave(t, "apply", e.name+"/service.yaml")
-			fleetwave(t, "ship", build, "--service", e.name)
+			fleet.Do(t, "apply", e.name+"/service.yaml")
+			fleet.Do(t, "ship", build, "--service", e.name)
 			first := keepertest.Get(address, "/")
 
 			stopLoad := startWrk(t, address, e.connections)
 			if err := os.WriteFile(filepath.Join(build, e.page), []byte("the second version"), 0o644); err != nil {
 				t.Fatal(err)
 			}
-			fleetwave(t, "ship", build, "--service", e.name)
+			fleet.Do(t, "ship", build, "--service", e.name)
 			if second := keepertest.Get(address, "/"); second == first {
 				t.Errorf("both versions answer %q", first)
 			}
-			fleetwave(t, "rollback", e.name)
+			fleet.Do(t, "rollback", e.name)
 			keepertest.Eventually(t, "the first version is back", func() bool { return keepertest.Get(address, "/") == first })
 			// The load goes on until the withdrawn program has been drained and stopped.
 			keepertest.Eventually(t, "two programs have stopped", func() bool {
@@ -72,45 +66,6 @@ func TestNoRequestFailsThroughARolloutAndARollback(t *testing.T) {
 			stopLoad()
 		})
 	}
-}
-
-func need(t *testing.T, program string) {
-	if _, err := exec.LookPath(program); err != nil {
-		t.Skipf("%s is not installed", program)
-	}
-}
-
-func run(t *testing.T, program string, args ...string) {
-	t.Helper()
-	if output, err := exec.Command(program, args...).CombinedOutput(); err != nil {
-		t.Fatalf("%s %s: %v\n%s", program, strings.Join(args, " "), err, output)
-	}
-}
-
-func startFleet(t *testing.T) *dev.Fleet {
-	// Started by root, nginx serves as nobody, who cannot enter a folder of t.TempDir's.
-	dir, err := os.MkdirTemp("", "examples")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { os.RemoveAll(dir) })
-	if err := os.Chmod(dir, 0o755); err != nil {
-		t.Fatal(err)
-	}
-	program := filepath.Join(dir, "fleetwave")
-	run(t, "go", "build", "-o", program, "../cmd/fleetwave")
-	fleet, err := dev.Start(t.Context(), dev.Config{
-		Dir: filepath.Join(dir, "fleet"), Program: program, HostsPerRegion: 1, Log: slog.New(slog.DiscardHandler),
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		if err := fleet.Stop(); err != nil {
-			t.Error(err)
-		}
-	})
-	return fleet
 }
 
 var (

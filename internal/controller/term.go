@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/compare"
 	"github.com/fleetwave/fleetwave/internal/consensus"
 	"github.com/fleetwave/fleetwave/internal/ledger"
 	"github.com/fleetwave/fleetwave/internal/rollout"
@@ -114,6 +115,9 @@ func (t *term) takeStep() {
 			}
 		})
 	}
+	for _, inquiry := range effects.Inquiries {
+		t.work.Go(func() { t.compare(inquiry) })
+	}
 	if !t.leader.Begun() {
 		return
 	}
@@ -123,6 +127,14 @@ func (t *term) takeStep() {
 			wake(l.wake)
 		}
 	}
+}
+
+func (t *term) compare(inquiry *rollout.Inquiry) {
+	finding := compare.Run(t.ctx, inquiry)
+	t.machine.Lock()
+	defer t.machine.Unlock()
+	t.leader.Found(inquiry, finding)
+	wake(t.step)
 }
 
 // commit puts a proposal in the log. It gives up only with the term, because the permits that are being held back for

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -17,8 +18,9 @@ const (
 	MaxDeadline         = 45 * time.Minute
 	MaxRollbackDeadline = 10 * time.Minute
 
-	minDeadline = 10 * time.Second
-	maxWaves    = 20
+	minDeadline    = 10 * time.Second
+	maxWaves       = 20
+	maxComparisons = 16
 )
 
 var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._@-]{0,127}$`)
@@ -67,6 +69,9 @@ func FillDefaults(s *api.Service) {
 	orDefault(&s.Policy, &api.Policy{})
 	if len(s.Policy.WavesPercent) == 0 {
 		s.Policy.WavesPercent = []float64{100}
+	}
+	for _, c := range s.Policy.Comparisons {
+		orDefault(&c.IntervalMs, min(max(s.Policy.BakeMs/4, 1000), 30_000))
 	}
 	orDefault(&s.Policy.DeadlineMs, MaxDeadline.Milliseconds())
 	orDefault(&s.Policy.RollbackDeadlineMs, MaxRollbackDeadline.Milliseconds())
@@ -124,6 +129,20 @@ func CheckService(s *api.Service) error {
 	need(p.GetBakeMs() >= 0 && p.GetBakeMs() <= MaxDeadline.Milliseconds(), "rollout.bake must be between 0 and %v", MaxDeadline)
 	bakes := Millis(p.GetBakeMs()) * time.Duration(len(p.GetWavesPercent()))
 	need(bakes < TimeAllowed(p), "the bakes take %v, but a rollout is given up after %v: shorten rollout.bake or raise rollout.deadline", bakes, TimeAllowed(p))
+
+	need(len(p.GetComparisons()) <= maxComparisons, "rollout.compare may have %d entries at most", maxComparisons)
+	for _, c := range p.GetComparisons() {
+		problems = append(problems, CheckName("rollout.compare.name", c.Name))
+		need(c.IntervalMs > 0, "rollout.compare.interval must be positive")
+		if len(c.Command) > 0 {
+			need(c.Prometheus+c.Query == "" && c.Max == nil && c.MaxRatio == nil, "rollout.compare.command of %s decides by its exit status: leave out prometheus, query and the limits", c.Name)
+			continue
+		}
+		server, err := url.Parse(c.Prometheus)
+		need(err == nil && (server.Scheme == "http" || server.Scheme == "https"), "rollout.compare.prometheus of %s must be the server's URL, unless there is a command", c.Name)
+		need(strings.Contains(c.Query, "$build") || strings.Contains(c.Query, "$hosts"), "rollout.compare.query of %s must use $build or $hosts, to tell the new from the old", c.Name)
+		need(c.Max != nil || c.MaxRatio != nil, "rollout.compare.max or max_ratio is missing from %s: say which values are bad", c.Name)
+	}
 
 	return errors.Join(problems...)
 }

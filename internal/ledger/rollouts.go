@@ -167,13 +167,14 @@ func (s *State) mayAdvance(svc *Service, id string) (*api.Rollout, error) {
 }
 
 // finishBake checks that the open wave has baked. With no bake to time, the leader need not have logged its start.
-func (s *State) finishBake(r *api.Rollout) error {
+func (s *State) finishBake(r *api.Rollout, findings []string) error {
 	if wave := OpenWave(r); wave.Reached == nil && r.Policy.BakeMs == 0 {
 		wave.Reached = s.data.Now
 	}
 	if at, reached := BakedAt(r); !reached || s.now() < at {
 		return reject(Conflict, "wave %d of rollout %s has not baked", len(r.Waves), r.Id)
 	}
+	OpenWave(r).Findings = findings
 	return nil
 }
 
@@ -192,7 +193,7 @@ func (s *State) openWave(svc *Service, open *api.OpenWave) error {
 		return reject(Conflict, "wave %d of rollout %s is not the next", wave+1, r.Id)
 	case wave == len(r.Waves):
 		if wave > 0 {
-			err = s.finishBake(r)
+			err = s.finishBake(r, open.Findings)
 		} else if svc.Build(r.Release.Build).GetReady() == nil {
 			err = reject(Conflict, "build %s is not in stores of two regions", fleet.Short(r.Release.Build))
 		}
@@ -236,7 +237,7 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 	if !InLastWave(r) || healthy < Needed(r) {
 		return reject(Conflict, "rollout %s has %d hosts proven healthy in wave %d, and needs %d in the last", r.Id, healthy, len(r.Waves), Needed(r))
 	}
-	if err := s.finishBake(r); err != nil {
+	if err := s.finishBake(r, success.Findings); err != nil {
 		return err
 	}
 

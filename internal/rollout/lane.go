@@ -82,6 +82,7 @@ func names(goal *api.Goal, release string) bool {
 type decision struct {
 	command   *api.Command
 	challenge *api.Challenge
+	inquiries []*Inquiry
 	wait      wait
 }
 

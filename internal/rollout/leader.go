@@ -58,6 +58,8 @@ type Effects struct {
 	// Goals are to be signed and sent to every relay.
 	Goals      []*api.Goal
 	Challenges []*api.Challenge
+	// Inquiries are comparisons to make. Answer each with Found.
+	Inquiries []*Inquiry
 }
 
 // Config is what a Leader needs besides the ledger.
@@ -146,6 +148,7 @@ func (l *Leader) stepService(out *Effects, svc *ledger.Service, lane *lane) {
 	if next.challenge != nil {
 		out.Challenges = append(out.Challenges, next.challenge)
 	}
+	out.Inquiries = append(out.Inquiries, next.inquiries...)
 
 	var p *Proposal
 	switch {

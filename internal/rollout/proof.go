@@ -41,7 +41,7 @@ func (l *Leader) prove(v view) decision {
 	enough, allAnswered := count(proven) >= ledger.Needed(v.Rollout), roaring.AndNot(v.healthy, call.answered).IsEmpty()
 	switch {
 	case enough && (allAnswered || age >= rollCallGrace):
-		success := &api.Succeed{Rollout: v.Id, ProvenHosts: fleet.EncodeHosts(proven), Reasons: map[uint32]string{}}
+		success := &api.Succeed{Rollout: v.Id, ProvenHosts: fleet.EncodeHosts(proven), Reasons: map[uint32]string{}, Findings: v.findings()}
 		for host := range roaring.Values(roaring.AndNot(v.counted, proven)) {
 			success.Reasons[host] = l.whyNotHealthy(v, host)
 		}

@@ -34,7 +34,8 @@ type rig struct {
 	// unsecurable is a bare majority that reaches no store.
 	unsecurable bool
 	// lie changes what the relay says.
-	lie func(*api.Tally)
+	lie     func(*api.Tally)
+	compare func(*rollout.Inquiry) rollout.Finding
 }
 
 type host struct {
@@ -118,6 +119,9 @@ func (r *rig) step() {
 	}
 	for _, challenge := range effects.Challenges {
 		r.answer(challenge)
+	}
+	for _, inquiry := range effects.Inquiries {
+		r.leader.Found(inquiry, r.compare(inquiry))
 	}
 	for _, h := range r.hosts {
 		r.follow(h)

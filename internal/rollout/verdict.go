@@ -31,6 +31,12 @@ func (l *Leader) judge(v view) string {
 			gaveUp, fleet.MayBeMissing(int(v.HostCount)), l.example(v, v.gaveUp))
 	}
 
+	for i, r := range v.readings {
+		if r.badInARow >= badReadings {
+			return fmt.Sprintf("the comparison %s failed %d times in a row in wave %d: %s", v.Policy.Comparisons[i].Name, r.badInARow, len(v.Waves), r.last.Saw)
+		}
+	}
+
 	silent, others := v.silent(), roaring.AndNot(v.counted, v.started)
 	othersHeard := 10*int(others.AndCardinality(v.present)) >= 9*count(others) && !others.IsEmpty()
 	if count(silent) < deadlyHosts || 2*count(silent) <= count(v.started) || !othersHeard {

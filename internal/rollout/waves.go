@@ -35,11 +35,15 @@ type progress struct {
 	nextStaged   uint64
 	mostHealthy  int
 	lastProgress time.Duration
+	readings     []reading
 	rollCall     *rollCall
 }
 
 func newProgress(r *api.Rollout) *progress {
-	return &progress{rollout: r.Id, started: roaring.New(), faltered: roaring.New(), gaveUp: roaring.New()}
+	return &progress{
+		rollout: r.Id, started: roaring.New(), faltered: roaring.New(), gaveUp: roaring.New(),
+		readings: make([]reading, len(r.Policy.Comparisons)),
+	}
 }
 
 // A view is a running rollout as it looks at one moment. Every set holds only hosts that count.
@@ -107,6 +111,7 @@ func (l *Leader) advance(svc *ledger.Service, r *api.Rollout, lane *lane) decisi
 	}
 
 	d := l.nextMove(v)
+	d.inquiries = l.inquire(v)
 	if d.wait.what != "" && d.wait.ends == 0 {
 		d.wait.ends = ledger.GiveUpAt(r)
 	}
@@ -160,10 +165,13 @@ func (l *Leader) bake(v view) (d decision, baked bool) {
 
 	ends, reached := ledger.BakedAt(v.Rollout)
 	switch {
-	case !reached && v.Policy.BakeMs > 0:
+	case !reached && (v.Policy.BakeMs > 0 || len(v.readings) > 0):
 		return decision{command: &api.Command{Kind: &api.Command_ReachWave{ReachWave: &api.ReachWave{Rollout: v.Id, Wave: uint32(wave)}}}}, false
 	case l.time() < ends:
 		return decision{wait: waitf("%s to bake", name).until(ends)}, false
+	}
+	if awaited := l.awaitedComparison(v, ends); awaited != "" {
+		return decision{wait: waitf("the comparison %s after %s", awaited, name)}, false
 	}
 	return decision{}, true
 }
@@ -225,7 +233,7 @@ func (l *Leader) everyRegionHolds(v view) bool {
 func (v view) openWave(wave int, hosts *roaring.Bitmap) *api.Command {
 	v.mostHealthy, v.lastProgress = 0, 0
 	return &api.Command{Kind: &api.Command_OpenWave{OpenWave: &api.OpenWave{
-		Rollout: v.Id, Wave: uint32(wave), AddHosts: fleet.EncodeHosts(hosts),
+		Rollout: v.Id, Wave: uint32(wave), AddHosts: fleet.EncodeHosts(hosts), Findings: v.findings(),
 	}}}
 }
 

@@ -133,6 +133,27 @@ func rolloutFields(p *api.Policy) fields {
 		"bake":              func(v value) { p.BakeMs = v.millis(0) },
 		"deadline":          positiveMillis(&p.DeadlineMs),
 		"rollback_deadline": positiveMillis(&p.RollbackDeadlineMs),
+		"compare": func(v value) {
+			for _, item := range v.items() {
+				c := &api.Comparison{}
+				item.fields(comparisonFields(c))
+				p.Comparisons = append(p.Comparisons, c)
+			}
+		},
+	}
+}
+
+func comparisonFields(c *api.Comparison) fields {
+	return fields{
+		"name":       text(&c.Name),
+		"prometheus": text(&c.Prometheus),
+		"query":      text(&c.Query),
+		"max":        func(v value) { c.Max = new(v.number()) },
+		"max_ratio":  func(v value) { c.MaxRatio = new(v.number()) },
+		"tolerance":  func(v value) { c.Tolerance = v.number() },
+		"command":    command(&c.Command),
+		"interval":   positiveMillis(&c.IntervalMs),
+		"if_missing": func(v value) { c.PassIfMissing = v.oneOf("wait", "pass") == "pass" },
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -190,6 +191,14 @@ func (v value) count() uint32 {
 		v.complain("is %q, and must be a whole number from 1 up", v.text())
 	}
 	return uint32(n)
+}
+
+func (v value) number() float64 {
+	n, err := strconv.ParseFloat(v.text(), 64)
+	if err != nil || math.IsNaN(n) {
+		v.complain("is %q, and must be a number", v.text())
+	}
+	return n
 }
 
 func (v value) percent() float64 {

@@ -1,0 +1,33 @@
+// Package compare makes the comparisons that a service file asks for: it puts a query to Prometheus, or runs a command,
+// and says whether the hosts on the new build are worse off than those on the old. Whatever keeps it from knowing is
+// missing data, and never a bad result.
+package compare
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/rollout"
+)
+
+const (
+	timeout     = 30 * time.Second
+	maxSawBytes = 300
+)
+
+// Run answers an inquiry.
+func Run(ctx context.Context, q *rollout.Inquiry) rollout.Finding {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if len(q.Command) > 0 {
+		return runCommand(ctx, q)
+	}
+	return askPrometheus(ctx, q)
+}
+
+func found(result rollout.Result, format string, args ...any) rollout.Finding {
+	saw := fmt.Sprintf(format, args...)
+	return rollout.Finding{Result: result, Saw: strings.ToValidUTF8(saw[:min(len(saw), maxSawBytes)], "")}
+}
