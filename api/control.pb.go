@@ -143,6 +143,61 @@ func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{26, 0}
 }
 
+type ChangeControllerRequest_Action int32
+
+const (
+	ChangeControllerRequest_ACTION_UNSPECIFIED ChangeControllerRequest_Action = 0
+	// Its credentials are made from another controller's, so that the fleet's key never travels.
+	ChangeControllerRequest_ACTION_ADD ChangeControllerRequest_Action = 1
+	// Waits a few seconds for it to catch up, and is safe to repeat until it has.
+	ChangeControllerRequest_ACTION_PROMOTE ChangeControllerRequest_Action = 2
+	// Refused unless a majority of the rest is up. Its name cannot be used again.
+	ChangeControllerRequest_ACTION_REMOVE ChangeControllerRequest_Action = 3
+)
+
+// Enum value maps for ChangeControllerRequest_Action.
+var (
+	ChangeControllerRequest_Action_name = map[int32]string{
+		0: "ACTION_UNSPECIFIED",
+		1: "ACTION_ADD",
+		2: "ACTION_PROMOTE",
+		3: "ACTION_REMOVE",
+	}
+	ChangeControllerRequest_Action_value = map[string]int32{
+		"ACTION_UNSPECIFIED": 0,
+		"ACTION_ADD":         1,
+		"ACTION_PROMOTE":     2,
+		"ACTION_REMOVE":      3,
+	}
+)
+
+func (x ChangeControllerRequest_Action) Enum() *ChangeControllerRequest_Action {
+	p := new(ChangeControllerRequest_Action)
+	*p = x
+	return p
+}
+
+func (x ChangeControllerRequest_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChangeControllerRequest_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_control_proto_enumTypes[2].Descriptor()
+}
+
+func (ChangeControllerRequest_Action) Type() protoreflect.EnumType {
+	return &file_control_proto_enumTypes[2]
+}
+
+func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
+func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{36, 0}
+}
+
 type Done struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2156,6 +2211,10 @@ type DescribeResponse struct {
 	Linked           []string `protobuf:"bytes,9,rep,name=linked,proto3" json:"linked,omitempty"`
 	HostCount        uint32   `protobuf:"varint,10,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	PresentHostCount uint32   `protobuf:"varint,11,opt,name=present_host_count,json=presentHostCount,proto3" json:"present_host_count,omitempty"`
+	// The controllers that have a vote, as far as this one knows.
+	Voters []string `protobuf:"bytes,20,rep,name=voters,proto3" json:"voters,omitempty"`
+	// Why this leader cannot show its decisions. Empty if it can.
+	UnsecuredBecause string `protobuf:"bytes,21,opt,name=unsecured_because,json=unsecuredBecause,proto3" json:"unsecured_because,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2267,6 +2326,20 @@ func (x *DescribeResponse) GetPresentHostCount() uint32 {
 	return 0
 }
 
+func (x *DescribeResponse) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetUnsecuredBecause() string {
+	if x != nil {
+		return x.UnsecuredBecause
+	}
+	return ""
+}
+
 type OverruleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -2311,6 +2384,201 @@ func (x *OverruleRequest) GetReason() string {
 	return ""
 }
 
+type ChangeControllerRequest struct {
+	state  protoimpl.MessageState         `protogen:"open.v1"`
+	Key    string                         `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Action ChangeControllerRequest_Action `protobuf:"varint,2,opt,name=action,proto3,enum=fleetwave.v1.ChangeControllerRequest_Action" json:"action,omitempty"`
+	// All that its certificate says to add it, and otherwise only its name.
+	Controller    *Node `protobuf:"bytes,3,opt,name=controller,proto3" json:"controller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeControllerRequest) Reset() {
+	*x = ChangeControllerRequest{}
+	mi := &file_control_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeControllerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeControllerRequest) ProtoMessage() {}
+
+func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
+func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ChangeControllerRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ChangeControllerRequest) GetAction() ChangeControllerRequest_Action {
+	if x != nil {
+		return x.Action
+	}
+	return ChangeControllerRequest_ACTION_UNSPECIFIED
+}
+
+func (x *ChangeControllerRequest) GetController() *Node {
+	if x != nil {
+		return x.Controller
+	}
+	return nil
+}
+
+type BackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_control_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{37}
+}
+
+type BackupPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// In the first part of a restore.
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupPart) Reset() {
+	*x = BackupPart{}
+	mi := &file_control_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupPart) ProtoMessage() {}
+
+func (x *BackupPart) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
+func (*BackupPart) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *BackupPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *BackupPart) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type RestoreResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The controllers that answered, and so make up the new cluster.
+	Voters        []string `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreResponse) Reset() {
+	*x = RestoreResponse{}
+	mi := &file_control_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreResponse) ProtoMessage() {}
+
+func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
+func (*RestoreResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *RestoreResponse) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 type RecordRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2322,7 +2590,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2602,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2615,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -2382,7 +2650,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2662,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2675,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -2437,7 +2705,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2717,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2730,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -2512,7 +2780,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2792,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2805,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -2660,7 +2928,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2940,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2953,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -2749,7 +3017,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +3029,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +3042,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -2815,7 +3083,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +3095,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +3108,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -2875,7 +3143,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3155,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3168,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Flow) GetBuild() string {
@@ -2963,7 +3231,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3243,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3256,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -3015,7 +3283,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3295,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3308,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -3063,7 +3331,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3343,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3356,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -3120,7 +3388,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3400,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3413,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 type ObserveCommitsRequest struct {
@@ -3163,7 +3431,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3443,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3456,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -3234,7 +3502,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3514,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3527,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 type ClaimCommitResponse struct {
@@ -3273,7 +3541,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3553,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3566,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -3325,7 +3593,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3605,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3618,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -3377,7 +3645,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3657,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3670,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -3426,7 +3694,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3706,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3719,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -3643,7 +3911,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\"\x11\n" +
-	"\x0fDescribeRequest\"\xf2\x02\n" +
+	"\x0fDescribeRequest\"\xb7\x03\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
@@ -3658,9 +3926,30 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"host_count\x18\n" +
 	" \x01(\rR\thostCount\x12,\n" +
-	"\x12present_host_count\x18\v \x01(\rR\x10presentHostCount\")\n" +
+	"\x12present_host_count\x18\v \x01(\rR\x10presentHostCount\x12\x16\n" +
+	"\x06voters\x18\x14 \x03(\tR\x06voters\x12+\n" +
+	"\x11unsecured_because\x18\x15 \x01(\tR\x10unsecuredBecause\")\n" +
 	"\x0fOverruleRequest\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reason\"E\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xfe\x01\n" +
+	"\x17ChangeControllerRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12D\n" +
+	"\x06action\x18\x02 \x01(\x0e2,.fleetwave.v1.ChangeControllerRequest.ActionR\x06action\x122\n" +
+	"\n" +
+	"controller\x18\x03 \x01(\v2\x12.fleetwave.v1.NodeR\n" +
+	"controller\"W\n" +
+	"\x06Action\x12\x16\n" +
+	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"ACTION_ADD\x10\x01\x12\x12\n" +
+	"\x0eACTION_PROMOTE\x10\x02\x12\x11\n" +
+	"\rACTION_REMOVE\x10\x03\"\x0f\n" +
+	"\rBackupRequest\"8\n" +
+	"\n" +
+	"BackupPart\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\")\n" +
+	"\x0fRestoreResponse\x12\x16\n" +
+	"\x06voters\x18\x01 \x03(\tR\x06voters\"E\n" +
 	"\rRecordRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
@@ -3749,7 +4038,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x17\n" +
-	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs2\x95\r\n" +
+	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs2\xed\x0e\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -3773,9 +4062,12 @@ const file_control_proto_rawDesc = "" +
 	"ChangeNode\x12\x1f.fleetwave.v1.ChangeNodeRequest\x1a\x12.fleetwave.v1.Node\x12R\n" +
 	"\vCreateToken\x12 .fleetwave.v1.CreateTokenRequest\x1a!.fleetwave.v1.CreateTokenResponse\x12?\n" +
 	"\tSetLimits\x12\x1e.fleetwave.v1.SetLimitsRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
-	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12I\n" +
+	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12M\n" +
+	"\x10ChangeController\x12%.fleetwave.v1.ChangeControllerRequest\x1a\x12.fleetwave.v1.Done\x12A\n" +
+	"\x06Backup\x12\x1b.fleetwave.v1.BackupRequest\x1a\x18.fleetwave.v1.BackupPart0\x01\x12I\n" +
 	"\bDescribe\x12\x1d.fleetwave.v1.DescribeRequest\x1a\x1e.fleetwave.v1.DescribeResponse\x12=\n" +
-	"\bOverrule\x12\x1d.fleetwave.v1.OverruleRequest\x1a\x12.fleetwave.v1.Done\x129\n" +
+	"\bOverrule\x12\x1d.fleetwave.v1.OverruleRequest\x1a\x12.fleetwave.v1.Done\x12D\n" +
+	"\aRestore\x12\x18.fleetwave.v1.BackupPart\x1a\x1d.fleetwave.v1.RestoreResponse(\x01\x129\n" +
 	"\x06Record\x12\x1b.fleetwave.v1.RecordRequest\x1a\x12.fleetwave.v1.Done2\x9c\x01\n" +
 	"\x06Status\x12F\n" +
 	"\tGetStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse\x12J\n" +
@@ -3803,182 +4095,195 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_control_proto_goTypes = []any{
-	(SteerRequest_Action)(0),      // 0: fleetwave.v1.SteerRequest.Action
-	(ChangeNodeRequest_Action)(0), // 1: fleetwave.v1.ChangeNodeRequest.Action
-	(*Done)(nil),                  // 2: fleetwave.v1.Done
-	(*ApplyServiceRequest)(nil),   // 3: fleetwave.v1.ApplyServiceRequest
-	(*ApplyServiceResponse)(nil),  // 4: fleetwave.v1.ApplyServiceResponse
-	(*ServiceOrder)(nil),          // 5: fleetwave.v1.ServiceOrder
-	(*GetServiceRequest)(nil),     // 6: fleetwave.v1.GetServiceRequest
-	(*GetServiceResponse)(nil),    // 7: fleetwave.v1.GetServiceResponse
-	(*ListServicesRequest)(nil),   // 8: fleetwave.v1.ListServicesRequest
-	(*ListServicesResponse)(nil),  // 9: fleetwave.v1.ListServicesResponse
-	(*RegisterBuildRequest)(nil),  // 10: fleetwave.v1.RegisterBuildRequest
-	(*RegisterBuildResponse)(nil), // 11: fleetwave.v1.RegisterBuildResponse
-	(*Seal)(nil),                  // 12: fleetwave.v1.Seal
-	(*GetBuildRequest)(nil),       // 13: fleetwave.v1.GetBuildRequest
-	(*StartRolloutRequest)(nil),   // 14: fleetwave.v1.StartRolloutRequest
-	(*GetRolloutRequest)(nil),     // 15: fleetwave.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),   // 16: fleetwave.v1.ListRolloutsRequest
-	(*ListRolloutsResponse)(nil),  // 17: fleetwave.v1.ListRolloutsResponse
-	(*RollbackRequest)(nil),       // 18: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),          // 19: fleetwave.v1.SteerRequest
-	(*GetCommitRequest)(nil),      // 20: fleetwave.v1.GetCommitRequest
-	(*GetCommitResponse)(nil),     // 21: fleetwave.v1.GetCommitResponse
-	(*ListCommitsRequest)(nil),    // 22: fleetwave.v1.ListCommitsRequest
-	(*ListCommitsResponse)(nil),   // 23: fleetwave.v1.ListCommitsResponse
-	(*ListHostsRequest)(nil),      // 24: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),     // 25: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),            // 26: fleetwave.v1.HostStatus
-	(*HostService)(nil),           // 27: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),     // 28: fleetwave.v1.ChangeNodeRequest
-	(*CreateTokenRequest)(nil),    // 29: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 30: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),      // 31: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),      // 32: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),     // 33: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),           // 34: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),       // 35: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),      // 36: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),       // 37: fleetwave.v1.OverruleRequest
-	(*RecordRequest)(nil),         // 38: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),         // 39: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),        // 40: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),         // 41: fleetwave.v1.ServiceStatus
-	(*Counts)(nil),                // 42: fleetwave.v1.Counts
-	(*RegionStatus)(nil),          // 43: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),            // 44: fleetwave.v1.RackStatus
-	(*Flow)(nil),                  // 45: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),          // 46: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),          // 47: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),           // 48: fleetwave.v1.Credentials
-	(*GetRosterRequest)(nil),      // 49: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil), // 50: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),    // 51: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),   // 52: fleetwave.v1.ClaimCommitResponse
-	(*ExtendClaimRequest)(nil),    // 53: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),   // 54: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),   // 55: fleetwave.v1.FinishCommitRequest
-	(*Service)(nil),               // 56: fleetwave.v1.Service
-	(*Goal)(nil),                  // 57: fleetwave.v1.Goal
-	(*Signed)(nil),                // 58: fleetwave.v1.Signed
-	(*Node)(nil),                  // 59: fleetwave.v1.Node
-	(*Rollout)(nil),               // 60: fleetwave.v1.Rollout
-	(*Commit)(nil),                // 61: fleetwave.v1.Commit
-	(*Selector)(nil),              // 62: fleetwave.v1.Selector
-	(Role)(0),                     // 63: fleetwave.v1.Role
-	(*Limits)(nil),                // 64: fleetwave.v1.Limits
-	(*Stamp)(nil),                 // 65: fleetwave.v1.Stamp
-	(*Build)(nil),                 // 66: fleetwave.v1.Build
+	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
+	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
+	(ChangeControllerRequest_Action)(0), // 2: fleetwave.v1.ChangeControllerRequest.Action
+	(*Done)(nil),                        // 3: fleetwave.v1.Done
+	(*ApplyServiceRequest)(nil),         // 4: fleetwave.v1.ApplyServiceRequest
+	(*ApplyServiceResponse)(nil),        // 5: fleetwave.v1.ApplyServiceResponse
+	(*ServiceOrder)(nil),                // 6: fleetwave.v1.ServiceOrder
+	(*GetServiceRequest)(nil),           // 7: fleetwave.v1.GetServiceRequest
+	(*GetServiceResponse)(nil),          // 8: fleetwave.v1.GetServiceResponse
+	(*ListServicesRequest)(nil),         // 9: fleetwave.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),        // 10: fleetwave.v1.ListServicesResponse
+	(*RegisterBuildRequest)(nil),        // 11: fleetwave.v1.RegisterBuildRequest
+	(*RegisterBuildResponse)(nil),       // 12: fleetwave.v1.RegisterBuildResponse
+	(*Seal)(nil),                        // 13: fleetwave.v1.Seal
+	(*GetBuildRequest)(nil),             // 14: fleetwave.v1.GetBuildRequest
+	(*StartRolloutRequest)(nil),         // 15: fleetwave.v1.StartRolloutRequest
+	(*GetRolloutRequest)(nil),           // 16: fleetwave.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),         // 17: fleetwave.v1.ListRolloutsRequest
+	(*ListRolloutsResponse)(nil),        // 18: fleetwave.v1.ListRolloutsResponse
+	(*RollbackRequest)(nil),             // 19: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),                // 20: fleetwave.v1.SteerRequest
+	(*GetCommitRequest)(nil),            // 21: fleetwave.v1.GetCommitRequest
+	(*GetCommitResponse)(nil),           // 22: fleetwave.v1.GetCommitResponse
+	(*ListCommitsRequest)(nil),          // 23: fleetwave.v1.ListCommitsRequest
+	(*ListCommitsResponse)(nil),         // 24: fleetwave.v1.ListCommitsResponse
+	(*ListHostsRequest)(nil),            // 25: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 26: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 27: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 28: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 29: fleetwave.v1.ChangeNodeRequest
+	(*CreateTokenRequest)(nil),          // 30: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 31: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 32: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 33: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 34: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 35: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 36: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 37: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 38: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 39: fleetwave.v1.ChangeControllerRequest
+	(*BackupRequest)(nil),               // 40: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 41: fleetwave.v1.BackupPart
+	(*RestoreResponse)(nil),             // 42: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 43: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 44: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 45: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 46: fleetwave.v1.ServiceStatus
+	(*Counts)(nil),                      // 47: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 48: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 49: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 50: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 51: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 52: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 53: fleetwave.v1.Credentials
+	(*GetRosterRequest)(nil),            // 54: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 55: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 56: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 57: fleetwave.v1.ClaimCommitResponse
+	(*ExtendClaimRequest)(nil),          // 58: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 59: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 60: fleetwave.v1.FinishCommitRequest
+	(*Service)(nil),                     // 61: fleetwave.v1.Service
+	(*Goal)(nil),                        // 62: fleetwave.v1.Goal
+	(*Signed)(nil),                      // 63: fleetwave.v1.Signed
+	(*Node)(nil),                        // 64: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 65: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 66: fleetwave.v1.Commit
+	(*Selector)(nil),                    // 67: fleetwave.v1.Selector
+	(Role)(0),                           // 68: fleetwave.v1.Role
+	(*Limits)(nil),                      // 69: fleetwave.v1.Limits
+	(*Stamp)(nil),                       // 70: fleetwave.v1.Stamp
+	(*Build)(nil),                       // 71: fleetwave.v1.Build
 }
 var file_control_proto_depIdxs = []int32{
-	56, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	56, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	57, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
-	7,  // 3: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	58, // 4: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
-	59, // 5: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	60, // 6: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	61, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	61, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	62, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
+	8,  // 3: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	63, // 4: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
+	64, // 5: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	65, // 6: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,  // 7: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	61, // 8: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	61, // 9: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	62, // 10: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	26, // 11: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	59, // 12: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	27, // 13: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	66, // 8: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	66, // 9: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	67, // 10: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	27, // 11: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	64, // 12: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	28, // 13: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,  // 14: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	63, // 15: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	64, // 16: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	34, // 17: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	65, // 18: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	59, // 19: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	41, // 20: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	65, // 21: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	60, // 22: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	42, // 23: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	43, // 24: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	45, // 25: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	42, // 26: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	45, // 27: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	44, // 28: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	42, // 29: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	59, // 30: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	58, // 31: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
-	61, // 32: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	56, // 33: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	61, // 34: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	3,  // 35: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	5,  // 36: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	6,  // 37: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	8,  // 38: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	5,  // 39: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	5,  // 40: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	10, // 41: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	13, // 42: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	14, // 43: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	15, // 44: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	16, // 45: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	18, // 46: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	19, // 47: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	20, // 48: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	22, // 49: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	24, // 50: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	28, // 51: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	29, // 52: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	31, // 53: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	32, // 54: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	35, // 55: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	37, // 56: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	38, // 57: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	39, // 58: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	39, // 59: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	46, // 60: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	47, // 61: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	49, // 62: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	50, // 63: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	51, // 64: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	53, // 65: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	55, // 66: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	4,  // 67: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	2,  // 68: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	7,  // 69: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	9,  // 70: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	2,  // 71: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	2,  // 72: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	11, // 73: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	66, // 74: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	60, // 75: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	60, // 76: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	17, // 77: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	60, // 78: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	60, // 79: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	21, // 80: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	23, // 81: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	25, // 82: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	59, // 83: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	30, // 84: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	2,  // 85: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	33, // 86: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	36, // 87: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	2,  // 88: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	2,  // 89: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	40, // 90: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	40, // 91: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	48, // 92: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	48, // 93: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	58, // 94: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	2,  // 95: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	52, // 96: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	54, // 97: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	2,  // 98: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	67, // [67:99] is the sub-list for method output_type
-	35, // [35:67] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	68, // 15: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	69, // 16: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	35, // 17: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	70, // 18: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	64, // 19: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	2,  // 20: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	64, // 21: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	46, // 22: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	70, // 23: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	65, // 24: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	47, // 25: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	48, // 26: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	50, // 27: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	47, // 28: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	50, // 29: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	49, // 30: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	47, // 31: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	64, // 32: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	63, // 33: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
+	66, // 34: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	61, // 35: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	66, // 36: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	4,  // 37: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	6,  // 38: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	7,  // 39: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	9,  // 40: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	6,  // 41: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	6,  // 42: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	11, // 43: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	14, // 44: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	15, // 45: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	16, // 46: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	17, // 47: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	19, // 48: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	20, // 49: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	21, // 50: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	23, // 51: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	25, // 52: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	29, // 53: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	30, // 54: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	32, // 55: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	33, // 56: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	39, // 57: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	40, // 58: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	36, // 59: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	38, // 60: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	41, // 61: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	43, // 62: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	44, // 63: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	44, // 64: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	51, // 65: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	52, // 66: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	54, // 67: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	55, // 68: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	56, // 69: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	58, // 70: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	60, // 71: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	5,  // 72: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,  // 73: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	8,  // 74: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	10, // 75: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,  // 76: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,  // 77: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	12, // 78: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	71, // 79: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	65, // 80: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	65, // 81: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	18, // 82: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	65, // 83: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	65, // 84: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	22, // 85: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	24, // 86: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	26, // 87: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	64, // 88: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	31, // 89: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,  // 90: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	34, // 91: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,  // 92: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	41, // 93: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	37, // 94: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,  // 95: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	42, // 96: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,  // 97: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	45, // 98: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	45, // 99: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	53, // 100: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	53, // 101: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	63, // 102: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	3,  // 103: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	57, // 104: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	59, // 105: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,  // 106: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	72, // [72:107] is the sub-list for method output_type
+	37, // [37:72] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3992,8 +4297,8 @@ func file_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   54,
+			NumEnums:      3,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -46,6 +46,7 @@ type Command struct {
 	//	*Command_CreateToken
 	//	*Command_SetLimits
 	//	*Command_Note
+	//	*Command_ChangeController
 	//	*Command_ApplyService
 	//	*Command_DeleteService
 	//	*Command_Freeze
@@ -217,6 +218,15 @@ func (x *Command) GetNote() string {
 		}
 	}
 	return ""
+}
+
+func (x *Command) GetChangeController() *ChangeControllerRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ChangeController); ok {
+			return x.ChangeController
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetApplyService() *Service {
@@ -409,6 +419,10 @@ type Command_Note struct {
 	Note string `protobuf:"bytes,17,opt,name=note,proto3,oneof"`
 }
 
+type Command_ChangeController struct {
+	ChangeController *ChangeControllerRequest `protobuf:"bytes,19,opt,name=change_controller,json=changeController,proto3,oneof"`
+}
+
 type Command_ApplyService struct {
 	ApplyService *Service `protobuf:"bytes,20,opt,name=apply_service,json=applyService,proto3,oneof"`
 }
@@ -493,6 +507,8 @@ func (*Command_SetLimits) isCommand_Kind() {}
 
 func (*Command_Note) isCommand_Kind() {}
 
+func (*Command_ChangeController) isCommand_Kind() {}
+
 func (*Command_ApplyService) isCommand_Kind() {}
 
 func (*Command_DeleteService) isCommand_Kind() {}
@@ -535,7 +551,9 @@ type BeginTerm struct {
 	// Versions and epochs go on from at least here.
 	MinSerial uint64 `protobuf:"varint,2,opt,name=min_serial,json=minSerial,proto3" json:"min_serial,omitempty"`
 	// The controllers that the fleet was created with. Ignored once the log names any.
-	Founders      []*Node `protobuf:"bytes,3,rep,name=founders,proto3" json:"founders,omitempty"`
+	Founders []*Node `protobuf:"bytes,3,rep,name=founders,proto3" json:"founders,omitempty"`
+	// In an amnesic term, the roster that the leader keeps with its credentials. After a restore it is the newer.
+	Roster        *Roster `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +605,13 @@ func (x *BeginTerm) GetMinSerial() uint64 {
 func (x *BeginTerm) GetFounders() []*Node {
 	if x != nil {
 		return x.Founders
+	}
+	return nil
+}
+
+func (x *BeginTerm) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
 	}
 	return nil
 }
@@ -1586,7 +1611,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xe2\f\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb8\r\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -1605,7 +1630,8 @@ const file_log_proto_rawDesc = "" +
 	"\fcreate_token\x18\x0f \x01(\v2\x13.fleetwave.v1.TokenH\x00R\vcreateToken\x125\n" +
 	"\n" +
 	"set_limits\x18\x10 \x01(\v2\x14.fleetwave.v1.LimitsH\x00R\tsetLimits\x12\x14\n" +
-	"\x04note\x18\x11 \x01(\tH\x00R\x04note\x12<\n" +
+	"\x04note\x18\x11 \x01(\tH\x00R\x04note\x12T\n" +
+	"\x11change_controller\x18\x13 \x01(\v2%.fleetwave.v1.ChangeControllerRequestH\x00R\x10changeController\x12<\n" +
 	"\rapply_service\x18\x14 \x01(\v2\x15.fleetwave.v1.ServiceH\x00R\fapplyService\x12C\n" +
 	"\x0edelete_service\x18\x15 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\rdeleteService\x124\n" +
 	"\x06freeze\x18\x16 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\x06freeze\x120\n" +
@@ -1625,12 +1651,13 @@ const file_log_proto_rawDesc = "" +
 	"\x04fail\x18, \x01(\v2\x12.fleetwave.v1.FailH\x00R\x04fail\x12;\n" +
 	"\brollback\x18- \x01(\v2\x1d.fleetwave.v1.RollbackRequestH\x00R\brollback\x122\n" +
 	"\x05steer\x18. \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steerB\x06\n" +
-	"\x04kind\"t\n" +
+	"\x04kind\"\xa2\x01\n" +
 	"\tBeginTerm\x12\x18\n" +
 	"\aamnesic\x18\x01 \x01(\bR\aamnesic\x12\x1d\n" +
 	"\n" +
 	"min_serial\x18\x02 \x01(\x04R\tminSerial\x12.\n" +
-	"\bfounders\x18\x03 \x03(\v2\x12.fleetwave.v1.NodeR\bfounders\"E\n" +
+	"\bfounders\x18\x03 \x03(\v2\x12.fleetwave.v1.NodeR\bfounders\x12,\n" +
+	"\x06roster\x18\x04 \x01(\v2\x14.fleetwave.v1.RosterR\x06roster\"E\n" +
 	"\n" +
 	"Enrolments\x127\n" +
 	"\n" +
@@ -1734,43 +1761,44 @@ func file_log_proto_rawDescGZIP() []byte {
 
 var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_log_proto_goTypes = []any{
-	(*Command)(nil),               // 0: fleetwave.v1.Command
-	(*BeginTerm)(nil),             // 1: fleetwave.v1.BeginTerm
-	(*Enrolments)(nil),            // 2: fleetwave.v1.Enrolments
-	(*Enrolment)(nil),             // 3: fleetwave.v1.Enrolment
-	(*Token)(nil),                 // 4: fleetwave.v1.Token
-	(*BuildStored)(nil),           // 5: fleetwave.v1.BuildStored
-	(*Pick)(nil),                  // 6: fleetwave.v1.Pick
-	(*OpenWave)(nil),              // 7: fleetwave.v1.OpenWave
-	(*ReachWave)(nil),             // 8: fleetwave.v1.ReachWave
-	(*Succeed)(nil),               // 9: fleetwave.v1.Succeed
-	(*Fail)(nil),                  // 10: fleetwave.v1.Fail
-	(*Ledger)(nil),                // 11: fleetwave.v1.Ledger
-	(*ServiceRecord)(nil),         // 12: fleetwave.v1.ServiceRecord
-	(*Bar)(nil),                   // 13: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),          // 14: fleetwave.v1.OrderReceipt
-	nil,                           // 15: fleetwave.v1.Succeed.ReasonsEntry
-	(*Stamp)(nil),                 // 16: fleetwave.v1.Stamp
-	(*Node)(nil),                  // 17: fleetwave.v1.Node
-	(*ChangeNodeRequest)(nil),     // 18: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                // 19: fleetwave.v1.Limits
-	(*Service)(nil),               // 20: fleetwave.v1.Service
-	(*ServiceOrder)(nil),          // 21: fleetwave.v1.ServiceOrder
-	(*RegisterBuildRequest)(nil),  // 22: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil), // 23: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),   // 24: fleetwave.v1.FinishCommitRequest
-	(*StartRolloutRequest)(nil),   // 25: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),       // 26: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),          // 27: fleetwave.v1.SteerRequest
-	(Role)(0),                     // 28: fleetwave.v1.Role
-	(Cause)(0),                    // 29: fleetwave.v1.Cause
-	(*Roster)(nil),                // 30: fleetwave.v1.Roster
-	(*AuditRecord)(nil),           // 31: fleetwave.v1.AuditRecord
-	(*Goal)(nil),                  // 32: fleetwave.v1.Goal
-	(*Rollout)(nil),               // 33: fleetwave.v1.Rollout
-	(*Release)(nil),               // 34: fleetwave.v1.Release
-	(*Build)(nil),                 // 35: fleetwave.v1.Build
-	(*Commit)(nil),                // 36: fleetwave.v1.Commit
+	(*Command)(nil),                 // 0: fleetwave.v1.Command
+	(*BeginTerm)(nil),               // 1: fleetwave.v1.BeginTerm
+	(*Enrolments)(nil),              // 2: fleetwave.v1.Enrolments
+	(*Enrolment)(nil),               // 3: fleetwave.v1.Enrolment
+	(*Token)(nil),                   // 4: fleetwave.v1.Token
+	(*BuildStored)(nil),             // 5: fleetwave.v1.BuildStored
+	(*Pick)(nil),                    // 6: fleetwave.v1.Pick
+	(*OpenWave)(nil),                // 7: fleetwave.v1.OpenWave
+	(*ReachWave)(nil),               // 8: fleetwave.v1.ReachWave
+	(*Succeed)(nil),                 // 9: fleetwave.v1.Succeed
+	(*Fail)(nil),                    // 10: fleetwave.v1.Fail
+	(*Ledger)(nil),                  // 11: fleetwave.v1.Ledger
+	(*ServiceRecord)(nil),           // 12: fleetwave.v1.ServiceRecord
+	(*Bar)(nil),                     // 13: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 14: fleetwave.v1.OrderReceipt
+	nil,                             // 15: fleetwave.v1.Succeed.ReasonsEntry
+	(*Stamp)(nil),                   // 16: fleetwave.v1.Stamp
+	(*Node)(nil),                    // 17: fleetwave.v1.Node
+	(*ChangeNodeRequest)(nil),       // 18: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 19: fleetwave.v1.Limits
+	(*ChangeControllerRequest)(nil), // 20: fleetwave.v1.ChangeControllerRequest
+	(*Service)(nil),                 // 21: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 22: fleetwave.v1.ServiceOrder
+	(*RegisterBuildRequest)(nil),    // 23: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 24: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 25: fleetwave.v1.FinishCommitRequest
+	(*StartRolloutRequest)(nil),     // 26: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 27: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 28: fleetwave.v1.SteerRequest
+	(*Roster)(nil),                  // 29: fleetwave.v1.Roster
+	(Role)(0),                       // 30: fleetwave.v1.Role
+	(Cause)(0),                      // 31: fleetwave.v1.Cause
+	(*AuditRecord)(nil),             // 32: fleetwave.v1.AuditRecord
+	(*Goal)(nil),                    // 33: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 34: fleetwave.v1.Rollout
+	(*Release)(nil),                 // 35: fleetwave.v1.Release
+	(*Build)(nil),                   // 36: fleetwave.v1.Build
+	(*Commit)(nil),                  // 37: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
 	16, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -1782,52 +1810,54 @@ var file_log_proto_depIdxs = []int32{
 	18, // 6: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	4,  // 7: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
 	19, // 8: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	20, // 9: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	21, // 10: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	21, // 11: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	21, // 12: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	22, // 13: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	5,  // 14: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	23, // 15: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	24, // 16: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	6,  // 17: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
-	6,  // 18: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	25, // 19: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	7,  // 20: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	8,  // 21: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	9,  // 22: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	10, // 23: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	26, // 24: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	27, // 25: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	17, // 26: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	3,  // 27: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	17, // 28: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	28, // 29: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	16, // 30: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	16, // 31: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	15, // 32: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	29, // 33: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	16, // 34: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
-	17, // 35: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
-	4,  // 36: fleetwave.v1.Ledger.tokens:type_name -> fleetwave.v1.Token
-	30, // 37: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
-	12, // 38: fleetwave.v1.Ledger.services:type_name -> fleetwave.v1.ServiceRecord
-	14, // 39: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
-	31, // 40: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
-	20, // 41: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	32, // 42: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	33, // 43: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	34, // 44: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	35, // 45: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	13, // 46: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	36, // 47: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 48: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	29, // 49: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	20, // 9: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	21, // 10: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	22, // 11: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	22, // 12: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	22, // 13: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	23, // 14: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	5,  // 15: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	24, // 16: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	25, // 17: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	6,  // 18: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
+	6,  // 19: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	26, // 20: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	7,  // 21: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	8,  // 22: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	9,  // 23: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	10, // 24: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	27, // 25: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	28, // 26: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	17, // 27: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	29, // 28: fleetwave.v1.BeginTerm.roster:type_name -> fleetwave.v1.Roster
+	3,  // 29: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	17, // 30: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	30, // 31: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	16, // 32: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	16, // 33: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	15, // 34: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	31, // 35: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	16, // 36: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
+	17, // 37: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
+	4,  // 38: fleetwave.v1.Ledger.tokens:type_name -> fleetwave.v1.Token
+	29, // 39: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
+	12, // 40: fleetwave.v1.Ledger.services:type_name -> fleetwave.v1.ServiceRecord
+	14, // 41: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
+	32, // 42: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
+	21, // 43: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	33, // 44: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	34, // 45: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	35, // 46: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	36, // 47: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	13, // 48: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	37, // 49: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 50: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	31, // 51: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1846,6 +1876,7 @@ func file_log_proto_init() {
 		(*Command_CreateToken)(nil),
 		(*Command_SetLimits)(nil),
 		(*Command_Note)(nil),
+		(*Command_ChangeController)(nil),
 		(*Command_ApplyService)(nil),
 		(*Command_DeleteService)(nil),
 		(*Command_Freeze)(nil),

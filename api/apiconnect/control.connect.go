@@ -85,10 +85,17 @@ const (
 	ControlSetLimitsProcedure = "/fleetwave.v1.Control/SetLimits"
 	// ControlListAuditProcedure is the fully-qualified name of the Control's ListAudit RPC.
 	ControlListAuditProcedure = "/fleetwave.v1.Control/ListAudit"
+	// ControlChangeControllerProcedure is the fully-qualified name of the Control's ChangeController
+	// RPC.
+	ControlChangeControllerProcedure = "/fleetwave.v1.Control/ChangeController"
+	// ControlBackupProcedure is the fully-qualified name of the Control's Backup RPC.
+	ControlBackupProcedure = "/fleetwave.v1.Control/Backup"
 	// ControlDescribeProcedure is the fully-qualified name of the Control's Describe RPC.
 	ControlDescribeProcedure = "/fleetwave.v1.Control/Describe"
 	// ControlOverruleProcedure is the fully-qualified name of the Control's Overrule RPC.
 	ControlOverruleProcedure = "/fleetwave.v1.Control/Overrule"
+	// ControlRestoreProcedure is the fully-qualified name of the Control's Restore RPC.
+	ControlRestoreProcedure = "/fleetwave.v1.Control/Restore"
 	// ControlRecordProcedure is the fully-qualified name of the Control's Record RPC.
 	ControlRecordProcedure = "/fleetwave.v1.Control/Record"
 	// StatusGetStatusProcedure is the fully-qualified name of the Status's GetStatus RPC.
@@ -136,10 +143,17 @@ type ControlClient interface {
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
+	// Puts a controller in the roster, gives it a vote, or takes both away.
+	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
+	// Everything that was confirmed before the call. It holds none of the fleet's keys.
+	Backup(context.Context, *api.BackupRequest) (*connect.ServerStreamForClient[api.BackupPart], error)
 	// Answered by the controller that is asked, with or without a majority.
 	Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error)
 	// Lets the controller that is asked vote without having been vouched for. It can lose confirmed decisions.
 	Overrule(context.Context, *api.OverruleRequest) (*api.Done, error)
+	// Founds the cluster anew on the controller that is asked, which must have no leader. It loses what is not in the
+	// backup or, if the parts hold no data, in that controller's own log.
+	Restore(context.Context) (*connect.ClientStreamForClientSimple[api.BackupPart, api.RestoreResponse], error)
 	// For controllers only: puts an overruling on record, once there is a leader to record it.
 	Record(context.Context, *api.RecordRequest) (*api.Done, error)
 }
@@ -275,6 +289,18 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("ListAudit")),
 			connect.WithClientOptions(opts...),
 		),
+		changeController: connect.NewClient[api.ChangeControllerRequest, api.Done](
+			httpClient,
+			baseURL+ControlChangeControllerProcedure,
+			connect.WithSchema(controlMethods.ByName("ChangeController")),
+			connect.WithClientOptions(opts...),
+		),
+		backup: connect.NewClient[api.BackupRequest, api.BackupPart](
+			httpClient,
+			baseURL+ControlBackupProcedure,
+			connect.WithSchema(controlMethods.ByName("Backup")),
+			connect.WithClientOptions(opts...),
+		),
 		describe: connect.NewClient[api.DescribeRequest, api.DescribeResponse](
 			httpClient,
 			baseURL+ControlDescribeProcedure,
@@ -285,6 +311,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			httpClient,
 			baseURL+ControlOverruleProcedure,
 			connect.WithSchema(controlMethods.ByName("Overrule")),
+			connect.WithClientOptions(opts...),
+		),
+		restore: connect.NewClient[api.BackupPart, api.RestoreResponse](
+			httpClient,
+			baseURL+ControlRestoreProcedure,
+			connect.WithSchema(controlMethods.ByName("Restore")),
 			connect.WithClientOptions(opts...),
 		),
 		record: connect.NewClient[api.RecordRequest, api.Done](
@@ -298,29 +330,32 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 
 // controlClient implements ControlClient.
 type controlClient struct {
-	applyService  *connect.Client[api.ApplyServiceRequest, api.ApplyServiceResponse]
-	deleteService *connect.Client[api.ServiceOrder, api.Done]
-	getService    *connect.Client[api.GetServiceRequest, api.GetServiceResponse]
-	listServices  *connect.Client[api.ListServicesRequest, api.ListServicesResponse]
-	freeze        *connect.Client[api.ServiceOrder, api.Done]
-	thaw          *connect.Client[api.ServiceOrder, api.Done]
-	registerBuild *connect.Client[api.RegisterBuildRequest, api.RegisterBuildResponse]
-	getBuild      *connect.Client[api.GetBuildRequest, api.Build]
-	startRollout  *connect.Client[api.StartRolloutRequest, api.Rollout]
-	getRollout    *connect.Client[api.GetRolloutRequest, api.Rollout]
-	listRollouts  *connect.Client[api.ListRolloutsRequest, api.ListRolloutsResponse]
-	rollback      *connect.Client[api.RollbackRequest, api.Rollout]
-	steer         *connect.Client[api.SteerRequest, api.Rollout]
-	getCommit     *connect.Client[api.GetCommitRequest, api.GetCommitResponse]
-	listCommits   *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
-	listHosts     *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
-	changeNode    *connect.Client[api.ChangeNodeRequest, api.Node]
-	createToken   *connect.Client[api.CreateTokenRequest, api.CreateTokenResponse]
-	setLimits     *connect.Client[api.SetLimitsRequest, api.Done]
-	listAudit     *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
-	describe      *connect.Client[api.DescribeRequest, api.DescribeResponse]
-	overrule      *connect.Client[api.OverruleRequest, api.Done]
-	record        *connect.Client[api.RecordRequest, api.Done]
+	applyService     *connect.Client[api.ApplyServiceRequest, api.ApplyServiceResponse]
+	deleteService    *connect.Client[api.ServiceOrder, api.Done]
+	getService       *connect.Client[api.GetServiceRequest, api.GetServiceResponse]
+	listServices     *connect.Client[api.ListServicesRequest, api.ListServicesResponse]
+	freeze           *connect.Client[api.ServiceOrder, api.Done]
+	thaw             *connect.Client[api.ServiceOrder, api.Done]
+	registerBuild    *connect.Client[api.RegisterBuildRequest, api.RegisterBuildResponse]
+	getBuild         *connect.Client[api.GetBuildRequest, api.Build]
+	startRollout     *connect.Client[api.StartRolloutRequest, api.Rollout]
+	getRollout       *connect.Client[api.GetRolloutRequest, api.Rollout]
+	listRollouts     *connect.Client[api.ListRolloutsRequest, api.ListRolloutsResponse]
+	rollback         *connect.Client[api.RollbackRequest, api.Rollout]
+	steer            *connect.Client[api.SteerRequest, api.Rollout]
+	getCommit        *connect.Client[api.GetCommitRequest, api.GetCommitResponse]
+	listCommits      *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
+	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
+	changeNode       *connect.Client[api.ChangeNodeRequest, api.Node]
+	createToken      *connect.Client[api.CreateTokenRequest, api.CreateTokenResponse]
+	setLimits        *connect.Client[api.SetLimitsRequest, api.Done]
+	listAudit        *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
+	changeController *connect.Client[api.ChangeControllerRequest, api.Done]
+	backup           *connect.Client[api.BackupRequest, api.BackupPart]
+	describe         *connect.Client[api.DescribeRequest, api.DescribeResponse]
+	overrule         *connect.Client[api.OverruleRequest, api.Done]
+	restore          *connect.Client[api.BackupPart, api.RestoreResponse]
+	record           *connect.Client[api.RecordRequest, api.Done]
 }
 
 // ApplyService calls fleetwave.v1.Control.ApplyService.
@@ -503,6 +538,20 @@ func (c *controlClient) ListAudit(ctx context.Context, req *api.ListAuditRequest
 	return nil, err
 }
 
+// ChangeController calls fleetwave.v1.Control.ChangeController.
+func (c *controlClient) ChangeController(ctx context.Context, req *api.ChangeControllerRequest) (*api.Done, error) {
+	response, err := c.changeController.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Backup calls fleetwave.v1.Control.Backup.
+func (c *controlClient) Backup(ctx context.Context, req *api.BackupRequest) (*connect.ServerStreamForClient[api.BackupPart], error) {
+	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // Describe calls fleetwave.v1.Control.Describe.
 func (c *controlClient) Describe(ctx context.Context, req *api.DescribeRequest) (*api.DescribeResponse, error) {
 	response, err := c.describe.CallUnary(ctx, connect.NewRequest(req))
@@ -519,6 +568,11 @@ func (c *controlClient) Overrule(ctx context.Context, req *api.OverruleRequest) 
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// Restore calls fleetwave.v1.Control.Restore.
+func (c *controlClient) Restore(ctx context.Context) (*connect.ClientStreamForClientSimple[api.BackupPart, api.RestoreResponse], error) {
+	return c.restore.CallClientStreamSimple(ctx)
 }
 
 // Record calls fleetwave.v1.Control.Record.
@@ -555,10 +609,17 @@ type ControlHandler interface {
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
+	// Puts a controller in the roster, gives it a vote, or takes both away.
+	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
+	// Everything that was confirmed before the call. It holds none of the fleet's keys.
+	Backup(context.Context, *api.BackupRequest, *connect.ServerStream[api.BackupPart]) error
 	// Answered by the controller that is asked, with or without a majority.
 	Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error)
 	// Lets the controller that is asked vote without having been vouched for. It can lose confirmed decisions.
 	Overrule(context.Context, *api.OverruleRequest) (*api.Done, error)
+	// Founds the cluster anew on the controller that is asked, which must have no leader. It loses what is not in the
+	// backup or, if the parts hold no data, in that controller's own log.
+	Restore(context.Context, *connect.ClientStream[api.BackupPart]) (*api.RestoreResponse, error)
 	// For controllers only: puts an overruling on record, once there is a leader to record it.
 	Record(context.Context, *api.RecordRequest) (*api.Done, error)
 }
@@ -690,6 +751,18 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("ListAudit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlChangeControllerHandler := connect.NewUnaryHandlerSimple(
+		ControlChangeControllerProcedure,
+		svc.ChangeController,
+		connect.WithSchema(controlMethods.ByName("ChangeController")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlBackupHandler := connect.NewServerStreamHandlerSimple(
+		ControlBackupProcedure,
+		svc.Backup,
+		connect.WithSchema(controlMethods.ByName("Backup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlDescribeHandler := connect.NewUnaryHandlerSimple(
 		ControlDescribeProcedure,
 		svc.Describe,
@@ -700,6 +773,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		ControlOverruleProcedure,
 		svc.Overrule,
 		connect.WithSchema(controlMethods.ByName("Overrule")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlRestoreHandler := connect.NewClientStreamHandlerSimple(
+		ControlRestoreProcedure,
+		svc.Restore,
+		connect.WithSchema(controlMethods.ByName("Restore")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlRecordHandler := connect.NewUnaryHandlerSimple(
@@ -750,10 +829,16 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlSetLimitsHandler.ServeHTTP(w, r)
 		case ControlListAuditProcedure:
 			controlListAuditHandler.ServeHTTP(w, r)
+		case ControlChangeControllerProcedure:
+			controlChangeControllerHandler.ServeHTTP(w, r)
+		case ControlBackupProcedure:
+			controlBackupHandler.ServeHTTP(w, r)
 		case ControlDescribeProcedure:
 			controlDescribeHandler.ServeHTTP(w, r)
 		case ControlOverruleProcedure:
 			controlOverruleHandler.ServeHTTP(w, r)
+		case ControlRestoreProcedure:
+			controlRestoreHandler.ServeHTTP(w, r)
 		case ControlRecordProcedure:
 			controlRecordHandler.ServeHTTP(w, r)
 		default:
@@ -845,12 +930,24 @@ func (UnimplementedControlHandler) ListAudit(context.Context, *api.ListAuditRequ
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListAudit is not implemented"))
 }
 
+func (UnimplementedControlHandler) ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ChangeController is not implemented"))
+}
+
+func (UnimplementedControlHandler) Backup(context.Context, *api.BackupRequest, *connect.ServerStream[api.BackupPart]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Backup is not implemented"))
+}
+
 func (UnimplementedControlHandler) Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Describe is not implemented"))
 }
 
 func (UnimplementedControlHandler) Overrule(context.Context, *api.OverruleRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Overrule is not implemented"))
+}
+
+func (UnimplementedControlHandler) Restore(context.Context, *connect.ClientStream[api.BackupPart]) (*api.RestoreResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Restore is not implemented"))
 }
 
 func (UnimplementedControlHandler) Record(context.Context, *api.RecordRequest) (*api.Done, error) {

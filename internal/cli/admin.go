@@ -120,16 +120,15 @@ func (a *app) overruleCommand() *cobra.Command {
 		accepted bool
 	)
 	c := command("overrule CONTROLLER", "Let a waiting controller vote, at the risk of losing decisions", a.connected(func(ctx context.Context, args []string) error {
-		controllers := a.id.Servers(api.Role_ROLE_CONTROLLER)
-		i := slices.IndexFunc(controllers, func(n *api.Node) bool { return n.Name == args[0] })
-		if i < 0 {
-			return fmt.Errorf("there is no controller %s: `fleetwave doctor` lists them", args[0])
+		controller, err := a.controllerNamed(args[0])
+		if err != nil {
+			return err
 		}
 		if !accepted {
 			return usageError("a controller waits because its disk may be old, and if it is, confirmed rollouts and rollbacks are lost.\n" +
 				"Bring back the other controllers or the stores if you can. If they are gone for good, add --accept-data-loss")
 		}
-		done, err := client.Pinned(a.id, controllers[i]).Overrule(ctx, &api.OverruleRequest{Reason: reason})
+		done, err := client.Pinned(a.id, controller).Overrule(ctx, &api.OverruleRequest{Reason: reason})
 		if client.Refused(err) {
 			return notOrdered(err)
 		} else if err != nil {

@@ -109,7 +109,7 @@ func (a *app) root() *cobra.Command {
 	group("Step in:", slices.Concat([]*cobra.Command{a.rollbackCommand()}, a.steerCommands(),
 		[]*cobra.Command{a.freezeCommand(), a.thawCommand(), a.deleteCommand()})...)
 	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.loginCommand(), a.contextCommand(),
-		a.limitsCommand(), a.overruleCommand())
+		a.limitsCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand())
 	group("Be a node:", a.roleCommands()...)
 	return root
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -147,8 +148,13 @@ func (c *checkup) controllers(ctx context.Context) (leader *api.DescribeResponse
 			continue
 		case d.WaitingBecause != "":
 			c.find(warning, n.Name, "it does not vote yet: %s", d.WaitingBecause)
+		case !slices.Contains(d.Voters, n.Name):
+			c.find(warning, n.Name, "it has no vote: give it one with `fleetwave controllers promote %s`", n.Name)
 		case d.IsLeader:
 			c.find(fine, n.Name, "leads, in term %d", d.Term)
+			if d.UnsecuredBecause != "" {
+				c.find(problem, n.Name, "%s", d.UnsecuredBecause)
+			}
 			if voting++; d.Term > leader.GetTerm() {
 				leader = d
 			}
@@ -160,9 +166,10 @@ func (c *checkup) controllers(ctx context.Context) (leader *api.DescribeResponse
 			c.find(warning, n.Name, "its clock and this machine's differ by %s: run NTP on both", span(skew))
 		}
 	}
-	switch majority := len(nodes)/2 + 1; {
+	voters := cmp.Or(len(leader.GetVoters()), len(nodes))
+	switch majority := voters/2 + 1; {
 	case leader == nil && voting < majority:
-		c.find(problem, "majority", "%d of %d controllers vote, and %d must: hosts keep running, but nothing can change", voting, len(nodes), majority)
+		c.find(problem, "majority", "%d of %d controllers vote, and %d must: hosts keep running, but nothing can change", voting, voters, majority)
 	case leader == nil:
 		c.find(problem, "majority", "no controller leads: if that lasts, check that they can reach each other")
 	case voting <= majority:

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,12 +20,12 @@ func (a *app) fleetCommand() *cobra.Command {
 		var controllers []*api.Node
 		folders := map[string]string{identity.FirstAdmin: filepath.Join(dir, identity.FirstAdmin)}
 		for _, spec := range specs {
-			parts := strings.Split(spec, "=")
-			if len(parts) != 3 {
-				return usageError("--controller %s must be NAME=REGION=HOST:PORT", spec)
+			controller, err := parseController(spec)
+			if err != nil {
+				return err
 			}
-			controllers = append(controllers, &api.Node{Name: parts[0], Region: parts[1], Address: parts[2]})
-			folders[parts[0]] = filepath.Join(dir, parts[0])
+			controllers = append(controllers, controller)
+			folders[controller.Name] = filepath.Join(dir, controller.Name)
 		}
 		if err := identity.CreateFleet(dir, controllers); err != nil {
 			return err

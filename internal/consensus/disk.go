@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -72,7 +73,9 @@ func checkDisk(s storage, log *slog.Logger) (*disk, error) {
 		return nil, err
 	} else if len(metas) > 0 {
 		_, state, err := s.Open(metas[0].ID) // which checks its sum
-		if err != nil {
+		if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT && errno != syscall.EIO {
+			return nil, err
+		} else if err != nil {
 			return nil, fmt.Errorf("snapshot %s is %w: %v", metas[0].ID, errDamaged, err)
 		}
 		state.Close()
@@ -86,7 +89,7 @@ func checkDisk(s storage, log *slog.Logger) (*disk, error) {
 	}
 	for index := min(max(first, 1), snapshot.index+1); index <= last; index++ {
 		if err := d.read(index, &entry); err != nil {
-			return nil, fmt.Errorf("entry %d is %w: %v", index, errDamaged, err)
+			return nil, fmt.Errorf("entry %d is missing or %w", index, errDamaged)
 		}
 	}
 	return d, nil

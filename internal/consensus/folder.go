@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"syscall"
+	"strings"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -70,14 +70,22 @@ func readFolder(dir string, log *slog.Logger) (d *disk, err error) {
 	}()
 	f.BoltStore, err = raftboltdb.New(raftboltdb.Options{Path: filepath.Join(dir, "log.db"),
 		BoltOptions: &bbolt.Options{Timeout: lockTimeout}})
-	var errno syscall.Errno
 	switch {
 	case errors.Is(err, bolterrors.ErrTimeout):
 		return nil, errors.New("another controller is using it: stop that one, or give this one its own --data")
-	case errors.As(err, &errno) || errors.Is(err, fs.ErrPermission):
-		return nil, err
-	case err != nil:
+	case errors.Is(err, bolterrors.ErrInvalid), errors.Is(err, bolterrors.ErrChecksum),
+		errors.Is(err, bolterrors.ErrVersionMismatch), errors.Is(err, bolterrors.ErrIncompatibleValue),
+		err != nil && strings.Contains(err.Error(), "file size too small"):
 		return nil, fmt.Errorf("log.db is %w: %v", errDamaged, err)
+	case err != nil: // such as a full disk, which is no reason to give up the log
+		return nil, err
+	}
+	// The snapshot's description has no checksum, but its folder is named after it.
+	metas, _ := f.List()
+	for _, meta := range metas {
+		if !strings.HasPrefix(meta.ID, fmt.Sprintf("%d-%d-", meta.Term, meta.Index)) {
+			return nil, fmt.Errorf("the description of snapshot %s is %w", meta.ID, errDamaged)
+		}
 	}
 	if err := durable.SyncDir(dir); err != nil {
 		return nil, err

@@ -70,7 +70,6 @@ func (n *Node) vouch(ctx context.Context) (verdict, error) {
 
 // fence ends the terms in which a forgotten promise might still be counted, and judges again from what is said after.
 func (n *Node) fence(ctx context.Context, first verdict) verdict {
-	var fence *api.Signed
 	var e evidence
 	term := first.term + 1
 	switch first.by {
@@ -79,12 +78,15 @@ func (n *Node) fence(ctx context.Context, first verdict) verdict {
 	case byWitnesses:
 		// No controller may use the new era before every store has it, or a later leap could land in it again.
 		term = leap(first.term)
-		fence = n.sign(&api.Mark{Term: term})
+		fence := n.sign(&api.Mark{Term: term})
 		e = n.survey(ctx, fence, api.Role_ROLE_STORE)
 		if why := e.doubtWitnesses(names(e.roster, api.Role_ROLE_STORE)); why != "" {
 			return verdict{why: "the stores could not be fenced: " + why}
 		}
-		e = n.survey(ctx, fence, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
+		// The stores have the last word. One that lost its fence could be renewed by the old leader until the peers have it.
+		peers := n.survey(ctx, fence, api.Role_ROLE_CONTROLLER).controllers
+		e = n.survey(ctx, fence, api.Role_ROLE_STORE)
+		e.controllers = peers
 	default:
 		return first
 	}

@@ -24,7 +24,7 @@ const (
 	// A large call travels in parts that are acknowledged one by one, so that a thin link is not taken for a dead one.
 	partBytes     = 64 << 10
 	maxFrameBytes = 16 << 20 // a part and a roster
-	maxCallBytes  = 1 << 31  // a snapshot
+	maxCallBytes  = MaxStateBytes + partBytes
 	maxOpenCalls  = 256
 )
 

@@ -9,6 +9,9 @@ import (
 	"github.com/hashicorp/raft"
 )
 
+// MaxStateBytes is the largest snapshot that can be sent to a controller that is catching up.
+const MaxStateBytes = 1 << 30
+
 // stateFormat opens every snapshot.
 const stateFormat = 1
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,8 +12,12 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// MaxControllers is the most that may vote: five, and one more while a controller is being replaced.
-const MaxControllers = 6
+const (
+	// MaxControllers is the most that may vote: five, and one more while a controller is being replaced.
+	MaxControllers = 6
+	// abstainFor is how long a leader that is to be removed leaves the election to the others.
+	abstainFor = 5 * time.Second
+)
 
 // AddVoter gives a vote to a controller of the roster, once it is running and has caught up. The guard relies on that
 // order: it looks for peers in the roster, and a voter that was empty would count as a second damaged disk. It is safe
@@ -54,7 +59,7 @@ func (t *Term) AddVoter(ctx context.Context, name string) error {
 }
 
 // RemoveVoter takes a controller out of the log's membership, if a majority of the rest has the whole log. Only then
-// may it leave the roster. A leader that removes itself gets ErrDeposed: repeat the call on the next one.
+// may it leave the roster. A leader steps down instead, and returns ErrDeposed: repeat the call on the next one.
 func (t *Term) RemoveVoter(ctx context.Context, name string) error {
 	if err := t.changing.take(ctx); err != nil {
 		return fmt.Errorf("%w: another change of controllers is under way", ErrNotProposed)
@@ -82,12 +87,14 @@ func (t *Term) RemoveVoter(ctx context.Context, name string) error {
 		return fmt.Errorf("%w: without %s there would be no majority: first start or remove %s",
 			ErrNotProposed, name, list(lagging))
 	}
+	if name == t.r.name {
+		// Were it cut off with its own removal in its log alone, it would neither campaign nor vote for a shorter log.
+		t.r.abstainsUntil.Store(new(time.Now().Add(abstainFor)))
+		return cmp.Or(t.r.raiseTerm(ctx, t.Number+1), t.await(ctx, func() bool { return false }))
+	}
 	go t.r.raft.RemoveServer(raft.ServerID(name), 0, 0)
 	if err := t.await(ctx, func() bool { return !t.r.isMember(name) }); err != nil {
 		return err
-	}
-	if name == t.r.name {
-		return t.await(ctx, func() bool { return false })
 	}
 	return t.settle(ctx)
 }

@@ -23,15 +23,14 @@ func (c *contradiction) Error() string { return fmt.Sprintf("going back to befor
 
 // receive is the gate through which every request of a peer's reaches Raft.
 func (r *replica) receive(ctx context.Context, body []byte) ([]byte, error) {
-	var req request
-	if err := decode(body, &req); err != nil {
+	req, err := decodeRequest(body)
+	if err != nil {
 		return nil, err
 	}
 	if err := r.disk.trouble(); err != nil {
 		return nil, err
 	}
 	var resp any
-	var err error
 	switch {
 	case req.Heartbeat != nil:
 		resp, err = r.receiveHeartbeat(ctx, req.Heartbeat)

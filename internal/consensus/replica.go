@@ -26,7 +26,7 @@ const (
 	strandedAfter = 4 * time.Second
 	watchEvery    = 100 * time.Millisecond
 
-	maxBatchEntries = 512
+	maxBatchEntries = 256
 )
 
 // A replica is one run of Raft. It is also that Raft's transport.
@@ -42,6 +42,8 @@ type replica struct {
 	bootTerm uint64
 	floor    position
 	caughtUp atomic.Bool
+
+	abstainsUntil atomic.Pointer[time.Time]
 
 	inbox     chan raft.RPC
 	appending turn

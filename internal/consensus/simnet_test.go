@@ -94,7 +94,7 @@ func (c *simConn) carry(to *simConn) {
 				return
 			}
 		}
-		if !sleep(to.ctx, time.Until(p.due)) || !c.net.open(to.ctx, c.route) {
+		if early := time.Until(p.due); early > 0 && !sleep(to.ctx, early) || !c.net.open(to.ctx, c.route) {
 			return
 		}
 		select {

@@ -35,6 +35,13 @@ func encode(v any) (body []byte) {
 
 func decode(body []byte, into any) error { return codec.NewDecoderBytes(body, msgpack).Decode(into) }
 
+func decodeRequest(body []byte) (req request, err error) {
+	if err = decode(body, &req); err == nil && req.Append != nil && slices.Contains(req.Append.Entries, nil) {
+		err = errors.New("an entry is missing")
+	}
+	return req, err
+}
+
 // send is the gate through which every request of Raft's leaves.
 func (r *replica) send(ctx context.Context, to raft.ServerID, protocol string, req request) (*flight, error) {
 	// Raft's loop is stuck in the write, and its other goroutines would keep the followers from electing another.
@@ -60,6 +67,9 @@ func (r *replica) RequestPreVote(to raft.ServerID, _ raft.ServerAddress, req *ra
 	resp *raft.RequestPreVoteResponse) error {
 	if r.behind() {
 		return errBehind
+	}
+	if until := r.abstainsUntil.Load(); until != nil && time.Now().Before(*until) {
+		return errors.New("this controller is making way for another")
 	}
 	return r.ask(r.ctx, to, wire.Guard, request{PreVote: req}, resp)
 }

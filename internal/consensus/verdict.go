@@ -106,7 +106,11 @@ func judge(e evidence) verdict {
 	}
 
 	voters, stores := newest.Voters, names(e.roster, api.Role_ROLE_STORE)
-	absent := e.absent(slices.Concat(voters, newest.Learners))
+	members := slices.Concat(voters, newest.Learners)
+	if !slices.Contains(members, e.self) {
+		return wait("it has no vote: give it one with `fleetwave controllers promote %s`", e.self)
+	}
+	absent := e.absent(members)
 	alone := slices.Equal(voters, []string{e.self})
 	var able, ablePeers int // voters that can be fenced
 	led, sound := false, true

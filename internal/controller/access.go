@@ -61,6 +61,10 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlOverruleProcedure:      admins,
 	apiconnect.ControlRecordProcedure:        controllers,
 
+	apiconnect.ControlChangeControllerProcedure: admins,
+	apiconnect.ControlBackupProcedure:           admins,
+	apiconnect.ControlRestoreProcedure:          admins,
+
 	apiconnect.MembershipEnrolProcedure:     anybody,
 	apiconnect.MembershipRenewProcedure:     members,
 	apiconnect.MembershipGetRosterProcedure: members,
@@ -72,7 +76,7 @@ var mayCall = map[string][]api.Role{
 }
 
 // answeredHere are the calls that are about the controller that is asked.
-var answeredHere = []string{apiconnect.ControlDescribeProcedure, apiconnect.ControlOverruleProcedure}
+var answeredHere = []string{apiconnect.ControlDescribeProcedure, apiconnect.ControlOverruleProcedure, apiconnect.ControlRestoreProcedure}
 
 // onBehalfHeader carries the original caller when one controller passes a call to another. It is believed from nobody else.
 const onBehalfHeader = "Fleetwave-On-Behalf-Of"

@@ -43,6 +43,8 @@ type controller struct {
 	Config
 	machine *machine
 	raft    *consensus.Node
+	// overruling is held from writing a record of one until it is known to have happened.
+	overruling sync.Mutex
 
 	mu sync.Mutex
 	// term is nil unless this controller leads. termChanged is closed when it is replaced.
@@ -137,7 +139,7 @@ func (c *controller) doChores(ctx context.Context) {
 				c.Log.Debug("cannot get the roster yet", "err", err)
 			}
 		}
-		if err := c.recordOverruling(ctx, leader); err != nil {
+		if err := c.recordOverrulings(ctx, leader); err != nil {
 			c.Log.Debug("cannot record the overruling yet", "err", err)
 		}
 	}

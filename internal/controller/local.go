@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +21,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
-// overrulingFile holds an overruling until the log does. There is no leader to record it at the time.
-const overrulingFile = "overruling"
+// A file with overrulingPrefix holds an overruling or a restore until the log does. There is no leader to record it at
+// the time.
+const overrulingPrefix = "overruling-"
 
 func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error) {
 	status := c.raft.Status()
@@ -29,6 +31,7 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 	d := &api.DescribeResponse{
 		Name: c.Identity.Node().Name, IsLeader: t != nil, Leader: status.Leader, Term: status.Term, AppliedIndex: status.Applied,
 		WaitingBecause: status.Waiting, WallUnixMs: clock.Wall().UnixMilli(), Servers: c.Identity.Roster().GetServers(),
+		Voters: status.Voters, UnsecuredBecause: status.Unsecured,
 	}
 	c.machine.Lock()
 	defer c.machine.Unlock()
@@ -39,45 +42,60 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 	return d, nil
 }
 
-// Overrule writes the record first, so that there is no overruling without one.
 func (c control) Overrule(ctx context.Context, req *api.OverruleRequest) (*api.Done, error) {
-	name, waiting := c.Identity.Node().Name, c.raft.Status().Waiting
-	switch {
-	case req.Reason == "":
-		return nil, wire.Refusal(connect.CodeInvalidArgument, errors.New("overruling can lose confirmed decisions, so it needs a reason"))
-	case waiting == "":
+	name, status := c.Identity.Node().Name, c.raft.Status()
+	waiting := cmp.Or(status.Waiting, status.Unsecured)
+	if waiting == "" {
 		return nil, wire.Refusal(connect.CodeFailedPrecondition, fmt.Errorf("%s is not waiting to be vouched for", name))
 	}
-	record, err := proto.Marshal(&api.RecordRequest{
-		Key: client.NewKey(), By: caller(ctx).Name, What: fmt.Sprintf("overruled the wait of %s (%s): %s", name, waiting, req.Reason),
-	})
-	if err == nil {
-		err = durable.WriteFile(filepath.Join(c.DataDir, overrulingFile), record, 0o600)
-	}
-	if err == nil {
-		err = c.raft.Overrule()
-	}
-	if err != nil {
-		return nil, wire.Refusal(connect.CodeFailedPrecondition, fmt.Errorf("overruling the wait of %s: %w", name, err))
-	}
-	c.Log.Warn("an operator overruled the wait", "by", caller(ctx).Name, "reason", req.Reason)
-	return &api.Done{}, nil
+	what := fmt.Sprintf("overruled the wait of %s (%s)", name, waiting)
+	return &api.Done{}, c.onRecord(ctx, what, req.Reason, c.raft.Overrule)
 }
 
-func (c *controller) recordOverruling(ctx context.Context, leader *client.Client) error {
-	path, record := filepath.Join(c.DataDir, overrulingFile), &api.RecordRequest{}
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+// onRecord does something that can lose confirmed decisions. It writes the record first, so that there is no such act
+// without one.
+func (c *controller) onRecord(ctx context.Context, what, reason string, act func() error) error {
+	if reason == "" {
+		return wire.Refusal(connect.CodeInvalidArgument, errors.New("this can lose confirmed decisions, so it needs a reason"))
+	}
+	c.overruling.Lock()
+	defer c.overruling.Unlock()
+	key := client.NewKey()
+	path := filepath.Join(c.DataDir, overrulingPrefix+key)
+	record, err := proto.Marshal(&api.RecordRequest{Key: key, By: caller(ctx).Name, What: what + ": " + reason})
+	if err == nil {
+		err = durable.WriteFile(path, record, 0o600)
 	}
 	if err == nil {
-		err = proto.Unmarshal(data, record)
-	}
-	if err == nil {
-		_, err = leader.Record(ctx, record)
+		err = act()
 	}
 	if err != nil {
-		return err
+		os.Remove(path)
+		return wire.Refusal(connect.CodeFailedPrecondition, err)
 	}
-	return os.Remove(path)
+	c.Log.Warn("an operator "+what, "by", caller(ctx).Name, "reason", reason)
+	return nil
+}
+
+func (c *controller) recordOverrulings(ctx context.Context, leader *client.Client) error {
+	c.overruling.Lock()
+	names, _ := fs.Glob(os.DirFS(c.DataDir), overrulingPrefix+"*")
+	c.overruling.Unlock()
+	for _, name := range names {
+		path, record := filepath.Join(c.DataDir, name), &api.RecordRequest{}
+		data, err := os.ReadFile(path)
+		if err == nil {
+			err = proto.Unmarshal(data, record)
+		}
+		if err == nil {
+			_, err = leader.Record(ctx, record)
+		}
+		if err == nil {
+			err = os.Remove(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

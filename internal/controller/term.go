@@ -36,6 +36,8 @@ type term struct {
 	// step and secure wake the two loops.
 	step, secure chan struct{}
 	enrolments   chan *enrolment
+	// changingControllers keeps one order from giving back the vote that another is taking away.
+	changingControllers sync.Mutex
 
 	// The rest is under the machine's lock.
 	state    *ledger.State
@@ -61,10 +63,14 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	c.machine.Lock()
 	defer c.machine.Unlock()
 	c.machine.leading = elected.Context()
+	var roster *api.Roster
+	if elected.Amnesic {
+		roster = c.Identity.Roster()
+	}
 	leader := rollout.NewLeader(c.machine.state, c.machine.now(), rollout.Config{
 		Begin: &api.BeginTerm{
 			Amnesic: elected.Amnesic, MinSerial: elected.Number * serialsPerTerm,
-			Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER),
+			Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER), Roster: roster,
 		},
 		Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader,
 	})

@@ -23,6 +23,7 @@ const (
 	MaxRelayToHostBytes = 8 << 20
 	MaxLeaderLinkBytes  = 64 << 20
 	MaxRequestBytes     = 4 << 20
+	BackupPartBytes     = 1 << 20
 )
 
 // MaxTroubleBytes bounds a host's account of what is wrong with it.

@@ -150,6 +150,8 @@ func (s *State) carryOut(cmd *api.Command) Result {
 		err = s.moveNode(kind.MoveNode)
 	case *api.Command_ChangeNode:
 		err = s.changeNode(cmd.By, kind.ChangeNode)
+	case *api.Command_ChangeController:
+		err = s.changeController(cmd.By, kind.ChangeController)
 	case *api.Command_CreateToken:
 		err = s.createToken(cmd.By, kind.CreateToken)
 	case *api.Command_SetLimits:
@@ -239,6 +241,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	}
 	s.data.Serial = max(s.data.Serial+serialJump, begin.GetMinSerial())
 	s.data.JumpedTo = s.data.Serial
+	s.recoverRoster(begin.GetRoster())
 	s.reissueRoster(func(*api.Roster) {})
 	for _, svc := range s.Services() {
 		if r := svc.Running(); r != nil {

@@ -1,0 +1,4 @@
+// Package model holds Promela models of the two protocols that are too subtle to trust to reasoning alone: the boot
+// guard (guard.pml) and the permits (permit.pml). Its test has spin search every state of each, and refute each of a
+// list of flawed variants. The models are written by hand from the design, so they check the rules and not the code.
+package model

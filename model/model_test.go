@@ -1,0 +1,126 @@
+package model
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A size is a model with its bounds.
+var (
+	permits     = []string{"permit.pml"}
+	three       = []string{"guard.pml", "CAMPAIGNS=3", "WIPES=2"}
+	twoStores   = []string{"guard.pml", "CAMPAIGNS=2", "STORES=2", "STORE_WIPES=1"}
+	five        = []string{"guard.pml", "N=5", "CAMPAIGNS=2", "CANDIDATES=2"}
+	fiveLonger  = []string{"guard.pml", "N=5", "CAMPAIGNS=4", "CANDIDATES=2", "NO_WITNESSES"}
+	threeLonger = []string{"guard.pml", "CAMPAIGNS=3", "STORES=2", "STORE_WIPES=1", "WIPES=2"}
+)
+
+var flaws = map[string][]string{
+	"NO_GUARD":                    three,
+	"NO_FLOOR":                    three,
+	"VOTES_AGAIN":                 three,
+	"NO_LEAP":                     three,
+	"MAJORITY_IS_ENOUGH":          three,
+	"NO_STORE_FENCE":              three,
+	"NO_PEER_FENCE":               five,
+	"ONE_STORE_IS_ENOUGH":         twoStores,
+	"WIPED_STORE_SAYS_ZERO":       twoStores,
+	"ANY_LEADER_RENEWS_A_STORE":   twoStores,
+	"REREADS_WHILE_FENCING_PEERS": twoStores,
+
+	"NO_CONFIRM":                   permits,
+	"CONFIRMS_BEFORE_THE_ASK":      permits,
+	"NO_DRAIN":                     permits,
+	"NO_MARGIN_FOR_DRIFT":          permits,
+	"NEW_LEADER_ASSUMES_NO_GRANTS": permits,
+	"GRANTS_UNSECURED":             permits,
+	"GRANTS_WHILE_IN_DOUBT":        permits,
+	"IGNORES_THE_NONCE":            permits,
+	"IGNORES_THE_EPOCH":            permits,
+	"COUNTS_FROM_ARRIVAL":          permits,
+}
+
+func TestTheRulesHoldInEveryState(t *testing.T) {
+	t.Parallel()
+	for _, size := range [][]string{permits, three, twoStores, five} {
+		holds(t, size)
+	}
+}
+
+func TestEveryFlawIsRefuted(t *testing.T) {
+	t.Parallel()
+	for flaw, size := range flaws {
+		refuted(t, size, flaw)
+	}
+}
+
+func TestLargerBounds(t *testing.T) {
+	if os.Getenv("MODEL_LONG") == "" {
+		t.Skip("takes minutes and gigabytes: set MODEL_LONG=1")
+	}
+	holds(t, threeLonger)
+	holds(t, fiveLonger)
+	refuted(t, fiveLonger, "PREVOTE_KEEPS_TERM")
+}
+
+func holds(t *testing.T, size []string) {
+	t.Run(strings.Join(size, ","), func(t *testing.T) {
+		t.Parallel()
+		report := search(t, size, "-O1")
+		if !strings.Contains(report, "errors: 0") || regexp.MustCompile(`not completed|too small`).MatchString(report) {
+			t.Fatal(report)
+		}
+		t.Log(regexp.MustCompile(`\S+ states, stored`).FindString(report))
+	})
+}
+
+func refuted(t *testing.T, size []string, flaw string) {
+	t.Run(flaw, func(t *testing.T) {
+		t.Parallel()
+		report := search(t, append(slices.Clone(size), flaw), "-O0")
+		violation := regexp.MustCompile(`pan:1: assertion violated.*`).FindString(report)
+		if violation == "" {
+			t.Fatal(report)
+		}
+		t.Log(violation)
+	})
+}
+
+// search compiles a verifier, and returns its report.
+func search(t *testing.T, size []string, optimisation string) string {
+	for _, program := range []string{"spin", "gcc"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("needs %s: apt-get install spin gcc", program)
+		}
+	}
+	path, err := filepath.Abs(size[0])
+	if err == nil {
+		_, err = os.ReadFile(path) // so that go test's cache notices a change
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	run := func(program string, args ...string) string {
+		cmd := exec.CommandContext(t.Context(), program, args...)
+		cmd.Dir = dir
+		out, err := cmd.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s: %v\n%s", program, err, out)
+		}
+		return string(out)
+	}
+	var defines []string
+	for _, define := range size[1:] {
+		defines = append(defines, "-D"+define)
+	}
+	run("spin", append(defines, "-a", path)...)
+	run("gcc", optimisation, "-w", "-DSAFETY", "-DNOREDUCE", "-DNOFAIR", "-DMEMLIM=16000", "-o", "pan", "pan.c")
+	// The bounds make every run end with its processes waiting, and -E allows that.
+	return run("./pan", "-E", "-n", "-w22")
+}
