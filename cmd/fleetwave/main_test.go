@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +35,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"fleet": startFleet, "signal": signalNodes, "exits": exits, "eventually": eventually, "capture": capture,
+			"nothing-runs-in": nothingRunsIn,
 		},
 	})
 }
@@ -88,4 +92,16 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Fatalf("no match")
 	}
 	ts.Setenv(args[0], match[1])
+}
+
+// nothing-runs-in DIR fails if a process names the folder in its arguments, or stands in it.
+func nothingRunsIn(ts *testscript.TestScript, _ bool, args []string) {
+	processes, _ := filepath.Glob("/proc/[0-9]*")
+	for _, process := range processes {
+		command, _ := os.ReadFile(process + "/cmdline")
+		cwd, _ := os.Readlink(process + "/cwd")
+		if strings.Contains(string(command)+cwd, args[0]) {
+			ts.Fatalf("%s is still there: %q in %s", process, command, cwd)
+		}
+	}
 }
