@@ -11,3 +11,5 @@ One line each: what was wrong, how it was found, and the fix.
 - No train left while commits came faster than a build crossed between the stores, because the second store always turned to the newest. Seen on the dashboard; `scenarios/thin-store-link.yaml` repeats it. Now a build under way is finished first.
 - A train whose build was lost in one store and damaged in the other held every later commit until its deadline (81 s in the lab, 40 minutes by default, which breaks P9). Found by `scenarios/store-faults.yaml`. Now it ends as overtaken 10 s after a later build is ready.
 - The lab let bytes leave racks and stores without crossing the uplink. Found because `store_copies` was 0. Bridges no longer answer ARP ([lab.md](lab.md)).
+- With one controller of three frozen, every order was refused although both stores were up. Found by
+  `cmd/fleetwave/testdata/outage.txtar`. Stores did not serve the witness yet. They do now.

@@ -112,7 +112,7 @@ func (s *Server) accept(handshakes int) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		sock := newSocket(tcp.(*net.TCPConn))
+		sock := &socket{Conn: tcp}
 		s.track(sock)
 		ctx, leave := lobby.enter()
 		go func() {

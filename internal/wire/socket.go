@@ -2,11 +2,8 @@ package wire
 
 import (
 	"crypto/tls"
-	"io"
 	"net"
-	"os"
 	"sync"
-	"syscall"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/identity"
@@ -21,15 +18,10 @@ const (
 
 var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
 
-// A socket sits under TLS, which would otherwise make a system call for every record. It borrows a buffer only while
-// it has bytes in hand, so an idle connection holds none.
+// A socket sits under TLS, which would otherwise make a system call for every record that it writes. It borrows a
+// buffer for each write, so an idle connection holds none. Buffering reads too costs more than it saves.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
-
-	// TLS reads from one goroutine at a time.
-	inbox  *[bufferBytes]byte
-	unread []byte
 
 	writing sync.Mutex
 	batch   []byte // while it is not nil, writes gather here
@@ -39,11 +31,6 @@ type socket struct {
 	mu      sync.Mutex
 	closed  bool
 	cleanup []func()
-}
-
-func newSocket(tcp *net.TCPConn) *socket {
-	raw, _ := tcp.SyscallConn() // It fails only for a nil connection.
-	return &socket{Conn: tcp, raw: raw}
 }
 
 func socketOf(conn *tls.Conn) *socket { return conn.NetConn().(*socket) }
@@ -75,50 +62,6 @@ func (s *socket) Close() error {
 		f()
 	}
 	return s.Conn.Close()
-}
-
-func (s *socket) Read(p []byte) (int, error) {
-	if len(s.unread) == 0 {
-		if err := s.fill(); err != nil {
-			return 0, err
-		}
-	}
-	n := copy(p, s.unread)
-	if s.unread = s.unread[n:]; len(s.unread) == 0 {
-		buffers.Put(s.inbox)
-		s.inbox, s.unread = nil, nil
-	}
-	return n, nil
-}
-
-// fill takes what the kernel has, and waits without a buffer if that is nothing.
-func (s *socket) fill() error {
-	var failure error
-	err := s.raw.Read(func(fd uintptr) (done bool) {
-		buffer := buffers.Get().(*[bufferBytes]byte)
-		n, err := syscall.Read(int(fd), buffer[:])
-		for err == syscall.EINTR {
-			n, err = syscall.Read(int(fd), buffer[:])
-		}
-		if n > 0 {
-			s.inbox, s.unread = buffer, buffer[:n]
-			return true
-		}
-		buffers.Put(buffer)
-		switch err {
-		case syscall.EAGAIN:
-			return false
-		case nil:
-			failure = io.EOF
-		default:
-			failure = &net.OpError{Op: "read", Net: "tcp", Addr: s.RemoteAddr(), Err: os.NewSyscallError("read", err)}
-		}
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	return failure
 }
 
 func (s *socket) Write(p []byte) (int, error) {

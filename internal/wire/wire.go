@@ -69,7 +69,7 @@ func handshake(ctx context.Context, address string, config *tls.Config) (*tls.Co
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(newSocket(tcp.(*net.TCPConn)), config)
+	conn := tls.Client(&socket{Conn: tcp}, config)
 	err = conn.HandshakeContext(ctx)
 	if err == nil && conn.ConnectionState().NegotiatedProtocol == "" {
 		err = fmt.Errorf("it does not speak %s", config.NextProtos[0])
