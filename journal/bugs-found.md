@@ -13,3 +13,4 @@ One line each: what was wrong, how it was found, and the fix.
 - The lab let bytes leave racks and stores without crossing the uplink. Found because `store_copies` was 0. Bridges no longer answer ARP ([lab.md](lab.md)).
 - With one controller of three frozen, every order was refused although both stores were up. Found by
   `cmd/fleetwave/testdata/outage.txtar`. Stores did not serve the witness yet. They do now.
+- On a machine that had run out of threads, a launcher or a program died as it started, and a good build was blamed and barred. Found by scenarios/host-faults.yaml on an overloaded machine. A launcher now says when it is about to exec, and a death before that is the host's fault; so is a crash while the machine is within a tenth of kernel.pid_max. A cgroup's limit on tasks is not recognised.

@@ -80,4 +80,5 @@ health either: after more than six seconds with no passed check, "healthy since"
 A keeper has about 7 MB of its own; the binary's pages are shared. With two checks and ten new clients a second it uses
 1.1% of a core (`-bench Quiet -benchtime 10s`, on a machine with a load of 250). I guessed that most of that was the
 runtime waking threads for 32 cores, and tried starting it on one and widening under load. That gave 0.86%, and a burst
-would have waited up to a second for more cores. Not kept.
+would have waited up to a second for more cores. Not kept. Threads turned out to matter more: a keeper has up to 21 on
+32 cores, which counts when hundreds share a machine. So it takes its agent's `GOMAXPROCS`.

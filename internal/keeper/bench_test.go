@@ -73,4 +73,6 @@ func BenchmarkQuietKeeper(b *testing.B) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	b.ReportMetric(100*float64(used()-before)/float64(b.Elapsed()), "%core")
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	b.ReportMetric(float64(len(threads)), "threads")
 }

@@ -191,7 +191,9 @@ func spawn(path string) (*net.UnixConn, error) {
 		Args: []string{"fleetwave", "keeper", "serve", path},
 		Dir:  "/",
 		// The agent's environment may hold a token.
-		Env:         []string{"PATH=" + os.Getenv("PATH"), "HOME=" + os.Getenv("HOME"), "GOMAXPROCS=" + os.Getenv("GOMAXPROCS")},
+		Env: []string{
+			"PATH=" + os.Getenv("PATH"), "HOME=" + os.Getenv("HOME"), "GOMAXPROCS=" + os.Getenv("GOMAXPROCS"),
+		},
 		ExtraFiles:  []*os.File{socketFD - 3: socket, lockFD - 3: dir},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}

@@ -44,6 +44,20 @@ func TestALauncherFrozenBeforeExecIsKilledWhenThePermitEnds(t *testing.T) {
 	}
 }
 
+func TestALauncherThatDiesIsTheHostsFault(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.touch("die")
+	r.awaitFault(r.start(keepertest.Command("v1")), api.Program_FAULT_HOST, "its launcher ended")
+}
+
+func TestAHostOutOfThreadsIsRecognised(t *testing.T) {
+	for threads, want := range map[int]bool{2555: false, 32400: true, 90000: false} {
+		if outOfThreads(fmt.Sprintf("743.52 471.91 231.78 16/%d 31069\n", threads), "32768\n") != want {
+			t.Errorf("with %d threads, want %v", threads, want)
+		}
+	}
+}
+
 func TestAProgramOutlivesThePermitThatStartedIt(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
 	ends := clock.Boot() + 3*time.Second

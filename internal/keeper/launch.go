@@ -26,7 +26,7 @@ import (
 // What a launcher inherits.
 const (
 	listenFD  = 3 // where the systemd convention puts the first socket
-	controlFD = 4 // the spec comes in, and a refusal goes out; exec closes it
+	controlFD = 4 // the spec comes in, and words go out; exec closes it
 )
 
 // A spec is everything that the launcher needs. It is not passed in arguments, which any user can read.
@@ -38,8 +38,9 @@ type spec struct {
 	PermitEnds time.Duration // on the boot clock; zero for a health command, which needs no permit
 }
 
-// A refusal is the launcher's account of why it did not reach exec.
-type refusal struct {
+// A word is what the launcher tells the keeper: that it is about to call exec, or why it cannot.
+type word struct {
+	Executing  bool
 	Why        string
 	HostsFault bool
 }
@@ -49,8 +50,8 @@ type hostError struct{ error }
 
 var errPermitEnded = hostError{errors.New("was not started: its permit ran out first")}
 
-// beforeExec is where tests freeze the launcher.
-var beforeExec = func() {}
+// beforeExec is where tests freeze the launcher, or make it die.
+var beforeExec = func(step string) {}
 
 func (s spec) command(args []string) spec {
 	for _, arg := range args {
@@ -96,13 +97,14 @@ func launcherMain() int {
 		fmt.Fprintln(os.Stderr, "fleetwave keeper: only a keeper can launch a program:", err)
 		return 1
 	}
-	err := s.exec()
-	_ = json.NewEncoder(control).Encode(refusal{Why: err.Error(), HostsFault: errors.As(err, new(hostError))})
+	say := json.NewEncoder(control).Encode
+	err := s.exec(func() { _ = say(word{Executing: true}) })
+	_ = say(word{Why: err.Error(), HostsFault: errors.As(err, new(hostError))})
 	return 1
 }
 
 // exec returns only if it fails.
-func (s spec) exec() error {
+func (s spec) exec(announce func()) error {
 	// The folder is entered first, since the user may have no way through its parents.
 	if err := os.Chdir(s.Dir); err != nil {
 		return hostError{fmt.Errorf("was not started: %w", err)}
@@ -125,8 +127,10 @@ func (s spec) exec() error {
 		if clock.Boot() >= s.PermitEnds {
 			return errPermitEnded
 		}
-		beforeExec()
 	}
+	beforeExec("announcing")
+	announce()
+	beforeExec("announced")
 	cause := syscall.Exec(path, s.Args, s.Env)
 	err = fmt.Errorf("could not be run: %s: %w", path, cause)
 	if slices.Contains([]error{unix.ENOMEM, unix.EAGAIN, unix.EMFILE, unix.ENFILE, unix.EIO, unix.ETXTBSY}, cause) {

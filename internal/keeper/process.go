@@ -91,8 +91,9 @@ func startProcess(s spec, socket *os.File, log io.Writer) (*process, error) {
 // see gives the launcher its spec, waits for the process to exit, and returns why it did.
 func see(child *os.Process, control *os.File, s spec) error {
 	_ = json.NewEncoder(control).Encode(s)
-	var refused refusal
-	_ = json.NewDecoder(control).Decode(&refused)
+	var said word
+	for words := json.NewDecoder(control); words.Decode(&said) == nil; {
+	}
 	control.Close()
 	// Both exec and the permit's timer close the connection. If it closed in time, it was not the timer.
 	late := s.PermitEnds != 0 && clock.Boot() >= s.PermitEnds
@@ -104,12 +105,14 @@ func see(child *os.Process, control *os.File, s spec) error {
 	}
 	status := state.Sys().(syscall.WaitStatus)
 	switch {
-	case refused.HostsFault:
-		return hostError{errors.New(refused.Why)}
-	case refused.Why != "":
-		return errors.New(refused.Why)
+	case said.HostsFault:
+		return hostError{errors.New(said.Why)}
+	case said.Why != "":
+		return errors.New(said.Why)
 	case late && status.Signal() == syscall.SIGKILL && time.Since(closedAt) < dyingTime:
 		return errPermitEnded
+	case !said.Executing:
+		return hostError{fmt.Errorf("was not started: its launcher ended with %v", state)}
 	case status.Signaled():
 		return fmt.Errorf("was killed by %s", unix.SignalName(status.Signal()))
 	case status.ExitStatus() != 0:

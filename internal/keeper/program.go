@@ -186,7 +186,21 @@ func (p *program) excuse(cause error) error {
 		unix.Statfs(p.template.Dir, &disk) == nil && disk.Bavail == 0 {
 		return fmt.Errorf("the disk is full, and it %w", cause)
 	}
+	load, _ := os.ReadFile("/proc/loadavg")
+	if limit, _ := os.ReadFile("/proc/sys/kernel/pid_max"); outOfThreads(string(load), string(limit)) {
+		return fmt.Errorf("the host is out of threads (kernel.pid_max), and it %w", cause)
+	}
 	return nil
+}
+
+// outOfThreads reports whether the machine is within a tenth of its limit. A count above the limit means that the limit
+// is only this container's, and says nothing.
+func outOfThreads(loadavg, pidMax string) bool {
+	var threads, limit int
+	_, counts, _ := strings.Cut(loadavg, "/")
+	_, _ = fmt.Sscan(counts, &threads)
+	_, _ = fmt.Sscan(pidMax, &limit)
+	return threads > limit-limit/10 && threads <= limit
 }
 
 // drain lets a program finish. Its clients get the first half of the time, because an unmodified program may drop them

@@ -24,8 +24,11 @@ func TestMain(m *testing.M) {
 	keepertest.RunProgram()
 	if len(os.Args) > 1 && os.Args[1] == "keeper" {
 		// The launcher is in the build's folder by then.
-		beforeExec = func() {
-			if _, err := os.Stat("freeze"); err == nil {
+		beforeExec = func(step string) {
+			if _, err := os.Stat("die"); err == nil {
+				panic("out of threads")
+			}
+			if _, err := os.Stat("freeze"); err == nil && step == "announced" {
 				_ = os.WriteFile("frozen", nil, 0o666)
 				_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
 				time.Sleep(keepertest.Patience) // the signal may take a moment to reach this thread
