@@ -35,14 +35,16 @@ func TestClientsAreToldTheTruthWhileControllersFreeze(t *testing.T) {
 	defer cancel()
 	program, err := exec.LookPath("fleetwave")
 	ok(err)
-	fleet, err := dev.Start(ctx, dev.Config{Dir: t.TempDir(), Program: program, HostsPerRegion: 1, Log: slog.New(slog.DiscardHandler)})
+	fleet, err := dev.Start(ctx,
+		dev.Config{Dir: t.TempDir(), Program: program, HostsPerRegion: 1, Log: slog.New(slog.DiscardHandler)})
 	ok(err)
 	defer fleet.Stop()
 	admin, err := identity.Load(fleet.Admin())
 	ok(err)
 	steady := client.New(admin)
 	steady.Patience = patience
-	_, err = steady.ApplyService(ctx, &api.ApplyServiceRequest{Service: &api.Service{Name: "s", Run: &api.Run{Command: []string{"true"}}}})
+	_, err = steady.ApplyService(ctx,
+		&api.ApplyServiceRequest{Service: &api.Service{Name: "s", Run: &api.Run{Command: []string{"true"}}}})
 	ok(err)
 
 	var (

@@ -15,43 +15,46 @@ import (
 )
 
 func (a *app) limitsCommand() *cobra.Command {
-	c := command("limits", "Show or set the caps on the swarm's traffic", a.connected(func(ctx context.Context, _ []string) error {
-		limits, err := a.currentLimits(ctx)
-		if err != nil {
-			return err
-		}
-		return a.showLimits(limits)
-	}))
+	c := command("limits", "Show or set the caps on the swarm's traffic",
+		a.connected(func(ctx context.Context, _ []string) error {
+			limits, err := a.currentLimits(ctx)
+			if err != nil {
+				return err
+			}
+			return a.showLimits(limits)
+		}))
 
 	var (
 		host, wan float64
 		links     []string
 		set       *cobra.Command
 	)
-	set = a.order("set", "Change the caps that are named, in Mbit/s; 0 lifts one", func(ctx context.Context, key string, _ []string) error {
-		limits, err := a.currentLimits(ctx)
-		if err != nil {
-			return notOrdered(err)
-		}
-		if set.Flags().Changed("host") {
-			limits.HostMbit = host
-		}
-		if set.Flags().Changed("wan") {
-			limits.WanMbit = wan
-		}
-		for _, link := range links {
-			if err := setLink(limits, link); err != nil {
-				return err
+	set = a.order("set", "Change the caps that are named, in Mbit/s; 0 lifts one",
+		func(ctx context.Context, key string, _ []string) error {
+			limits, err := a.currentLimits(ctx)
+			if err != nil {
+				return notOrdered(err)
 			}
-		}
-		if _, err := a.client.SetLimits(ctx, &api.SetLimitsRequest{Key: key, Limits: limits}); err != nil {
-			return fateOf(err, key)
-		}
-		return a.showLimits(limits)
-	})
+			if set.Flags().Changed("host") {
+				limits.HostMbit = host
+			}
+			if set.Flags().Changed("wan") {
+				limits.WanMbit = wan
+			}
+			for _, link := range links {
+				if err := setLink(limits, link); err != nil {
+					return err
+				}
+			}
+			if _, err := a.client.SetLimits(ctx, &api.SetLimitsRequest{Key: key, Limits: limits}); err != nil {
+				return fateOf(err, key)
+			}
+			return a.showLimits(limits)
+		})
 	set.Flags().Float64Var(&host, "host", 0, "each host's `Mbit/s`")
 	set.Flags().Float64Var(&wan, "wan", 0, "the `Mbit/s` between each pair of regions")
-	set.Flags().StringArrayVar(&links, "link", nil, "one pair's cap, as `REGION,REGION=MBIT`; with nothing after the = it follows --wan again")
+	set.Flags().StringArrayVar(&links, "link",
+		nil, "one pair's cap, as `REGION,REGION=MBIT`; with nothing after the = it follows --wan again")
 	set.MarkFlagsOneRequired("host", "wan", "link")
 	c.AddCommand(set)
 	return c
@@ -119,23 +122,25 @@ func (a *app) overruleCommand() *cobra.Command {
 		reason   string
 		accepted bool
 	)
-	c := command("overrule CONTROLLER", "Let a waiting controller vote, at the risk of losing decisions", a.connected(func(ctx context.Context, args []string) error {
-		controller, err := a.controllerNamed(args[0])
-		if err != nil {
-			return err
-		}
-		if !accepted {
-			return usageError("a controller waits because its disk may be old, and if it is, confirmed rollouts and rollbacks are lost.\n" +
-				"Bring back the other controllers or the stores if you can. If they are gone for good, add --accept-data-loss")
-		}
-		done, err := client.Pinned(a.id, controller).Overrule(ctx, &api.OverruleRequest{Reason: reason})
-		if client.Refused(err) {
-			return notOrdered(err)
-		} else if err != nil {
-			return &exitError{ExitUnknown, fmt.Errorf("%s: `fleetwave doctor` shows whether it still waits", client.Message(err))}
-		}
-		return a.tell(done, "%s votes again.", args[0])
-	}))
+	c := command("overrule CONTROLLER", "Let a waiting controller vote, at the risk of losing decisions",
+		a.connected(func(ctx context.Context, args []string) error {
+			controller, err := a.controllerNamed(args[0])
+			if err != nil {
+				return err
+			}
+			if !accepted {
+				return usageError("a controller waits because its disk may be old, and if it is, confirmed rollouts and rollbacks are lost.\n" +
+					"Bring back the other controllers or the stores if you can. If they are gone for good, add --accept-data-loss")
+			}
+			done, err := client.Pinned(a.id, controller).Overrule(ctx, &api.OverruleRequest{Reason: reason})
+			if client.Refused(err) {
+				return notOrdered(err)
+			} else if err != nil {
+				return &exitError{ExitUnknown,
+					fmt.Errorf("%s: `fleetwave doctor` shows whether it still waits", client.Message(err))}
+			}
+			return a.tell(done, "%s votes again.", args[0])
+		}))
 	reasonFlag(c, &reason)
 	c.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")
 	return required(c, "reason")

@@ -104,7 +104,8 @@ func (a *app) root() *cobra.Command {
 		}
 	}
 	group("Ship:", a.initCommand(), a.planCommand(), a.applyCommand(), a.shipCommand(), a.watchCommand())
-	group("Look:", a.statusCommand(), a.dashboardCommand(), a.whereCommand(), a.historyCommand(), a.showCommand(), a.commitsCommand(),
+	group("Look:", a.statusCommand(), a.dashboardCommand(), a.whereCommand(), a.historyCommand(), a.showCommand(),
+		a.commitsCommand(),
 		a.hostsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
 	group("Step in:", slices.Concat([]*cobra.Command{a.rollbackCommand()}, a.steerCommands(),
 		[]*cobra.Command{a.freezeCommand(), a.thawCommand(), a.deleteCommand()})...)
@@ -135,7 +136,8 @@ func command(use, short string, run action) *cobra.Command {
 
 // parent makes a command that only holds others. Unlike cobra's own, it fails on a word that names none of them.
 func parent(name, short string, children ...*cobra.Command) *cobra.Command {
-	c := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(c *cobra.Command, _ []string) error { return c.Help() }}
+	c := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs,
+		RunE: func(c *cobra.Command, _ []string) error { return c.Help() }}
 	c.AddCommand(children...)
 	return c
 }
@@ -198,7 +200,8 @@ func (a *app) order(use, short string, give func(ctx context.Context, key string
 		}
 		err := give(ctx, key, args)
 		if exit, ok := errors.AsType[*exitError](err); ok && exit.code == ExitRefused && repeated {
-			exit.err = fmt.Errorf("%w\nThat is about this attempt only. An earlier one with this key may have been carried out", exit.err)
+			exit.err = fmt.Errorf(
+				"%w\nThat is about this attempt only. An earlier one with this key may have been carried out", exit.err)
 		}
 		return err
 	}))

@@ -20,19 +20,21 @@ func (a *app) whereCommand() *cobra.Command {
 		request api.GetCommitRequest
 		wait    time.Duration
 	)
-	c := command("where COMMIT", "Say where a commit is on its way to the fleet", a.connected(func(ctx context.Context, args []string) error {
-		request.Commit = args[0]
-		if wait > 0 {
-			return a.awaitCommit(ctx, &request, wait)
-		}
-		found, err := a.client.GetCommit(ctx, &request)
-		if err != nil {
-			return err
-		}
-		return a.show(found, func() { a.sayCommit(found) })
-	}))
+	c := command("where COMMIT", "Say where a commit is on its way to the fleet",
+		a.connected(func(ctx context.Context, args []string) error {
+			request.Commit = args[0]
+			if wait > 0 {
+				return a.awaitCommit(ctx, &request, wait)
+			}
+			found, err := a.client.GetCommit(ctx, &request)
+			if err != nil {
+				return err
+			}
+			return a.show(found, func() { a.sayCommit(found) })
+		}))
 	a.serviceFlag(c, &request.Service, "look in this `service` only")
-	c.Flags().DurationVar(&wait, "wait", 0, "follow it for up to this long, until it is live (exit code 0) or has failed (3)")
+	c.Flags().DurationVar(&wait, "wait",
+		0, "follow it for up to this long, until it is live (exit code 0) or has failed (3)")
 	return c
 }
 
@@ -61,7 +63,8 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, wa
 		case <-time.After(commitPoll):
 		}
 	}
-	return &exitError{ExitUnknown, fmt.Errorf("stopped waiting for commit %s, which was %s", short(request.Commit), stageName(lastStage))}
+	return &exitError{ExitUnknown,
+		fmt.Errorf("stopped waiting for commit %s, which was %s", short(request.Commit), stageName(lastStage))}
 }
 
 func stageName(stage string) string { return strings.ReplaceAll(stage, "_", " ") }
@@ -85,29 +88,30 @@ func (a *app) sayCommit(found *api.GetCommitResponse) {
 
 func (a *app) commitsCommand() *cobra.Command {
 	var limit uint32
-	c := command("commits SERVICE", "List a service's newest commits", a.connected(func(ctx context.Context, args []string) error {
-		service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: args[0]})
-		if err != nil {
-			return err
-		}
-		request := &api.ListCommitsRequest{Service: args[0], Limit: limit}
-		if service.Head != "" {
-			head, err := a.client.GetCommit(ctx, &api.GetCommitRequest{Service: args[0], Commit: service.Head})
+	c := command("commits SERVICE", "List a service's newest commits",
+		a.connected(func(ctx context.Context, args []string) error {
+			service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: args[0]})
 			if err != nil {
 				return err
 			}
-			request.AfterSeq = head.Commit.GetSeq() - min(head.Commit.GetSeq(), uint64(limit))
-		}
-		list, err := a.client.ListCommits(ctx, request)
-		if err != nil {
-			return err
-		}
-		t := newTable("COMMIT", "SEEN", "BUILD", "SUBJECT", "STATE")
-		for _, c := range list.Commits {
-			t.add(short(c.Id), when(c.Seen), short(c.Build), fmt.Sprintf("%.50s", c.Subject), commitState(c))
-		}
-		return a.tell(list, "%s", t)
-	}))
+			request := &api.ListCommitsRequest{Service: args[0], Limit: limit}
+			if service.Head != "" {
+				head, err := a.client.GetCommit(ctx, &api.GetCommitRequest{Service: args[0], Commit: service.Head})
+				if err != nil {
+					return err
+				}
+				request.AfterSeq = head.Commit.GetSeq() - min(head.Commit.GetSeq(), uint64(limit))
+			}
+			list, err := a.client.ListCommits(ctx, request)
+			if err != nil {
+				return err
+			}
+			t := newTable("COMMIT", "SEEN", "BUILD", "SUBJECT", "STATE")
+			for _, c := range list.Commits {
+				t.add(short(c.Id), when(c.Seen), short(c.Build), fmt.Sprintf("%.50s", c.Subject), commitState(c))
+			}
+			return a.tell(list, "%s", t)
+		}))
 	c.Flags().Uint32VarP(&limit, "limit", "n", 20, "how many to list")
 	return a.onService(c)
 }

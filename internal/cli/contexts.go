@@ -85,7 +85,8 @@ func (a *app) findIdentity() (string, error) {
 	if name := cmp.Or(a.contextName, saved.Current); name != "" {
 		return saved.folder(name)
 	}
-	return "", errors.New("no credentials: give --identity FOLDER, set $" + identityEnv + ", or run `fleetwave login` with a token")
+	return "", errors.New(
+		"no credentials: give --identity FOLDER, set $" + identityEnv + ", or run `fleetwave login` with a token")
 }
 
 func completeContexts(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
@@ -112,14 +113,15 @@ func (a *app) contextCommand() *cobra.Command {
 			return a.showContexts(saved)
 		})
 	}
-	add := change("add NAME FOLDER", "Name a folder of credentials, and make it current", func(saved *contexts, args []string) error {
-		dir, err := filepath.Abs(args[1])
-		if err == nil {
-			_, err = identity.Load(dir)
-		}
-		saved.Current, saved.Folders[args[0]] = args[0], dir
-		return err
-	})
+	add := change("add NAME FOLDER", "Name a folder of credentials, and make it current",
+		func(saved *contexts, args []string) error {
+			dir, err := filepath.Abs(args[1])
+			if err == nil {
+				_, err = identity.Load(dir)
+			}
+			saved.Current, saved.Folders[args[0]] = args[0], dir
+			return err
+		})
 	use := change("use NAME", "Make a context current", func(saved *contexts, args []string) error {
 		_, err := saved.folder(args[0])
 		saved.Current = args[0]
@@ -157,43 +159,48 @@ func (a *app) showContexts(saved *contexts) error {
 
 func (a *app) loginCommand() *cobra.Command {
 	var token, region string
-	c := command("login NAME", "Join a fleet as an operator, with a token from an admin", func(ctx context.Context, args []string) error {
-		if token = cmp.Or(token, os.Getenv(tokenEnv)); token == "" {
-			return usageError("give --token, or set $%s. An admin makes one with `fleetwave token create --role deploy`", tokenEnv)
-		}
-		enrol := func(dir string) (*api.Node, error) {
-			if _, err := identity.Load(dir); err == nil {
-				return nil, fmt.Errorf("%s already holds credentials: remove it, or choose another --context or --identity", dir)
+	c := command("login NAME", "Join a fleet as an operator, with a token from an admin",
+		func(ctx context.Context, args []string) error {
+			if token = cmp.Or(token, os.Getenv(tokenEnv)); token == "" {
+				return usageError(
+					"give --token, or set $%s. An admin makes one with `fleetwave token create --role deploy`", tokenEnv)
 			}
-			id, err := client.Enrol(ctx, dir, token, &api.Node{Name: args[0], Region: region})
-			if err != nil {
-				return nil, err
+			enrol := func(dir string) (*api.Node, error) {
+				if _, err := identity.Load(dir); err == nil {
+					return nil, fmt.Errorf(
+						"%s already holds credentials: remove it, or choose another --context or --identity", dir)
+				}
+				id, err := client.Enrol(ctx, dir, token, &api.Node{Name: args[0], Region: region})
+				if err != nil {
+					return nil, err
+				}
+				return id.Node(), nil
 			}
-			return id.Node(), nil
-		}
-		if a.identityDir != "" {
-			node, err := enrol(a.identityDir)
+			if a.identityDir != "" {
+				node, err := enrol(a.identityDir)
+				if err != nil {
+					return err
+				}
+				return a.tell(node, "%s has the role %s. The credentials are in %s.",
+					node.Name, identity.RoleName(node.Role), a.identityDir)
+			}
+
+			name := cmp.Or(a.contextName, "default")
+			saved, err := loadContexts()
+			if err = errors.Join(err, fleet.CheckName("context", name)); err != nil {
+				return err
+			}
+			saved.Current, saved.Folders[name] = name, filepath.Join(filepath.Dir(saved.path), "identities", name)
+			node, err := enrol(saved.Folders[name])
+			if err == nil {
+				err = saved.save()
+			}
 			if err != nil {
 				return err
 			}
-			return a.tell(node, "%s has the role %s. The credentials are in %s.", node.Name, identity.RoleName(node.Role), a.identityDir)
-		}
-
-		name := cmp.Or(a.contextName, "default")
-		saved, err := loadContexts()
-		if err = errors.Join(err, fleet.CheckName("context", name)); err != nil {
-			return err
-		}
-		saved.Current, saved.Folders[name] = name, filepath.Join(filepath.Dir(saved.path), "identities", name)
-		node, err := enrol(saved.Folders[name])
-		if err == nil {
-			err = saved.save()
-		}
-		if err != nil {
-			return err
-		}
-		return a.tell(node, "%s has the role %s. The current context is %s.", node.Name, identity.RoleName(node.Role), name)
-	})
+			return a.tell(node, "%s has the role %s. The current context is %s.",
+				node.Name, identity.RoleName(node.Role), name)
+		})
 	c.Flags().StringVar(&token, "token", "", "the `token` (or $"+tokenEnv+")")
 	c.Flags().StringVar(&region, "region", "", "the `region` whose servers to ask first")
 	return c

@@ -56,29 +56,31 @@ func (c *checkup) find(level, subject, format string, args ...any) {
 
 func (a *app) doctorCommand() *cobra.Command {
 	var dataDir string
-	cmd := command("doctor", "Look for the usual faults, here and in the fleet", func(ctx context.Context, _ []string) error {
-		if err := a.connect(); err != nil {
-			return err
-		}
-		c := &checkup{app: a}
-		c.credentials()
-		if dataDir != "" {
-			c.disk(dataDir)
-		}
-		if leader := c.controllers(ctx); leader != nil {
-			c.servers(ctx, leader)
-			c.hosts(ctx, leader)
-		}
+	cmd := command("doctor", "Look for the usual faults, here and in the fleet",
+		func(ctx context.Context, _ []string) error {
+			if err := a.connect(); err != nil {
+				return err
+			}
+			c := &checkup{app: a}
+			c.credentials()
+			if dataDir != "" {
+				c.disk(dataDir)
+			}
+			if leader := c.controllers(ctx); leader != nil {
+				c.servers(ctx, leader)
+				c.hosts(ctx, leader)
+			}
 
-		t := newTable()
-		for _, f := range c.Findings {
-			t.add(f.Level, f.Subject, f.Text)
-		}
-		if err := a.tell(c, "%s", t); err != nil || !slices.ContainsFunc(c.Findings, func(f finding) bool { return f.Level == problem }) {
-			return err
-		}
-		return &exitError{code: ExitFailed}
-	})
+			t := newTable()
+			for _, f := range c.Findings {
+				t.add(f.Level, f.Subject, f.Text)
+			}
+			if err := a.tell(c, "%s", t); err != nil ||
+				!slices.ContainsFunc(c.Findings, func(f finding) bool { return f.Level == problem }) {
+				return err
+			}
+			return &exitError{code: ExitFailed}
+		})
 	cmd.Flags().StringVar(&dataDir, "data", "", "also check a node's data `folder` on this machine")
 	return cmd
 }
@@ -88,7 +90,8 @@ func (c *checkup) credentials() {
 	if err := c.id.StillGood(c.id.Certificate().Leaf); err != nil {
 		c.find(problem, "certificate", "%v", err)
 	} else {
-		c.find(fine, "certificate", "%s, with the role %s, until %s", me.Name, identity.RoleName(me.Role), c.id.Expires().Format(time.DateOnly))
+		c.find(fine, "certificate", "%s, with the role %s, until %s",
+			me.Name, identity.RoleName(me.Role), c.id.Expires().Format(time.DateOnly))
 	}
 	key := filepath.Join(c.id.Dir(), identity.KeyFile)
 	if info, err := os.Stat(key); err == nil && info.Mode().Perm()&0o077 != 0 {
@@ -179,7 +182,8 @@ func (c *checkup) controllers(ctx context.Context) (leader *api.DescribeResponse
 }
 
 func (c *checkup) servers(ctx context.Context, leader *api.DescribeResponse) {
-	nodes := slices.DeleteFunc(slices.Clone(leader.Servers), func(n *api.Node) bool { return n.Role == api.Role_ROLE_CONTROLLER })
+	nodes := slices.DeleteFunc(slices.Clone(leader.Servers),
+		func(n *api.Node) bool { return n.Role == api.Role_ROLE_CONTROLLER })
 	errs := probeAll(ctx, nodes, func(ctx context.Context, i int) error {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", nodes[i].Address)
 		if err == nil {
@@ -201,7 +205,8 @@ func (c *checkup) servers(ctx context.Context, leader *api.DescribeResponse) {
 		}
 	}
 	if working := slices.Sorted(maps.Keys(regions[api.Role_ROLE_STORE])); len(working) < 2 {
-		c.find(problem, "stores", "working in %s, and a build is ready only in two: start `fleetwave store` in another", count(len(working), "region"))
+		c.find(problem, "stores", "working in %s, and a build is ready only in two: start `fleetwave store` in another",
+			count(len(working), "region"))
 	} else {
 		c.find(fine, "stores", "working in %v", working)
 	}
@@ -236,6 +241,7 @@ func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse) {
 		}
 	}
 	if troubled.GetTotal() > maxTroublesShown {
-		c.find(warning, "hosts", "`fleetwave hosts --troubled` lists all %d that are not healthy on their goal", troubled.Total)
+		c.find(warning, "hosts", "`fleetwave hosts --troubled` lists all %d that are not healthy on their goal",
+			troubled.Total)
 	}
 }

@@ -21,26 +21,27 @@ const (
 
 func (a *app) watchCommand() *cobra.Command {
 	var timeout time.Duration
-	c := command("watch SERVICE|ROLLOUT", "Follow a rollout to its end", a.connected(func(ctx context.Context, args []string) error {
-		if timeout > 0 {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, timeout)
-			defer cancel()
-		}
-		rollout, err := a.findRollout(ctx, args[0])
-		if connect.CodeOf(err) == connect.CodeUnavailable {
-			return &exitError{ExitUnknown, err}
-		} else if err != nil {
-			return err
-		}
-		view := a.newProgress()
-		defer view.close()
-		view.begin(rollout)
-		if rollout.Ending != nil {
-			return a.sayEnding(rollout, view)
-		}
-		return a.follow(ctx, rollout, nil, false, view)
-	}))
+	c := command("watch SERVICE|ROLLOUT", "Follow a rollout to its end",
+		a.connected(func(ctx context.Context, args []string) error {
+			if timeout > 0 {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, timeout)
+				defer cancel()
+			}
+			rollout, err := a.findRollout(ctx, args[0])
+			if connect.CodeOf(err) == connect.CodeUnavailable {
+				return &exitError{ExitUnknown, err}
+			} else if err != nil {
+				return err
+			}
+			view := a.newProgress()
+			defer view.close()
+			view.begin(rollout)
+			if rollout.Ending != nil {
+				return a.sayEnding(rollout, view)
+			}
+			return a.follow(ctx, rollout, nil, false, view)
+		}))
 	c.Flags().DurationVar(&timeout, "timeout", 0, "stop watching after this long, with the exit code for unknown")
 	return a.onService(c)
 }
@@ -52,7 +53,8 @@ func (a *app) findRollout(ctx context.Context, name string) (*api.Rollout, error
 	case connect.CodeOf(err) == connect.CodeNotFound:
 		rollout, err := a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: name})
 		if connect.CodeOf(err) == connect.CodeNotFound {
-			return nil, fmt.Errorf("no service or rollout is called %s: see `fleetwave status` and `fleetwave history`", name)
+			return nil, fmt.Errorf("no service or rollout is called %s: see `fleetwave status` and `fleetwave history`",
+				name)
 		}
 		return rollout, err
 	case err != nil:
@@ -110,7 +112,8 @@ func (a *app) follow(ctx context.Context, rollout *api.Rollout, uploaded <-chan 
 			if ctx.Err() != nil {
 				why = "stopped watching"
 			}
-			return &exitError{ExitUnknown, fmt.Errorf("%s, but rollout %s goes on: follow it with `fleetwave watch %[2]s`", why, rollout.Id)}
+			return &exitError{ExitUnknown,
+				fmt.Errorf("%s, but rollout %s goes on: follow it with `fleetwave watch %[2]s`", why, rollout.Id)}
 		}
 	}
 }

@@ -20,32 +20,36 @@ func (a *app) hostsCommand() *cobra.Command {
 		labels  []string
 		limit   int
 	)
-	c := command("hosts", "List hosts, and change which of them count", a.connected(func(ctx context.Context, _ []string) (err error) {
-		if request.Selector, err = parseSelector(labels); err != nil {
-			return err
-		}
-		list, err := a.allHosts(ctx, &request, limit)
-		if err != nil {
-			return err
-		}
-		return a.show(list, func() {
-			slices.SortFunc(list.Hosts, func(a, b *api.HostStatus) int { return strings.Compare(a.Node.Name, b.Node.Name) })
-			t := newTable("HOST", "REGION", "RACK", "STATE", "SERVICES")
-			for _, h := range list.Hosts {
-				var services []string
-				for _, s := range h.Services {
-					services = append(services, s.Service+": "+describeHostService(s))
+	c := command("hosts", "List hosts, and change which of them count",
+		a.connected(func(ctx context.Context, _ []string) (err error) {
+			if request.Selector, err = parseSelector(labels); err != nil {
+				return err
+			}
+			list, err := a.allHosts(ctx, &request, limit)
+			if err != nil {
+				return err
+			}
+			return a.show(list, func() {
+				slices.SortFunc(list.Hosts,
+					func(a, b *api.HostStatus) int { return strings.Compare(a.Node.Name, b.Node.Name) })
+				t := newTable("HOST", "REGION", "RACK", "STATE", "SERVICES")
+				for _, h := range list.Hosts {
+					var services []string
+					for _, s := range h.Services {
+						services = append(services, s.Service+": "+describeHostService(s))
+					}
+					t.add(h.Node.Name, h.Node.Region, h.Node.Rack, hostState(h), strings.Join(services, "; "))
 				}
-				t.add(h.Node.Name, h.Node.Region, h.Node.Rack, hostState(h), strings.Join(services, "; "))
-			}
-			a.say("%s", t)
-			if int(list.Total) > len(list.Hosts) {
-				a.note("These are %d of %d. Narrow them with --label, or give --limit 0 for all.", len(list.Hosts), list.Total)
-			}
-		})
-	}))
+				a.say("%s", t)
+				if int(list.Total) > len(list.Hosts) {
+					a.note("These are %d of %d. Narrow them with --label, or give --limit 0 for all.",
+						len(list.Hosts), list.Total)
+				}
+			})
+		}))
 	a.serviceFlag(c, &request.Service, "only hosts of this `service`")
-	c.Flags().StringArrayVarP(&labels, "label", "l", nil, "only hosts with `KEY=VALUE[,VALUE]`; name, region and rack count as labels")
+	c.Flags().StringArrayVarP(&labels, "label", "l",
+		nil, "only hosts with `KEY=VALUE[,VALUE]`; name, region and rack count as labels")
 	c.Flags().BoolVar(&request.OnlyTroubled, "troubled", false, "only hosts that are silent, or not healthy on their goal")
 	c.Flags().IntVarP(&limit, "limit", "n", 200, "how many to list; 0 for all")
 	c.AddCommand(
@@ -149,7 +153,8 @@ func (a *app) showHostCommand() *cobra.Command {
 func (a *app) nodeOrder(use string, action api.ChangeNodeRequest_Action, short, outcome string) *cobra.Command {
 	var reason string
 	c := a.order(use, short, func(ctx context.Context, key string, args []string) error {
-		node, err := a.client.ChangeNode(ctx, &api.ChangeNodeRequest{Key: key, Name: args[0], Action: action, Reason: reason})
+		node, err := a.client.ChangeNode(ctx,
+			&api.ChangeNodeRequest{Key: key, Name: args[0], Action: action, Reason: reason})
 		if err != nil {
 			return fateOf(err, key)
 		}

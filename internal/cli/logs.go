@@ -31,17 +31,18 @@ func (a *app) buildLogCommand() *cobra.Command {
 		request api.GetCommitRequest
 		follow  bool
 	)
-	c := command("build COMMIT", "Print the output of a commit's build", a.connected(func(ctx context.Context, args []string) error {
-		request.Commit = args[0]
-		found, err := a.client.GetCommit(ctx, &request)
-		if err == nil {
-			err = a.client.RefreshRoster(ctx)
-		}
-		if err != nil {
-			return err
-		}
-		return publish.ReadLog(ctx, a.id, found.Service, found.Commit.GetId(), follow, logWriter{a})
-	}))
+	c := command("build COMMIT", "Print the output of a commit's build",
+		a.connected(func(ctx context.Context, args []string) error {
+			request.Commit = args[0]
+			found, err := a.client.GetCommit(ctx, &request)
+			if err == nil {
+				err = a.client.RefreshRoster(ctx)
+			}
+			if err != nil {
+				return err
+			}
+			return publish.ReadLog(ctx, a.id, found.Service, found.Commit.GetId(), follow, logWriter{a})
+		}))
 	a.serviceFlag(c, &request.Service, "look in this `service` only")
 	c.Flags().BoolVarP(&follow, "follow", "f", false, "go on until the build ends")
 	return c
@@ -49,23 +50,25 @@ func (a *app) buildLogCommand() *cobra.Command {
 
 func (a *app) programLogCommand() *cobra.Command {
 	var request api.ProgramLogRequest
-	c := command("program SERVICE HOST", "Print the end of a program's output on one host", a.connected(func(ctx context.Context, args []string) error {
-		request.Service = args[0]
-		host, err := a.findHost(ctx, args[1])
-		if err != nil {
+	c := command("program SERVICE HOST", "Print the end of a program's output on one host",
+		a.connected(func(ctx context.Context, args []string) error {
+			request.Service = args[0]
+			host, err := a.findHost(ctx, args[1])
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(ctx, logTimeout)
+			defer cancel()
+			agent := apiconnect.NewHostClient(
+				wire.HTTPClient(a.id,
+					api.Role_ROLE_HOST), "https://"+host.Node.Address, connect.WithReadMaxBytes(maxLogBytes))
+			log, err := agent.GetProgramLog(ctx, &request)
+			if err != nil {
+				return fmt.Errorf("asking %s: %s", args[1], client.Message(err))
+			}
+			_, err = logWriter{a}.Write(log.Text)
 			return err
-		}
-		ctx, cancel := context.WithTimeout(ctx, logTimeout)
-		defer cancel()
-		agent := apiconnect.NewHostClient(
-			wire.HTTPClient(a.id, api.Role_ROLE_HOST), "https://"+host.Node.Address, connect.WithReadMaxBytes(maxLogBytes))
-		log, err := agent.GetProgramLog(ctx, &request)
-		if err != nil {
-			return fmt.Errorf("asking %s: %s", args[1], client.Message(err))
-		}
-		_, err = logWriter{a}.Write(log.Text)
-		return err
-	}))
+		}))
 	c.Flags().Int64Var(&request.MaxBytes, "bytes", 64<<10, "how much to print")
 	return a.onService(c)
 }

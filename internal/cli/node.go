@@ -61,7 +61,8 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 
 	flags := c.Flags()
 	flags.StringVar(&n.dataDir, "data", "", "the `folder` for everything but the credentials")
-	flags.StringVar(&n.listen, "listen", "", "the `address` to listen on (default: the advertised port, on every interface)")
+	flags.StringVar(&n.listen, "listen", "",
+		"the `address` to listen on (default: the advertised port, on every interface)")
 	flags.StringVar(&debugAddress, "debug-listen", "", "a loopback `address` at which to serve /healthz and /debug/pprof/")
 	flags.BoolVarP(&verbose, "verbose", "v", false, "log more")
 	if role != api.Role_ROLE_CONTROLLER {
@@ -104,7 +105,8 @@ func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token string) (*
 
 	is := id.Node()
 	if is.Role != asked.Role || asked.Name != "" && asked.Name != is.Name {
-		return nil, fmt.Errorf("%s holds the credentials of the %s %s: give each node a folder of its own, and a token for its role",
+		return nil, fmt.Errorf(
+			"%s holds the credentials of the %s %s: give each node a folder of its own, and a token for its role",
 			dir, identity.RoleName(is.Role), is.Name)
 	}
 	if cmp.Or(asked.Region, is.Region) != is.Region || cmp.Or(asked.Rack, is.Rack) != is.Rack ||
@@ -127,9 +129,11 @@ func enrol(ctx context.Context, dir string, asked *api.Node, token string) (*ide
 	role := identity.RoleName(asked.Role)
 	switch {
 	case asked.Role == api.Role_ROLE_CONTROLLER:
-		return nil, fmt.Errorf("%s has no credentials: copy this controller's folder there from where `fleetwave fleet create` ran", dir)
+		return nil, fmt.Errorf(
+			"%s has no credentials: copy this controller's folder there from where `fleetwave fleet create` ran", dir)
 	case token == "":
-		return nil, usageError("%s has no credentials yet: give --token, from `fleetwave token create --role %s`", dir, role)
+		return nil, usageError("%s has no credentials yet: give --token, from `fleetwave token create --role %s`",
+			dir, role)
 	case asked.Region == "":
 		return nil, usageError("give --region: it decides which nodes this one talks to")
 	case asked.Address == "" && asked.Role != api.Role_ROLE_BUILDER:

@@ -37,36 +37,37 @@ type plan struct {
 }
 
 func (a *app) planCommand() *cobra.Command {
-	return command("plan FILE [PATH]", "Show what a service file, and the program at PATH, would do", func(ctx context.Context, args []string) error {
-		service, err := servicefile.Read(args[0])
-		if err != nil {
-			return err
-		}
-		if err := a.connect(); err != nil {
-			return err
-		}
-		hosts, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: service.Hosts}, 0)
-		if err != nil {
-			return err
-		}
-		current, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service.Name})
-		var past *api.ListRolloutsResponse
-		if err == nil {
-			past, err = a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: service.Name, Limit: planHistory})
-		}
-		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
-			return err
-		}
-		p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
-		if len(args) > 1 {
-			source, err := artifact.Cut(args[1])
+	return command("plan FILE [PATH]", "Show what a service file, and the program at PATH, would do",
+		func(ctx context.Context, args []string) error {
+			service, err := servicefile.Read(args[0])
 			if err != nil {
 				return err
 			}
-			p.BuildBytes = source.Manifest.Size()
-		}
-		return a.show(p, func() { a.sayPlan(p) })
-	})
+			if err := a.connect(); err != nil {
+				return err
+			}
+			hosts, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: service.Hosts}, 0)
+			if err != nil {
+				return err
+			}
+			current, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service.Name})
+			var past *api.ListRolloutsResponse
+			if err == nil {
+				past, err = a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: service.Name, Limit: planHistory})
+			}
+			if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+				return err
+			}
+			p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
+			if len(args) > 1 {
+				source, err := artifact.Cut(args[1])
+				if err != nil {
+					return err
+				}
+				p.BuildBytes = source.Manifest.Size()
+			}
+			return a.show(p, func() { a.sayPlan(p) })
+		})
 }
 
 func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.HostStatus, past []*api.Rollout) *plan {
@@ -125,7 +126,8 @@ func (a *app) sayPlan(p *plan) {
 	default:
 		t.add("Service", p.Service+", with changes to "+strings.Join(p.Changes, ", "))
 	}
-	t.addf("Hosts", "%d, of which %d may be missing from a success and %d are silent now", p.Hosts, p.MayBeMissing, p.Silent)
+	t.addf("Hosts", "%d, of which %d may be missing from a success and %d are silent now",
+		p.Hosts, p.MayBeMissing, p.Silent)
 	for _, region := range slices.Sorted(maps.Keys(p.HostsByRegion)) {
 		t.addf("", "%d in %s", p.HostsByRegion[region], region)
 	}
@@ -133,7 +135,8 @@ func (a *app) sayPlan(p *plan) {
 		t.addf("", "wave %d reaches %s", i+1, count(hosts, "host"))
 	}
 	if p.BuildBytes > 0 {
-		t.addf("Bytes", "%s for each host, %s in all, and about %s between regions; less if it goes as a delta", size(p.BuildBytes),
+		t.addf("Bytes", "%s for each host, %s in all, and about %s between regions; less if it goes as a delta",
+			size(p.BuildBytes),
 			size(p.BuildBytes*int64(p.Hosts)), size(p.BuildBytes*int64(max(0, len(p.HostsByRegion)-1))))
 	}
 	if p.ExpectedMs > 0 {

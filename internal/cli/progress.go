@@ -148,7 +148,8 @@ func (p *progress) show() {
 
 func (p *progress) plainLine() string {
 	c := p.status.Counts
-	parts := []string{fmt.Sprintf("%s: %d/%d have it, %d healthy", phase(p.status.Rollout), c.GetHolding(), c.GetHosts(), c.GetHealthy())}
+	parts := []string{fmt.Sprintf("%s: %d/%d have it, %d healthy",
+		phase(p.status.Rollout), c.GetHolding(), c.GetHosts(), c.GetHealthy())}
 	if c.GetFaltered() > 0 {
 		parts[0] += fmt.Sprintf(", %d faltered", c.Faltered)
 	}

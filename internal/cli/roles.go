@@ -15,12 +15,14 @@ import (
 
 // roleCommands joins each role's flags to its package.
 func (a *app) roleCommands() []*cobra.Command {
-	controllerCommand := a.nodeCommand("controller", api.Role_ROLE_CONTROLLER, "Decide, with the other controllers, what the fleet runs",
+	controllerCommand := a.nodeCommand("controller",
+		api.Role_ROLE_CONTROLLER, "Decide, with the other controllers, what the fleet runs",
 		func(ctx context.Context, n node) error {
 			return controller.Run(ctx, controller.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log})
 		})
 
-	relayCommand := a.nodeCommand("relay", api.Role_ROLE_RELAY, "Carry goals down to a region's hosts, and their reports up",
+	relayCommand := a.nodeCommand("relay",
+		api.Role_ROLE_RELAY, "Carry goals down to a region's hosts, and their reports up",
 		func(ctx context.Context, n node) error {
 			return relay.Run(ctx, relay.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log})
 		})
@@ -28,9 +30,11 @@ func (a *app) roleCommands() []*cobra.Command {
 	var bucket string
 	storeCommand := a.nodeCommand("store", api.Role_ROLE_STORE, "Keep a region's copy of the builds, and seed the swarm",
 		func(ctx context.Context, n node) error {
-			return store.Run(ctx, store.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bucket: bucket, Log: n.log})
+			return store.Run(ctx,
+				store.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bucket: bucket, Log: n.log})
 		})
-	storeCommand.Flags().StringVar(&bucket, "bucket", "", "a folder, or a `URL` such as s3://builds?region=eu-west-1, for this store alone (default: under --data)")
+	storeCommand.Flags().StringVar(&bucket, "bucket", "",
+		"a folder, or a `URL` such as s3://builds?region=eu-west-1, for this store alone (default: under --data)")
 
 	var building builder.Config
 	builderCommand := a.nodeCommand("builder", api.Role_ROLE_BUILDER, "Watch git, build each commit and publish it",
@@ -40,7 +44,8 @@ func (a *app) roleCommands() []*cobra.Command {
 		})
 	flags := builderCommand.Flags()
 	flags.IntVar(&building.Jobs, "jobs", builder.DefaultJobs, "how many builds may run at once")
-	flags.StringVar(&building.BuildUser, "build-user", "", "run build commands as this `USER`, who cannot read the keys (needs root)")
+	flags.StringVar(&building.BuildUser, "build-user", "",
+		"run build commands as this `USER`, who cannot read the keys (needs root)")
 	flags.StringVar(&building.WebhookListen, "webhook-listen", "", "take GitHub and GitLab push webhooks at this `ADDRESS`")
 	flags.StringVar(&building.WebhookSecretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
 	builderCommand.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")
@@ -48,9 +53,11 @@ func (a *app) roleCommands() []*cobra.Command {
 	var bind string
 	agentCommand := a.nodeCommand("agent", api.Role_ROLE_HOST, "Be a host: fetch builds, share them and run them",
 		func(ctx context.Context, n node) error {
-			return agent.Run(ctx, agent.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log})
+			return agent.Run(ctx,
+				agent.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log})
 		})
-	agentCommand.Flags().StringVar(&bind, "bind", "", "the `IP` for services that listen on \":PORT\" (default: every interface)")
+	agentCommand.Flags().StringVar(&bind, "bind", "",
+		"the `IP` for services that listen on \":PORT\" (default: every interface)")
 
 	return []*cobra.Command{controllerCommand, relayCommand, storeCommand, builderCommand, agentCommand}
 }

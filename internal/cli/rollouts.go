@@ -12,21 +12,23 @@ import (
 
 func (a *app) historyCommand() *cobra.Command {
 	var limit uint32
-	c := command("history [SERVICE]", "List rollouts, newest first", a.connected(func(ctx context.Context, args []string) error {
-		list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: optional(args), Limit: limit})
-		if err != nil {
-			return err
-		}
-		t := newTable("ROLLOUT", "SERVICE", "BUILD", "COMMIT", "ACCEPTED", "BY", "TOOK", "OUTCOME")
-		for _, r := range list.Rollouts {
-			took := "-"
-			if r.Ending != nil {
-				took = between(r.Accepted, r.Ending.Ended)
+	c := command("history [SERVICE]", "List rollouts, newest first",
+		a.connected(func(ctx context.Context, args []string) error {
+			list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: optional(args), Limit: limit})
+			if err != nil {
+				return err
 			}
-			t.add(r.Id, r.Service, short(r.Release.GetBuild()), short(r.Release.GetCommit()), when(r.Accepted), r.OrderedBy, took, outcome(r))
-		}
-		return a.tell(list, "%s", t)
-	}))
+			t := newTable("ROLLOUT", "SERVICE", "BUILD", "COMMIT", "ACCEPTED", "BY", "TOOK", "OUTCOME")
+			for _, r := range list.Rollouts {
+				took := "-"
+				if r.Ending != nil {
+					took = between(r.Accepted, r.Ending.Ended)
+				}
+				t.add(r.Id, r.Service, short(r.Release.GetBuild()), short(r.Release.GetCommit()), when(r.Accepted),
+					r.OrderedBy, took, outcome(r))
+			}
+			return a.tell(list, "%s", t)
+		}))
 	c.Flags().Uint32VarP(&limit, "limit", "n", 20, "how many to list")
 	return a.onService(c)
 }
@@ -45,13 +47,14 @@ func outcome(r *api.Rollout) string {
 }
 
 func (a *app) showCommand() *cobra.Command {
-	return a.onService(command("show SERVICE|ROLLOUT", "Show a rollout's timeline and ending", a.connected(func(ctx context.Context, args []string) error {
-		r, err := a.findRollout(ctx, args[0])
-		if err != nil {
-			return err
-		}
-		return a.show(r, func() { a.sayRollout(r) })
-	})))
+	return a.onService(command("show SERVICE|ROLLOUT", "Show a rollout's timeline and ending",
+		a.connected(func(ctx context.Context, args []string) error {
+			r, err := a.findRollout(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			return a.show(r, func() { a.sayRollout(r) })
+		})))
 }
 
 func (a *app) sayRollout(r *api.Rollout) {
@@ -105,7 +108,8 @@ func (a *app) rollbackCommand() *cobra.Command {
 				if r.GetEnding().GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
 					a.say("Rolled back rollout %s. Hosts are returning to %s.", r.Id, describeRelease(r.Previous))
 				} else {
-					a.say("Withdrew %s, from rollout %s. Hosts are returning to %s.", describeRelease(r.Release), r.Id, describeRelease(r.Previous))
+					a.say("Withdrew %s, from rollout %s. Hosts are returning to %s.",
+						describeRelease(r.Release), r.Id, describeRelease(r.Previous))
 				}
 				a.sayIfFrozen(ctx, r.Service)
 			})
@@ -135,7 +139,8 @@ func (a *app) steerCommands() []*cobra.Command {
 			if err != nil {
 				return notOrdered(err)
 			}
-			if r, err = a.client.Steer(ctx, &api.SteerRequest{Key: key, Rollout: r.Id, Action: action, Reason: reason}); err != nil {
+			if r, err = a.client.Steer(ctx,
+				&api.SteerRequest{Key: key, Rollout: r.Id, Action: action, Reason: reason}); err != nil {
 				return fateOf(err, key)
 			}
 			return a.show(r, func() {
@@ -151,6 +156,7 @@ func (a *app) steerCommands() []*cobra.Command {
 		steer(api.SteerRequest_ACTION_PAUSE, "Open no further wave", "Paused rollout %s. Its deadline still runs."),
 		steer(api.SteerRequest_ACTION_RESUME, "Let a paused rollout go on", "Resumed rollout %s."),
 		steer(api.SteerRequest_ACTION_PROMOTE, "Cut the present bake short, unless it is the last", "Promoted rollout %s."),
-		steer(api.SteerRequest_ACTION_ABORT, "Roll a rollout back without barring its build", "Aborted rollout %s. Its build may be shipped again."),
+		steer(api.SteerRequest_ACTION_ABORT, "Roll a rollout back without barring its build",
+			"Aborted rollout %s. Its build may be shipped again."),
 	}
 }

@@ -31,7 +31,8 @@ func (a *app) fleetCommand() *cobra.Command {
 			return err
 		}
 		if n := len(controllers); n != 3 && n != 5 {
-			a.note("Warning: this fleet has %s. Three outlive the loss of one, and five the loss of two.", count(n, "controller"))
+			a.note("Warning: this fleet has %s. Three outlive the loss of one, and five the loss of two.",
+				count(n, "controller"))
 		}
 		return a.show(map[string]any{"folders": folders}, func() {
 			a.say("Created a fleet. Whoever has one of these folders can run code on all its hosts.\n")
@@ -52,18 +53,21 @@ func (a *app) tokenCommand() *cobra.Command {
 		roleName, name string
 		ttl            time.Duration
 	)
-	create := a.order("create", "Print a token with which nodes or operators can join", func(ctx context.Context, key string, _ []string) error {
-		role, err := identity.ParseRole(roleName)
-		if err != nil {
-			return usageError("%w", err)
-		}
-		created, err := a.client.CreateToken(ctx, &api.CreateTokenRequest{Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name})
-		if err != nil {
-			return fateOf(err, key)
-		}
-		return a.tell(created, "%s", created.Token)
-	})
-	create.Flags().StringVar(&roleName, "role", "", "the `role` that it gives: host, relay, store, builder, view, deploy or admin")
+	create := a.order("create", "Print a token with which nodes or operators can join",
+		func(ctx context.Context, key string, _ []string) error {
+			role, err := identity.ParseRole(roleName)
+			if err != nil {
+				return usageError("%w", err)
+			}
+			created, err := a.client.CreateToken(ctx,
+				&api.CreateTokenRequest{Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name})
+			if err != nil {
+				return fateOf(err, key)
+			}
+			return a.tell(created, "%s", created.Token)
+		})
+	create.Flags().StringVar(&roleName, "role", "",
+		"the `role` that it gives: host, relay, store, builder, view, deploy or admin")
 	create.Flags().DurationVar(&ttl, "ttl", time.Hour, "how long it can be used")
 	create.Flags().StringVar(&name, "name", "", "enrol this `name` only, and replace its key if it has one")
 	create.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(

@@ -22,40 +22,41 @@ func (a *app) shipCommand() *cobra.Command {
 		request api.StartRolloutRequest
 		detach  bool
 	)
-	c := a.order("ship [PATH]", "Roll out a program built elsewhere, and follow it to its end", func(ctx context.Context, key string, args []string) error {
-		if chosen := len(args) + min(len(request.Build), 1) + min(len(request.Commit), 1); chosen != 1 {
-			return usageError("give one of PATH, --build and --commit")
-		}
-		request.Key = key
-		view := a.newProgress()
-		defer view.close()
-
-		var (
-			rollout *api.Rollout
-			upload  func(context.Context) error
-			err     error
-		)
-		if len(args) > 0 {
-			if request.Build, upload, err = a.register(ctx, request.Service, args[0], view); err != nil {
-				return err
+	c := a.order("ship [PATH]", "Roll out a program built elsewhere, and follow it to its end",
+		func(ctx context.Context, key string, args []string) error {
+			if chosen := len(args) + min(len(request.Build), 1) + min(len(request.Commit), 1); chosen != 1 {
+				return usageError("give one of PATH, --build and --commit")
 			}
-		}
+			request.Key = key
+			view := a.newProgress()
+			defer view.close()
 
-		// The build spreads while it is still being stored, so nothing waits for anything else here.
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		uploaded := make(chan error, 1)
-		if upload == nil {
-			uploaded <- nil
-		} else {
-			go func() { uploaded <- upload(ctx) }()
-		}
-		if rollout, err = a.client.StartRollout(ctx, &request); err != nil {
-			return fateOf(err, key)
-		}
-		view.begin(rollout)
-		return a.follow(ctx, rollout, uploaded, detach, view)
-	})
+			var (
+				rollout *api.Rollout
+				upload  func(context.Context) error
+				err     error
+			)
+			if len(args) > 0 {
+				if request.Build, upload, err = a.register(ctx, request.Service, args[0], view); err != nil {
+					return err
+				}
+			}
+
+			// The build spreads while it is still being stored, so nothing waits for anything else here.
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			uploaded := make(chan error, 1)
+			if upload == nil {
+				uploaded <- nil
+			} else {
+				go func() { uploaded <- upload(ctx) }()
+			}
+			if rollout, err = a.client.StartRollout(ctx, &request); err != nil {
+				return fateOf(err, key)
+			}
+			view.begin(rollout)
+			return a.follow(ctx, rollout, uploaded, detach, view)
+		})
 	a.serviceFlag(c, &request.Service, "the `service` that it is for")
 	c.Flags().StringVar(&request.Build, "build", "", "instead of PATH, a `build` that the stores have")
 	c.Flags().StringVar(&request.Commit, "commit", "", "instead of PATH, a built `commit` to send ahead of the queue")
@@ -66,7 +67,8 @@ func (a *app) shipCommand() *cobra.Command {
 }
 
 // register makes the program at path known to the fleet, and returns its name and the way to upload it.
-func (a *app) register(ctx context.Context, service, path string, view *progress) (build string, upload func(context.Context) error, err error) {
+func (a *app) register(ctx context.Context, service, path string, view *progress) (build string,
+	upload func(context.Context) error, err error) {
 	source, err := artifact.Cut(path)
 	if err != nil {
 		return "", nil, err
@@ -104,12 +106,14 @@ func (a *app) abandon(ctx context.Context, rollout *api.Rollout, cause error, vi
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 	defer cancel()
-	_, abortErr := a.client.Steer(ctx, &api.SteerRequest{Rollout: rollout.Id, Action: api.SteerRequest_ACTION_ABORT, Reason: reason})
+	_, abortErr := a.client.Steer(ctx,
+		&api.SteerRequest{Rollout: rollout.Id, Action: api.SteerRequest_ACTION_ABORT, Reason: reason})
 	// The abort fails if the rollout has just ended. Either way the ending is the answer.
 	ended, err := a.awaitEnding(ctx, rollout.Id, view)
 	if err != nil {
 		return &exitError{ExitUnknown, errors.Join(
-			fmt.Errorf("%s, and rollout %s is not known to have ended: see `fleetwave watch %[2]s`", reason, rollout.Id), abortErr)}
+			fmt.Errorf("%s, and rollout %s is not known to have ended: see `fleetwave watch %[2]s`",
+				reason, rollout.Id), abortErr)}
 	}
 	return a.sayEnding(ended, view)
 }

@@ -16,28 +16,30 @@ const barWidth = 20
 
 func (a *app) statusCommand() *cobra.Command {
 	var withRacks bool
-	c := command("status [SERVICE]", "Show what each service runs, and what it waits for", a.connected(func(ctx context.Context, args []string) error {
-		status, err := a.client.GetStatus(ctx, &api.StatusRequest{Service: optional(args), WithRacks: withRacks})
-		if err != nil {
-			return err
-		}
-		if age := fleet.Millis(status.AgeMs); age > fleet.LinkTimeout {
-			a.note("Warning: this is %s old, because no leader has been heard since. Try `fleetwave doctor`.", span(age))
-		}
-		if len(args) > 0 && len(status.Services) == 0 {
-			return fmt.Errorf("there is no service %s: `fleetwave status` lists those that there are", args[0])
-		}
-		return a.show(status, func() {
-			switch {
-			case len(status.Services) == 0:
-				a.say("There are no services yet. `fleetwave init NAME` writes the file for one.")
-			case len(args) == 0:
-				a.say("%s", serviceTable(status.Services))
-			default:
-				a.sayService(status.Services[0])
+	c := command("status [SERVICE]", "Show what each service runs, and what it waits for",
+		a.connected(func(ctx context.Context, args []string) error {
+			status, err := a.client.GetStatus(ctx, &api.StatusRequest{Service: optional(args), WithRacks: withRacks})
+			if err != nil {
+				return err
 			}
-		})
-	}))
+			if age := fleet.Millis(status.AgeMs); age > fleet.LinkTimeout {
+				a.note("Warning: this is %s old, because no leader has been heard since. Try `fleetwave doctor`.",
+					span(age))
+			}
+			if len(args) > 0 && len(status.Services) == 0 {
+				return fmt.Errorf("there is no service %s: `fleetwave status` lists those that there are", args[0])
+			}
+			return a.show(status, func() {
+				switch {
+				case len(status.Services) == 0:
+					a.say("There are no services yet. `fleetwave init NAME` writes the file for one.")
+				case len(args) == 0:
+					a.say("%s", serviceTable(status.Services))
+				default:
+					a.sayService(status.Services[0])
+				}
+			})
+		}))
 	c.Flags().BoolVar(&withRacks, "racks", false, "show each rack of the service")
 	return a.onService(c)
 }
@@ -97,10 +99,12 @@ func regionTable(s *api.ServiceStatus, withBars bool) *table {
 		(*t)[0] = append((*t)[0], "")
 	}
 	add := func(name string, c *api.Counts, flow *api.Flow) {
-		cells := []any{name, c.GetHosts(), c.GetHosts() - min(c.GetPresent(), c.GetHosts()), c.GetHolding(), c.GetServing(), c.GetHealthy(), c.GetFaltered()}
+		cells := []any{name, c.GetHosts(), c.GetHosts() - min(c.GetPresent(), c.GetHosts()), c.GetHolding(),
+			c.GetServing(), c.GetHealthy(), c.GetFaltered()}
 		if withBars {
 			hosts, bytes := float64(max(1, c.GetHosts())), float64(max(1, s.Rollout.GetRelease().GetSizeBytes()))
-			cells = append(cells, bar(float64(c.GetHealthy())/hosts, max(float64(c.GetHolding()), float64(flow.GetDoneBytes())/bytes)/hosts))
+			cells = append(cells, bar(float64(c.GetHealthy())/hosts,
+				max(float64(c.GetHolding()), float64(flow.GetDoneBytes())/bytes)/hosts))
 		}
 		t.add(cells...)
 	}

@@ -68,7 +68,8 @@ type Client struct {
 
 // New returns a client of the controllers in the identity's roster, as it is at each call.
 func New(id *identity.Identity) *Client {
-	c := newClient(wire.HTTPClient(id, api.Role_ROLE_CONTROLLER), func() []*api.Node { return id.Servers(api.Role_ROLE_CONTROLLER) })
+	c := newClient(wire.HTTPClient(id, api.Role_ROLE_CONTROLLER),
+		func() []*api.Node { return id.Servers(api.Role_ROLE_CONTROLLER) })
 	c.id, c.region, c.Patience = id, id.Node().Region, DefaultPatience
 	return c
 }
@@ -188,7 +189,8 @@ func (c *Client) observedAttempt(ctx context.Context, send connect.UnaryFunc, re
 	return response, f
 }
 
-func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyRequest, to *api.Node, round int) (connect.AnyResponse, *failure) {
+func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyRequest, to *api.Node,
+	round int) (connect.AnyResponse, *failure) {
 	limit := answerTimeout
 	if r, ok := request.Any().(*api.GetRolloutRequest); ok {
 		limit += fleet.Millis(r.WaitMs)
@@ -198,7 +200,8 @@ func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyReq
 
 	// Not a byte of the request leaves before it has a connection, so a failure until then is a refusal.
 	var connected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	ctx = httptrace.WithClientTrace(ctx,
+		&httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	giveUp := time.AfterFunc(connectTimeout*time.Duration(round+1), func() {
 		if !connected.Load() {
 			cancel()
@@ -215,9 +218,11 @@ func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyReq
 	case f.answered, f.code == connect.CodeUnimplemented, f.code == connect.CodeResourceExhausted:
 		f.err = errors.New(Message(err))
 	case ctx.Err() != nil:
-		f.code, f.err = connect.CodeUnavailable, fmt.Errorf("controller %s did not answer in time: %w", to.Address, ctx.Err())
+		f.code, f.err = connect.CodeUnavailable, fmt.Errorf("controller %s did not answer in time: %w",
+			to.Address, ctx.Err())
 	default:
-		f.code, f.err = connect.CodeUnavailable, fmt.Errorf("cannot reach controller %s: %w", to.Address, errors.Unwrap(err))
+		f.code, f.err = connect.CodeUnavailable, fmt.Errorf("cannot reach controller %s: %w",
+			to.Address, errors.Unwrap(err))
 	}
 	return nil, f
 }

@@ -132,7 +132,8 @@ func (s *stage) Renew(ctx context.Context, _ *api.RenewRequest) (*api.Credential
 	return s.Credentials(wire.Caller(ctx), nil)
 }
 
-func (s *stage) WatchStatus(ctx context.Context, _ *api.StatusRequest, stream *connect.ServerStream[api.StatusResponse]) error {
+func (s *stage) WatchStatus(ctx context.Context, _ *api.StatusRequest,
+	stream *connect.ServerStream[api.StatusResponse]) error {
 	stream.Send(&api.StatusResponse{})
 	<-ctx.Done()
 	return nil
@@ -155,13 +156,14 @@ func TestFateOfAnOrder(t *testing.T) {
 		want     string
 		attempts int
 	}{
-		"an election is sat out":              {[]error{noMajority, noMajority, nil}, "done", 3},
-		"refused by all":                      {[]error{noMajority}, "refused", 3},
-		"a final refusal is not repeated":     {[]error{barred}, "refused", 1},
-		"a later success settles a doubt":     {[]error{deposed, errDies, nil}, "done", 3},
-		"later refusals do not":               {[]error{deposed, noMajority}, "unknown", 3},
-		"nor does a final one":                {[]error{errDies, barred}, "unknown", 2},
-		"an error without the header is open": {[]error{connect.NewError(connect.CodeInternal, errors.New("bug"))}, "unknown", 1},
+		"an election is sat out":          {[]error{noMajority, noMajority, nil}, "done", 3},
+		"refused by all":                  {[]error{noMajority}, "refused", 3},
+		"a final refusal is not repeated": {[]error{barred}, "refused", 1},
+		"a later success settles a doubt": {[]error{deposed, errDies, nil}, "done", 3},
+		"later refusals do not":           {[]error{deposed, noMajority}, "unknown", 3},
+		"nor does a final one":            {[]error{errDies, barred}, "unknown", 2},
+		"an error without the header is open": {[]error{connect.NewError(connect.CodeInternal, errors.New("bug"))},
+			"unknown", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, c.script...)
@@ -189,7 +191,8 @@ func TestOrderThatReachedNobodyIsRefused(t *testing.T) {
 	s.frozen("far")
 	c := New(s.operator())
 	c.Patience = 0
-	if _, err := c.Freeze(t.Context(), &api.ServiceOrder{}); fate(err) != "refused" || connect.CodeOf(err) != connect.CodeUnavailable {
+	if _, err := c.Freeze(t.Context(), &api.ServiceOrder{}); fate(err) != "refused" ||
+		connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("%s: %v", fate(err), err)
 	}
 }
@@ -215,7 +218,8 @@ func TestPrefersItsRegionAndThenWhatWorks(t *testing.T) {
 		c.Freeze(t.Context(), &api.ServiceOrder{})
 	}
 	_, asked := s.record()
-	if len(asked) != 5 || asked[0] != "near1" || asked[1] != "near1" || asked[2] == "near1" || len(slices.Compact(asked)) != 2 {
+	if len(asked) != 5 || asked[0] != "near1" || asked[1] != "near1" || asked[2] == "near1" ||
+		len(slices.Compact(asked)) != 2 {
 		t.Errorf("asked %q", asked)
 	}
 }
@@ -307,7 +311,8 @@ func TestEnrolmentAsksForTheSameKeyUntilItHasCredentials(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if keys, _ := s.record(); !slices.Equal(slices.Compact(keys), []string{string(id.Node().PublicKey)}) || id.ProofKey() == nil {
+	if keys, _ := s.record(); !slices.Equal(slices.Compact(keys), []string{string(id.Node().PublicKey)}) ||
+		id.ProofKey() == nil {
 		t.Errorf("asked for the keys %q, and has the proof key %q", keys, id.ProofKey())
 	}
 	if info, _ := os.Stat(dir); info.Mode().Perm() != 0o700 {
@@ -338,7 +343,8 @@ func TestCertificatesRenewThemselvesWithTheSameKey(t *testing.T) {
 		}
 		id := s.Identity(&api.Node{Name: "old", Role: role})
 		der, _ := s.IssueAt(id.Node(), time.Now().Add(-identity.CertificateLife/2))
-		if err := errors.Join(id.SaveTo(dir), id.AdoptCredentials(&api.Credentials{Certificate: der})); err != nil || !RenewalDue(id) {
+		if err := errors.Join(id.SaveTo(dir), id.AdoptCredentials(&api.Credentials{Certificate: der})); err != nil ||
+			!RenewalDue(id) {
 			t.Fatal("the certificate should be due", err)
 		}
 		go KeepRenewed(t.Context(), id)

@@ -67,7 +67,8 @@ func Enrol(ctx context.Context, dir, token string, node *api.Node) (*identity.Id
 			}
 			return id, err
 		case errors.Is(err, identity.ErrStranger) && root.Load() == nil:
-			return nil, fmt.Errorf("the controllers at %v are not of the fleet that made this token: create a new token", t.Controllers)
+			return nil, fmt.Errorf(
+				"the controllers at %v are not of the fleet that made this token: create a new token", t.Controllers)
 		case connect.CodeOf(err) != connect.CodeUnavailable || ctx.Err() != nil:
 			return nil, fmt.Errorf("enrolling %s: %w", node.Name, err)
 		}

@@ -33,7 +33,8 @@ func (c *Client) Watch(ctx context.Context, request *api.StatusRequest, see func
 	}
 }
 
-func listen(ctx context.Context, source apiconnect.StatusClient, request *api.StatusRequest, see func(*api.StatusResponse)) {
+func listen(ctx context.Context, source apiconnect.StatusClient, request *api.StatusRequest,
+	see func(*api.StatusResponse)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(watchSilence, cancel)

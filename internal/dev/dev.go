@@ -183,7 +183,8 @@ func (f *Fleet) start(ctx context.Context) error {
 }
 
 func (f *Fleet) spawn(n *api.Node, token string) error {
-	args := []string{identity.RoleName(n.Role), "--identity", f.IdentityDir(n.Name), "--data", f.dataDir(n.Name), "--listen", n.Address}
+	args := []string{identity.RoleName(n.Role), "--identity", f.IdentityDir(n.Name), "--data",
+		f.dataDir(n.Name), "--listen", n.Address}
 	if n.Role != api.Role_ROLE_CONTROLLER {
 		args = append(args, "--name", n.Name, "--region", n.Region, "--advertise", n.Address)
 	}

@@ -52,7 +52,8 @@ func NewAuthority() *Authority {
 		IsCA:                  true,
 		MaxPathLenZero:        true,
 	}
-	a.root = must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, template, template, a.key.Public(), a.key))))
+	a.root = must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, template, template, a.key.Public(),
+		a.key))))
 	return a
 }
 

@@ -33,7 +33,8 @@ func CreateFleet(dir string, controllers []*api.Node) error {
 			return fmt.Errorf("the name %s is taken: give each controller one of its own", n.Name)
 		}
 		if entries, _ := os.ReadDir(filepath.Join(dir, n.Name)); len(entries) > 0 {
-			return fmt.Errorf("%s is not empty, and may hold another fleet's keys: choose a new folder", filepath.Join(dir, n.Name))
+			return fmt.Errorf("%s is not empty, and may hold another fleet's keys: choose a new folder",
+				filepath.Join(dir, n.Name))
 		}
 		members[n.Name] = id
 		return nil

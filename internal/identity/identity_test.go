@@ -164,7 +164,8 @@ func TestRevocationTakesEffectWhenTheDiskFails(t *testing.T) {
 func TestSeveralRootsCanBeTrusted(t *testing.T) {
 	old, next := createFleet(t), createFleet(t)
 	stranger := check(identity.Load(next + "/c1"))(t)
-	if _, err := check(identity.Load(old + "/c1"))(t).Verify(stranger.Certificate().Leaf); !errors.Is(err, identity.ErrStranger) {
+	if _, err := check(identity.Load(old + "/c1"))(t).Verify(stranger.Certificate().Leaf); !errors.Is(err,
+		identity.ErrStranger) {
 		t.Fatal(err)
 	}
 	roots := append(check(os.ReadFile(next+"/c1/ca.pem"))(t), check(os.ReadFile(old+"/c1/ca.pem"))(t)...)
@@ -178,7 +179,8 @@ func TestDamagedFolderNamesTheFile(t *testing.T) {
 	for _, name := range []string{"key.pem", "cert.pem", "ca.pem", "roster.pem", "authority.pem"} {
 		dir := createFleet(t) + "/c1"
 		os.Truncate(filepath.Join(dir, name), 40)
-		if _, err := identity.Load(dir); err == nil || errors.Is(err, identity.ErrNotEnrolled) || !strings.Contains(err.Error(), name) {
+		if _, err := identity.Load(dir); err == nil || errors.Is(err, identity.ErrNotEnrolled) ||
+			!strings.Contains(err.Error(), name) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -193,7 +195,8 @@ func TestCertificateForAnotherKeyIsNotAdopted(t *testing.T) {
 }
 
 func TestEveryTypoInATokenIsNoticed(t *testing.T) {
-	text := identity.Token{Secret: []byte("secret"), Fingerprint: make([]byte, 32), Controllers: []string{"a:1", "b:2"}}.String()
+	text := identity.Token{Secret: []byte("secret"), Fingerprint: make([]byte, 32),
+		Controllers: []string{"a:1", "b:2"}}.String()
 	if got := check(identity.ParseToken(text + "\n"))(t); string(got.Secret) != "secret" || got.Controllers[1] != "b:2" {
 		t.Errorf("got %+v", got)
 	}

@@ -47,7 +47,8 @@ func ParseToken(text string) (Token, error) {
 			return t, nil
 		}
 	}
-	return Token{}, errors.New("the token is cut short or mistyped: copy the whole line that `fleetwave token create` printed")
+	return Token{}, errors.New(
+		"the token is cut short or mistyped: copy the whole line that `fleetwave token create` printed")
 }
 
 // VerifyController checks that a chain is that of a controller of the token's fleet, and returns the fleet's root.

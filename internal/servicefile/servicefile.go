@@ -101,7 +101,8 @@ func runFields(r *api.Run) fields {
 		"env":     func(v value) { r.Env = environment(v) },
 		"listen":  text(&r.Listen),
 		"front": func(v value) {
-			r.Front = api.Run_Front(api.Run_Front_value["FRONT_"+strings.ToUpper(v.oneOf("http", "tcp", "inherit", "none"))])
+			r.Front = api.Run_Front(api.Run_Front_value["FRONT_"+strings.ToUpper(v.oneOf("http", "tcp", "inherit",
+				"none"))])
 		},
 		"user":  text(&r.User),
 		"drain": positiveMillis(&r.DrainMs),
@@ -170,7 +171,8 @@ func command(into *[]string) func(value) {
 	return func(v value) {
 		if v.isList() {
 			*into = v.texts()
-		} else if line := strings.TrimSpace(v.text()); line == "" || plainWords.MatchString(line) && !strings.HasPrefix(line, "exec ") {
+		} else if line := strings.TrimSpace(v.text()); line == "" || plainWords.MatchString(line) &&
+			!strings.HasPrefix(line, "exec ") {
 			*into = strings.Fields(line)
 		} else {
 			*into = []string{"/bin/sh", "-c", line}

@@ -73,8 +73,9 @@ func TestStreamsTurnIntrudersAway(t *testing.T) {
 
 	honest := b.host.Certificate()
 	attempts := map[string]*tls.Config{
-		"no certificate":   careless(&tls.Certificate{}, HostLink),
-		"another role":     careless(b.Identity(&api.Node{Name: "viewer", Role: api.Role_ROLE_VIEW}).Certificate(), HostLink),
+		"no certificate": careless(&tls.Certificate{}, HostLink),
+		"another role": careless(b.Identity(&api.Node{Name: "viewer", Role: api.Role_ROLE_VIEW}).Certificate(),
+			HostLink),
 		"another protocol": careless(honest, Raft),
 		"no protocol":      careless(honest),
 		"TLS 1.2":          careless(honest, HostLink),
@@ -135,7 +136,8 @@ func TestRenewalNeedsNoRestart(t *testing.T) {
 	b := newBench(t)
 	old, oldAccepted := b.pair()
 	b.reissue(b.relay, -2*identity.CertificateLife)
-	if _, err := Dial(t.Context(), b.host, b.to, HostLink); err == nil || !strings.Contains(err.Error(), "correct the clock") {
+	if _, err := Dial(t.Context(), b.host, b.to, HostLink); err == nil ||
+		!strings.Contains(err.Error(), "correct the clock") {
 		t.Fatalf("dialling an expired relay gave %v", err)
 	}
 	b.reissue(b.relay, 0)
@@ -225,7 +227,8 @@ func TestHTTPTellsIntrudersWhyAndLetsNoneThrough(t *testing.T) {
 	} {
 		for _, h2 := range []bool{false, true} {
 			got := b.post(carelessClient(intruders[name], h2), apiconnect.ControlRollbackProcedure, nil, "")
-			if !strings.Contains(got, want) || name != "honest" && name != "without its key" && !strings.HasPrefix(got, FateRefused) {
+			if !strings.Contains(got, want) || name != "honest" && name != "without its key" &&
+				!strings.HasPrefix(got, FateRefused) {
 				t.Errorf("%s, h2 %v: %s", name, h2, got)
 			}
 		}

@@ -114,7 +114,8 @@ func readFrame(r io.Reader, header *[headerBytes]byte, m proto.Message, maxBytes
 	}
 	announced := binary.BigEndian.Uint32(header[:])
 	if int64(announced) > int64(maxBytes) {
-		return fmt.Errorf("%w: a %s of %d bytes, where the limit is %d", ErrTooLarge, proto.MessageName(m).Name(), announced, maxBytes)
+		return fmt.Errorf("%w: a %s of %d bytes, where the limit is %d",
+			ErrTooLarge, proto.MessageName(m).Name(), announced, maxBytes)
 	}
 	// The buffer grows with what arrives, so that announcing a large message costs the reader little.
 	var body []byte

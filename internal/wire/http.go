@@ -131,7 +131,10 @@ func EnrolmentClient(token identity.Token, found func(root *x509.Certificate)) *
 		}
 		return err
 	}
-	return newHTTPClient(func(ctx context.Context, address string) (*tls.Conn, error) { return handshake(ctx, address, config) })
+	return newHTTPClient(func(ctx context.Context, address string) (*tls.Conn,
+		error) {
+		return handshake(ctx, address, config)
+	})
 }
 
 func newHTTPClient(dial func(ctx context.Context, address string) (*tls.Conn, error)) *http.Client {

@@ -44,10 +44,14 @@ func Dial(ctx context.Context, id *identity.Identity, to *api.Node, protocol str
 	return newConn(conn), nil
 }
 
-func dial(ctx context.Context, id *identity.Identity, address string, protocols []string, accept func(*api.Node) error) (*tls.Conn, error) {
+func dial(ctx context.Context, id *identity.Identity, address string, protocols []string,
+	accept func(*api.Node) error) (*tls.Conn, error) {
 	var peer *api.Node
 	config := newConfig(protocols)
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.Certificate(), nil }
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return id.Certificate(),
+			nil
+	}
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if peer, err = id.Verify(state.PeerCertificates[0]); err != nil {
 			return err
