@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	statusGapPerHost = 8 * time.Microsecond
 	minStatusGap     = 20 * time.Millisecond
 	absentGap        = 250 * time.Millisecond
+	// Counts go to every relay, on the links that permits take, so they go less often still: 10 kB/s for each.
+	relayGapPerByte = 100 * time.Microsecond
+	maxRelayGap     = time.Second
 )
 
 // A bulletin is the latest of all that the leader has to tell. Each item bears the edition in which it last changed,
@@ -49,6 +53,9 @@ type status struct {
 	mark    rollout.StatusMark
 	changed uint64
 	at      time.Time
+	// Relays are behind while heldBack is set, which is until relayAt.
+	heldBack bool
+	relayAt  time.Time
 }
 
 func newBulletin(authority *identity.Authority) *bulletin {
@@ -90,11 +97,19 @@ func (b *bulletin) update(state *ledger.State, leader *rollout.Leader, goals []*
 		if !leader.MayShow(svc) || !old.stale(svc, leader.Mark(svc), gap) {
 			continue
 		}
-		fresh := &status{item[*api.ServiceStatus]{leader.Status(svc), next}, leader.Mark(svc), svc.ChangedIndex, time.Now()}
-		if b.statuses[svc.Name()] = fresh; old != nil && sameButForTime(old.value, fresh.value) {
-			fresh.item = old.item
-		} else {
-			changed, news = append(changed, fresh.value), true
+		s := cmp.Or(old, new(status))
+		if fresh := leader.Status(svc); old == nil || !sameButForTime(s.value, fresh) {
+			s.value, s.heldBack, changed = fresh, true, append(changed, fresh)
+		}
+		if s.changed != svc.ChangedIndex {
+			s.relayAt = time.Time{}
+		}
+		s.mark, s.changed, s.at, b.statuses[svc.Name()] = leader.Mark(svc), svc.ChangedIndex, time.Now(), s
+	}
+	for _, s := range b.statuses {
+		if s.heldBack && time.Now().After(s.relayAt) {
+			s.edition, s.heldBack, news = next, false, true
+			s.relayAt = time.Now().Add(min(relayGapPerByte*time.Duration(proto.Size(s.value)), maxRelayGap))
 		}
 	}
 	if len(changed) > 0 {
