@@ -19,7 +19,7 @@ import (
 const (
 	// A status stream speaks every second, so one that says nothing for longer is dead.
 	streamSilence = 1500 * time.Millisecond
-	rewatchDelay  = 100 * time.Millisecond
+	rewatchDelay  = 50 * time.Millisecond
 	endingWait    = 30 * time.Second
 	readerTimeout = 5 * time.Second
 	// sweepLimit is how many rollouts are listed, to find any that began and ended between two statuses.
@@ -134,18 +134,29 @@ func (b *Bed) nearServers() []*Node {
 	return slices.DeleteFunc(b.Nodes(scenario.Relay), func(n *Node) bool { return n.Region != b.Scenario.Fleet.Stores[0] })
 }
 
-// startWatchers listens to every controller, so that the lab hears as early as any outsider could, whichever leads.
+// startWatchers listens to whichever controllers lead, so that the lab hears as early as any outsider could.
 func (b *Bed) startWatchers() {
 	for _, n := range b.Nodes(scenario.Controller) {
 		w := &watcher{bed: b, name: "watcher-" + n.Name, withCounts: true, last: map[string]history.Reading{}}
 		b.workers.Go(func() {
 			c := client.Pinned(b.Admin, n.window)
 			defer c.Close()
-			for w.stream(c, n); Sleep(b.life, rewatchDelay); {
-				w.stream(c, n)
+			for Sleep(b.life, rewatchDelay) {
+				// A follower would fetch the stream from the leader, and add the lab's bytes to the fleet's.
+				if leads(b.life, c) {
+					w.stream(c, n)
+				}
 			}
 		})
 	}
+}
+
+// leads asks a controller about itself. That comes many times a second, and is left out of the history.
+func leads(ctx context.Context, c *client.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	answer, _ := c.Describe(ctx, &api.DescribeRequest{})
+	return answer.GetIsLeader()
 }
 
 type watcher struct {
