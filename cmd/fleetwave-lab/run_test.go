@@ -67,7 +67,8 @@ func TestSmoke(t *testing.T) {
 			t.Fatal("want an ok, shaped run")
 		}
 		// Physics bounds these from below, however busy the computer is.
-		if s := r.Steps[0]; *s.Staged < *s.Floor || *s.HostCopies < 1 || *s.CopiesPerRack < 1 || *s.WANCopiesPerRegion < 1 || *s.StoreCopies < 1 {
+		s := r.Steps[0]
+		if *s.Staged < *s.Floor || min(*s.HostCopies, *s.CopiesPerRack, *s.WANCopiesPerRegion, *s.StoreCopies) < 1 {
 			t.Error("the first step beat the floor, or moved less than a copy")
 		}
 		if r.Steps[1].HostsExposed == 0 || r.Steps[2].MergeToHealthy.Max == nil || r.ProbeRequests == 0 {

@@ -93,7 +93,8 @@ func TestShapedNetwork(t *testing.T) {
 	atLeast("5 MB between regions", 0, 2, 5e6, time.Second)
 	after, _ := n.Traffic()
 	moved := after.Since(before)
-	for what, got := range map[string]int64{"region": moved.IntoRegion["b"], "rack": moved.IntoRack["b-r0"], "host": moved.Into["b-r0-h0"]} {
+	into := map[string]int64{"region": moved.IntoRegion["b"], "rack": moved.IntoRack["b-r0"], "host": moved.Into["b-r0-h0"]}
+	for what, got := range into {
 		if got < 5e6 || got > 6e6 {
 			t.Errorf("%d bytes went into the %s, want 5 MB and headers", got, what)
 		}

@@ -53,7 +53,8 @@ func Finished(runs []Run) (string, error) {
 	}
 	put(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %g %g" font-family="sans-serif" font-size="13" fill="#333">`, width, height)
 	put(`<rect width="%g" height="%g" fill="white"/>`, width, height)
-	text(left, 22, "start", fmt.Sprintf("Hosts that hold the verified build: %s, %d hosts, %s", runs[0].Scenario, runs[0].Hosts, runs[0].Mode))
+	first := runs[0]
+	text(left, 22, "start", fmt.Sprintf("Hosts that hold the verified build: %s, %d hosts, %s", first.Scenario, first.Hosts, first.Mode))
 	for percent := 0.0; percent <= 100; percent += 25 {
 		put(`<path d="M%g %.1fH%g" stroke="#e4e4e4"/>`, left, y(percent/100), width-right)
 		text(left-8, y(percent/100)+4, "end", fmt.Sprintf("%g%%", percent))

@@ -25,7 +25,8 @@ func (r *Result) Summary() string {
 		}
 		if c := s.Commits; c != nil {
 			m := c.MergeToHealthy
-			line("    merge_to_healthy_s p50=%s p99=%s max=%s rollouts=%d culprits=%v", show(m.P50), show(m.P99), show(m.Max), c.Rollouts, c.Culprits)
+			line("    merge_to_healthy_s p50=%s p99=%s max=%s rollouts=%d culprits=%v",
+				show(m.P50), show(m.P99), show(m.Max), c.Rollouts, c.Culprits)
 		}
 		if e := s.Ending; e != nil && (e.HostsExposed > 0 || len(e.MissingHosts) > 0) {
 			line("    hosts_exposed=%d rollback_s=%s missing_hosts=%d", e.HostsExposed, show(e.Rollback), len(e.MissingHosts))

@@ -20,7 +20,10 @@ var torrentScript []byte
 // host calls all its rack mates, and a few others.
 type Tuning struct {
 	PieceKiB int
-	// OtherRacks and OtherRegions are how many calls a host makes there, on average. It takes as many.
+	// Doors is how many hosts of a rack have peers outside it. Each fetches without regard to the others, so fewer doors
+	// mean fewer copies. Zero means all.
+	Doors int
+	// OtherRacks and OtherRegions are how many calls a door makes there, on average. It takes as many.
 	OtherRacks, OtherRegions float64
 	// PerOrigin is how many peers each store has, spread over the regions.
 	PerOrigin int
@@ -50,13 +53,25 @@ func prepareTorrent(c Config, payload string, origins, others []*worker) ([]stri
 }
 
 func introduce(c Config, stores, hosts []*worker) {
+	racks := map[string][]*worker{}
+	var doors []*worker
+	for _, h := range hosts {
+		mates := racks[h.RackName()]
+		for _, mate := range mates {
+			h.Peers = append(h.Peers, mate.Listen)
+		}
+		if racks[h.RackName()] = append(mates, h); c.Torrent.Doors == 0 || len(mates) < c.Torrent.Doors {
+			doors = append(doors, h)
+		}
+	}
+
 	rng := c.Scenario.Rand("peers")
 	// call picks, among those that fit, one of the least called.
 	called := map[*worker]int{}
 	call := func(from *worker, fits func(*worker) bool) {
 		var best *worker
-		for _, i := range rng.Perm(len(hosts)) {
-			to := hosts[i]
+		for _, i := range rng.Perm(len(doors)) {
+			to := doors[i]
 			known := slices.Contains(from.Peers, to.Listen) || slices.Contains(to.Peers, from.Listen)
 			if fits(to) && !known && (best == nil || called[to] < called[best]) {
 				best = to
@@ -69,20 +84,15 @@ func introduce(c Config, stores, hosts []*worker) {
 		}
 	}
 	share := func(i int, mean float64) int { return int(float64(i+1)*mean) - int(float64(i)*mean) }
-	for i, h := range hosts {
+	for i, h := range doors {
 		for range share(i, c.Torrent.OtherRegions) {
 			call(h, func(to *worker) bool { return to.Region != h.Region })
 		}
 	}
 	clear(called)
-	for i, h := range hosts {
+	for i, h := range doors {
 		for range share(i+1, c.Torrent.OtherRacks) {
 			call(h, func(to *worker) bool { return to.Region == h.Region && to.Rack != h.Rack })
-		}
-		for _, mate := range hosts[:i] {
-			if mate.RackName() == h.RackName() {
-				h.Peers = append(h.Peers, mate.Listen)
-			}
 		}
 	}
 	regions := c.Scenario.Fleet.Regions

@@ -25,7 +25,9 @@ SETTINGS = {
     "connection_speed": 500,
     "smooth_connects": False,
     "min_reconnect_time": 1,
-    "tick_interval": 100,
+    # More threads only cost CPU at these rates.
+    "hashing_threads": 1,
+    "aio_threads": 2,
     "alert_mask": int(lt.alert.category_t.status_notification | lt.alert.category_t.error_notification),
 }
 
