@@ -139,6 +139,7 @@ func (p *proxy) status(w http.ResponseWriter, r *http.Request) {
 func (p *proxy) log(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	query := r.URL.Query()
+	fmt.Fprintf(w, "The build of %s at %s printed:\n\n", query.Get("service"), query.Get("commit"))
 	if err := publish.ReadLog(r.Context(), p.id, query.Get("service"), query.Get("commit"), false, w); err != nil {
 		fmt.Fprintf(w, "\n[%v]\n", err)
 	}

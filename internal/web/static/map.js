@@ -41,8 +41,8 @@ export function mapCard(status) {
         tabindex: 0, role: 'application', 'data-region': i,
         'aria-label': `${r.region}: ${describe(r.counts)}. Arrows choose a rack, and Enter lists its hosts.`,
       }),
-      h('div.fetched', bar([['staged', +(r.flow?.doneBytes ?? 0)]], sizeOf(status) * r.counts.hosts),
-        sizeOf(status) > 0 && `${percent(Math.min(1, (r.flow?.doneBytes ?? 0) / sizeOf(status) / r.counts.hosts), 1)} fetched`)))),
+      sizeOf(status) > 0 && h('div.fetched', bar([['staged', +(r.flow?.doneBytes ?? 0)]], sizeOf(status) * r.counts.hosts),
+        `${percent(Math.min(1, (r.flow?.doneBytes ?? 0) / sizeOf(status) / r.counts.hosts), 1)} fetched`)))),
     h('p.pointed', {id: 'pointed', 'aria-live': 'polite'}, pointed
       ? [h('b', `${regions[cursor.region].region} / ${pointed.rack}`), `: ${describe(pointed.counts)}`]
       : regions.length ? 'Each cell is a rack. Point at one, or choose it to list its hosts.' : 'No host matches this service.'));

@@ -41,15 +41,16 @@ export function servicePage({status, rollout, detail, now, mayOrder}) {
   const notes = h('div.notes', live && waiting(status, now), rollout && verdict(rollout));
   if (!live) return [top, notes, h('div.columns', h('div', commitsCard(status, rollout, detail), missingCard(rollout)), h('div', story, historyCard(detail.history, rollout)))];
   return [top, notes, progressCard(status), h('div.columns',
-    h('div', mapCard(status), commitsCard(status, rollout, detail), troubledCard(status, detail.troubled), rollout && missingCard(rollout)),
+    h('div', mapCard(status), troubledCard(status, detail.troubled), rollout && missingCard(rollout), commitsCard(status, rollout, detail)),
     h('div', story, bytesCard(status), historyCard(detail.history, rollout)))];
 }
 
 function waiting(status, now) {
-  const left = status.waitingUntilFleetMs - now, [what, ...why] = status.waitingFor.split(': ');
+  const left = status.waitingUntilFleetMs - now, {frozenBecause, waitingFor} = status;
+  const [, what = waitingFor, why] = waitingFor.match(/^([^:(]*): (.*)$/s) ?? [];
   return [
-    status.frozenBecause && h('p.note.warn', h('span', h('b', 'Frozen. '), sentence(status.frozenBecause))),
-    status.waitingFor && h('p.note.busy', h('span', h('b', 'Waiting for '), what, h('span.why', why.join(': '))),
+    frozenBecause && h('p.note.warn', h('span', h('b', 'Frozen until someone thaws it'), h('span.why', sentence(frozenBecause)))),
+    waitingFor && !(frozenBecause && waitingFor.includes(frozenBecause)) && h('p.note.busy', h('span', h('b', 'Waiting for '), what, h('span.why', why)),
       left > 0 && h('small', `${duration(left)} at most`)),
   ];
 }
@@ -129,7 +130,7 @@ function commitsCard(status, rollout, {commits}) {
   const carried = rollout ? Math.max(0, rollout.toSeq - rollout.fromSeq) : 0;
   if (!commits.length) return null;
   const queued = rollout?.id === status.rollout?.id ? status.queuedCommits - (rollout?.ending ? 0 : carried) : 0;
-  return card('Commits', `${number(carried)} in this rollout` + (queued > 0 ? `, ${number(queued)} queued` : ''),
+  return card('Commits', `${number(carried)} in this rollout` + (queued > 0 ? `, ${number(queued)} waiting` : ''),
     table(['Commit', 'Subject', 'Author', 'State'], commits.toReversed().map(c =>
       [search(c.id, h('code', c.id.slice(0, 8))), c.subject, c.author, badge(commitState(c, rollout))])));
 }
