@@ -14,3 +14,4 @@ One line each: what was wrong, how it was found, and the fix.
 - With one controller of three frozen, every order was refused although both stores were up. Found by
   `cmd/fleetwave/testdata/outage.txtar`. Stores did not serve the witness yet. They do now.
 - On a machine that had run out of threads, a launcher or a program died as it started, and a good build was blamed and barred. Found by scenarios/host-faults.yaml on an overloaded machine. A launcher now says when it is about to exec, and a death before that is the host's fault; so is a crash while the machine is within a tenth of kernel.pid_max. A cgroup's limit on tasks is not recognised.
+- Statuses for relays filled the leader's link, so permits came up to 6 s late. Found in `stragglers`, from the programs' start times. Counts are now paced ([status-to-relays.md](status-to-relays.md)).

@@ -31,9 +31,8 @@ func rivalCommand() *cobra.Command {
 	flags.IntVar(&config.Origins, "origins", 1, "how many stores have the payload at the start")
 	flags.DurationVar(&config.Timeout, "timeout", 30*time.Minute, "when to give up")
 	flags.IntVar(&tuning.PieceKiB, "piece-kib", tuning.PieceKiB, "libtorrent: the size of a piece")
-	flags.IntVar(&tuning.Doors, "doors", tuning.Doors, "libtorrent: the hosts of a rack that have peers outside it (0: all)")
-	flags.Float64Var(&tuning.OtherRacks, "other-racks", tuning.OtherRacks, "libtorrent: a door's calls to other racks of its region")
-	flags.Float64Var(&tuning.OtherRegions, "other-regions", tuning.OtherRegions, "libtorrent: a door's calls to other regions")
+	flags.IntVar(&tuning.OtherRacks, "other-racks", tuning.OtherRacks, "libtorrent: a rack's calls to other racks of its region")
+	flags.IntVar(&tuning.OtherRegions, "other-regions", tuning.OtherRegions, "libtorrent: a rack's calls to other regions")
 	flags.IntVar(&tuning.PerOrigin, "per-origin", tuning.PerOrigin, "libtorrent: a store's peers")
 	flags.StringToIntVar(&tuning.Settings, "set", nil, "libtorrent: any of its own numeric settings, as `NAME=N`")
 	c.RunE = func(_ *cobra.Command, args []string) error {

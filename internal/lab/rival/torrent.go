@@ -20,11 +20,9 @@ var torrentScript []byte
 // host calls all its rack mates, and a few others.
 type Tuning struct {
 	PieceKiB int
-	// Doors is how many hosts of a rack have peers outside it. Each fetches without regard to the others, so fewer doors
-	// mean fewer copies. Zero means all.
-	Doors int
-	// OtherRacks and OtherRegions are how many calls a door makes there, on average. It takes as many.
-	OtherRacks, OtherRegions float64
+	// OtherRacks and OtherRegions are how many calls a rack makes there. It takes as many. Each of its hosts fetches
+	// without regard to the others, so more calls mean more copies.
+	OtherRacks, OtherRegions int
 	// PerOrigin is how many peers each store has, spread over the regions.
 	PerOrigin int
 	// Settings override those in torrent.py.
@@ -32,7 +30,7 @@ type Tuning struct {
 }
 
 // DefaultTuning is the best that was found on nine-regions: see journal/rivals.md.
-var DefaultTuning = Tuning{PieceKiB: 128, OtherRacks: 0.5, OtherRegions: 0.5, PerOrigin: 9}
+var DefaultTuning = Tuning{PieceKiB: 128, OtherRacks: 2, OtherRegions: 4, PerOrigin: 9}
 
 func prepareTorrent(c Config, payload string, origins, others []*worker) ([]string, error) {
 	script, torrent := filepath.Join(c.Sandbox.Scratch, "torrent.py"), filepath.Join(c.Sandbox.Scratch, "payload.torrent")
@@ -53,48 +51,45 @@ func prepareTorrent(c Config, payload string, origins, others []*worker) ([]stri
 }
 
 func introduce(c Config, stores, hosts []*worker) {
-	racks := map[string][]*worker{}
-	var doors []*worker
-	for _, h := range hosts {
-		mates := racks[h.RackName()]
-		for _, mate := range mates {
+	var racks [][]*worker
+	for i, h := range hosts {
+		if i == 0 || h.RackName() != hosts[i-1].RackName() {
+			racks = append(racks, nil)
+		}
+		mates := &racks[len(racks)-1]
+		for _, mate := range *mates {
 			h.Peers = append(h.Peers, mate.Listen)
 		}
-		if racks[h.RackName()] = append(mates, h); c.Torrent.Doors == 0 || len(mates) < c.Torrent.Doors {
-			doors = append(doors, h)
-		}
+		*mates = append(*mates, h)
 	}
 
-	rng := c.Scenario.Rand("peers")
-	// call picks, among those that fit, one of the least called.
-	called := map[*worker]int{}
+	// Calls are spread evenly: each goes to one of the hosts that fit and have had the fewest.
+	rng, calls := c.Scenario.Rand("peers"), map[*worker]int{}
 	call := func(from *worker, fits func(*worker) bool) {
 		var best *worker
-		for _, i := range rng.Perm(len(doors)) {
-			to := doors[i]
+		for _, i := range rng.Perm(len(hosts)) {
+			to := hosts[i]
 			known := slices.Contains(from.Peers, to.Listen) || slices.Contains(to.Peers, from.Listen)
-			if fits(to) && !known && (best == nil || called[to] < called[best]) {
+			if fits(to) && !known && (best == nil || calls[to] < calls[best]) {
 				best = to
 			}
 		}
 		if best != nil {
 			from.Peers = append(from.Peers, best.Listen)
-			called[from]++
-			called[best]++
+			calls[from]++
+			calls[best]++
 		}
 	}
-	share := func(i int, mean float64) int { return int(float64(i+1)*mean) - int(float64(i)*mean) }
-	for i, h := range doors {
-		for range share(i, c.Torrent.OtherRegions) {
-			call(h, func(to *worker) bool { return to.Region != h.Region })
+	fromRacks := func(count int, fits func(from, to *worker) bool) {
+		for range count {
+			for _, rack := range racks {
+				from := slices.MinFunc(rack, func(a, b *worker) int { return calls[a] - calls[b] })
+				call(from, func(to *worker) bool { return fits(from, to) })
+			}
 		}
 	}
-	clear(called)
-	for i, h := range doors {
-		for range share(i+1, c.Torrent.OtherRacks) {
-			call(h, func(to *worker) bool { return to.Region == h.Region && to.Rack != h.Rack })
-		}
-	}
+	fromRacks(c.Torrent.OtherRegions, func(from, to *worker) bool { return to.Region != from.Region })
+	fromRacks(c.Torrent.OtherRacks, func(from, to *worker) bool { return to.Region == from.Region && to.Rack != from.Rack })
 	regions := c.Scenario.Fleet.Regions
 	for i, store := range stores {
 		for n := range c.Torrent.PerOrigin {
