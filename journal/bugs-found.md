@@ -15,3 +15,4 @@ One line each: what was wrong, how it was found, and the fix.
   `cmd/fleetwave/testdata/outage.txtar`. Stores did not serve the witness yet. They do now.
 - On a machine that had run out of threads, a launcher or a program died as it started, and a good build was blamed and barred. Found by scenarios/host-faults.yaml on an overloaded machine. A launcher now says when it is about to exec, and a death before that is the host's fault; so is a crash while the machine is within a tenth of kernel.pid_max. A cgroup's limit on tasks is not recognised.
 - Statuses for relays filled the leader's link, so permits came up to 6 s late. Found in `stragglers`, from the programs' start times. Counts are now paced ([status-to-relays.md](status-to-relays.md)).
+- Someone following a build's log was told that it had ended, if the store lost the builder's connection first. Found by `TestALogIsFollowedAcrossALostStore` on two cores. Now the store says that the log was cut, and the reader goes on at another.

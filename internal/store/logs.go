@@ -48,6 +48,7 @@ type openLog struct {
 type finishedLog struct {
 	name  string
 	bytes int64
+	cut   bool // its builder did not get to the end
 }
 
 func openLogs(dir string) (*logs, error) {
@@ -67,7 +68,7 @@ func openLogs(dir string) (*logs, error) {
 	slices.SortFunc(found, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
 	l := &logs{dir: dir, open: map[string]*openLog{}}
 	for _, info := range found {
-		l.keep(finishedLog{info.Name(), info.Size()})
+		l.keep(finishedLog{name: info.Name(), bytes: info.Size()})
 	}
 	return l, nil
 }
@@ -92,16 +93,16 @@ func (l *logs) WriteLog(ctx context.Context, stream *connect.ClientStream[api.Wr
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("starting a build log: %w", err))
 	}
 	defer file.Close()
-	var size int64
-	defer func() { l.end(name, log, size) }()
+	written := finishedLog{name: name, cut: true}
+	defer func() { l.end(log, written) }()
 	for more := true; more; more = stream.Receive() {
 		text := stream.Msg().Text
-		if size+int64(len(text)) > fleet.MaxBuildLogBytes {
+		if written.bytes+int64(len(text)) > fleet.MaxBuildLogBytes {
 			return nil, connect.NewError(connect.CodeResourceExhausted,
 				fmt.Errorf("a build log may have %d bytes at most", fleet.MaxBuildLogBytes))
 		}
 		n, err := file.Write(text)
-		size += int64(n)
+		written.bytes += int64(n)
 		if err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("writing a build log: %w", err))
 		}
@@ -110,6 +111,7 @@ func (l *logs) WriteLog(ctx context.Context, stream *connect.ClientStream[api.Wr
 		log.grew = make(chan struct{})
 		l.mu.Unlock()
 	}
+	written.cut = stream.Err() != nil
 	return &api.Done{}, stream.Err()
 }
 
@@ -133,13 +135,13 @@ func (l *logs) begin(name string) (*os.File, *openLog, error) {
 	return file, l.open[name], nil
 }
 
-func (l *logs) end(name string, log *openLog, size int64) {
+func (l *logs) end(log *openLog, f finishedLog) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	close(log.grew)
-	if l.open[name] == log {
-		delete(l.open, name)
-		l.keep(finishedLog{name, size})
+	if l.open[f.name] == log {
+		delete(l.open, f.name)
+		l.keep(f)
 	}
 }
 
@@ -171,6 +173,9 @@ func (l *logs) ReadLog(ctx context.Context, req *api.ReadLogRequest, stream *con
 			if err := stream.Send(&api.LogText{Text: buf[:n]}); err != nil {
 				return err
 			}
+		case grew == nil && l.wasCut(name):
+			// Another store may have heard the rest.
+			return connect.NewError(connect.CodeUnavailable, errors.New("it lost touch with the builder before the log's end"))
 		case grew == nil || !req.Follow:
 			return nil
 		default:
@@ -181,6 +186,12 @@ func (l *logs) ReadLog(ctx context.Context, req *api.ReadLogRequest, stream *con
 			}
 		}
 	}
+}
+
+func (l *logs) wasCut(name string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.finished, func(f finishedLog) bool { return f.name == name && f.cut })
 }
 
 // read returns part of a log and, if the log is still being written, a channel that tells when to read again.

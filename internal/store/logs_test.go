@@ -94,7 +94,7 @@ func TestTheOldestLogsGo(t *testing.T) {
 		file, log, err := l.begin(name)
 		must(t, err)
 		file.Close()
-		l.end(name, log, maxAllLogsBytes/2)
+		l.end(log, finishedLog{name: name, bytes: maxAllLogsBytes / 2})
 	}
 	if left, _ := os.ReadDir(l.dir); len(left) != 2 || left[0].Name() != "a" || left[1].Name() != "c" {
 		t.Errorf("left %v", left)
