@@ -690,10 +690,12 @@ type Service struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Absent for a service that is only ever shipped by hand.
-	Source        *Source   `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	Run           *Run      `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
-	Hosts         *Selector `protobuf:"bytes,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	Policy        *Policy   `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	Source *Source   `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Run    *Run      `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	Hosts  *Selector `protobuf:"bytes,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Policy *Policy   `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	// URLs that are told of every ending and withdrawal.
+	Notify        []string `protobuf:"bytes,6,rep,name=notify,proto3" json:"notify,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +761,13 @@ func (x *Service) GetHosts() *Selector {
 func (x *Service) GetPolicy() *Policy {
 	if x != nil {
 		return x.Policy
+	}
+	return nil
+}
+
+func (x *Service) GetNotify() []string {
+	if x != nil {
+		return x.Notify
 	}
 	return nil
 }
@@ -2044,6 +2053,60 @@ func (x *Ending) GetMissing() []*MissingHost {
 	return nil
 }
 
+// The body of a webhook.
+type Notification struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// rollout.succeeded, rollout.rolled_back or rollout.withdrawn.
+	Type          string   `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Rollout       *Rollout `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notification) Reset() {
+	*x = Notification{}
+	mi := &file_fleet_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notification) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notification) ProtoMessage() {}
+
+func (x *Notification) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notification.ProtoReflect.Descriptor instead.
+func (*Notification) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Notification) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Notification) GetRollout() *Rollout {
+	if x != nil {
+		return x.Rollout
+	}
+	return nil
+}
+
 type MissingHost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2054,7 +2117,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2129,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2142,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MissingHost) GetName() string {
@@ -2108,7 +2171,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2183,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2196,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -2194,7 +2257,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2269,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2282,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Commit) GetId() string {
@@ -2368,13 +2431,14 @@ const file_fleet_proto_rawDesc = "" +
 	"\bWanLimit\x12\x19\n" +
 	"\bregion_a\x18\x01 \x01(\tR\aregionA\x12\x19\n" +
 	"\bregion_b\x18\x02 \x01(\tR\aregionB\x12\x12\n" +
-	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\xcc\x01\n" +
+	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\xe4\x01\n" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06source\x18\x02 \x01(\v2\x14.fleetwave.v1.SourceR\x06source\x12#\n" +
 	"\x03run\x18\x03 \x01(\v2\x11.fleetwave.v1.RunR\x03run\x12,\n" +
 	"\x05hosts\x18\x04 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12,\n" +
-	"\x06policy\x18\x05 \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\"\xc0\x01\n" +
+	"\x06policy\x18\x05 \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\x12\x16\n" +
+	"\x06notify\x18\x06 \x03(\tR\x06notify\"\xc0\x01\n" +
 	"\x06Source\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -2520,7 +2584,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\adecided\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x12)\n" +
 	"\x05ended\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\x05ended\x12#\n" +
 	"\rhealthy_count\x18\x06 \x01(\rR\fhealthyCount\x123\n" +
-	"\amissing\x18\a \x03(\v2\x19.fleetwave.v1.MissingHostR\amissing\"9\n" +
+	"\amissing\x18\a \x03(\v2\x19.fleetwave.v1.MissingHostR\amissing\"S\n" +
+	"\fNotification\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\tR\x04type\x12/\n" +
+	"\arollout\x18\x02 \x01(\v2\x15.fleetwave.v1.RolloutR\arollout\"9\n" +
 	"\vMissingHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa5\x01\n" +
@@ -2587,43 +2654,44 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_fleet_proto_goTypes = []any{
-	(Role)(0),           // 0: fleetwave.v1.Role
-	(Outcome)(0),        // 1: fleetwave.v1.Outcome
-	(Cause)(0),          // 2: fleetwave.v1.Cause
-	(Run_Front)(0),      // 3: fleetwave.v1.Run.Front
-	(*Signed)(nil),      // 4: fleetwave.v1.Signed
-	(*Stamp)(nil),       // 5: fleetwave.v1.Stamp
-	(*Node)(nil),        // 6: fleetwave.v1.Node
-	(*Roster)(nil),      // 7: fleetwave.v1.Roster
-	(*Limits)(nil),      // 8: fleetwave.v1.Limits
-	(*WanLimit)(nil),    // 9: fleetwave.v1.WanLimit
-	(*Service)(nil),     // 10: fleetwave.v1.Service
-	(*Source)(nil),      // 11: fleetwave.v1.Source
-	(*Run)(nil),         // 12: fleetwave.v1.Run
-	(*Health)(nil),      // 13: fleetwave.v1.Health
-	(*Selector)(nil),    // 14: fleetwave.v1.Selector
-	(*Values)(nil),      // 15: fleetwave.v1.Values
-	(*Policy)(nil),      // 16: fleetwave.v1.Policy
-	(*Comparison)(nil),  // 17: fleetwave.v1.Comparison
-	(*Build)(nil),       // 18: fleetwave.v1.Build
-	(*Release)(nil),     // 19: fleetwave.v1.Release
-	(*Stage)(nil),       // 20: fleetwave.v1.Stage
-	(*Goal)(nil),        // 21: fleetwave.v1.Goal
-	(*Rollout)(nil),     // 22: fleetwave.v1.Rollout
-	(*Wave)(nil),        // 23: fleetwave.v1.Wave
-	(*Ending)(nil),      // 24: fleetwave.v1.Ending
-	(*MissingHost)(nil), // 25: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),  // 26: fleetwave.v1.Withdrawal
-	(*Commit)(nil),      // 27: fleetwave.v1.Commit
-	nil,                 // 28: fleetwave.v1.Node.LabelsEntry
-	nil,                 // 29: fleetwave.v1.Run.EnvEntry
-	nil,                 // 30: fleetwave.v1.Selector.LabelsEntry
+	(Role)(0),            // 0: fleetwave.v1.Role
+	(Outcome)(0),         // 1: fleetwave.v1.Outcome
+	(Cause)(0),           // 2: fleetwave.v1.Cause
+	(Run_Front)(0),       // 3: fleetwave.v1.Run.Front
+	(*Signed)(nil),       // 4: fleetwave.v1.Signed
+	(*Stamp)(nil),        // 5: fleetwave.v1.Stamp
+	(*Node)(nil),         // 6: fleetwave.v1.Node
+	(*Roster)(nil),       // 7: fleetwave.v1.Roster
+	(*Limits)(nil),       // 8: fleetwave.v1.Limits
+	(*WanLimit)(nil),     // 9: fleetwave.v1.WanLimit
+	(*Service)(nil),      // 10: fleetwave.v1.Service
+	(*Source)(nil),       // 11: fleetwave.v1.Source
+	(*Run)(nil),          // 12: fleetwave.v1.Run
+	(*Health)(nil),       // 13: fleetwave.v1.Health
+	(*Selector)(nil),     // 14: fleetwave.v1.Selector
+	(*Values)(nil),       // 15: fleetwave.v1.Values
+	(*Policy)(nil),       // 16: fleetwave.v1.Policy
+	(*Comparison)(nil),   // 17: fleetwave.v1.Comparison
+	(*Build)(nil),        // 18: fleetwave.v1.Build
+	(*Release)(nil),      // 19: fleetwave.v1.Release
+	(*Stage)(nil),        // 20: fleetwave.v1.Stage
+	(*Goal)(nil),         // 21: fleetwave.v1.Goal
+	(*Rollout)(nil),      // 22: fleetwave.v1.Rollout
+	(*Wave)(nil),         // 23: fleetwave.v1.Wave
+	(*Ending)(nil),       // 24: fleetwave.v1.Ending
+	(*Notification)(nil), // 25: fleetwave.v1.Notification
+	(*MissingHost)(nil),  // 26: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),   // 27: fleetwave.v1.Withdrawal
+	(*Commit)(nil),       // 28: fleetwave.v1.Commit
+	nil,                  // 29: fleetwave.v1.Node.LabelsEntry
+	nil,                  // 30: fleetwave.v1.Run.EnvEntry
+	nil,                  // 31: fleetwave.v1.Selector.LabelsEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	28, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	29, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	6,  // 2: fleetwave.v1.Roster.servers:type_name -> fleetwave.v1.Node
 	8,  // 3: fleetwave.v1.Roster.limits:type_name -> fleetwave.v1.Limits
 	9,  // 4: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
@@ -2631,10 +2699,10 @@ var file_fleet_proto_depIdxs = []int32{
 	12, // 6: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
 	14, // 7: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
 	16, // 8: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	29, // 9: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	30, // 9: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
 	3,  // 10: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
 	13, // 11: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	30, // 12: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	31, // 12: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
 	17, // 13: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
 	5,  // 14: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
 	5,  // 15: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
@@ -2650,25 +2718,26 @@ var file_fleet_proto_depIdxs = []int32{
 	5,  // 25: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
 	23, // 26: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
 	24, // 27: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	26, // 28: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	27, // 28: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
 	5,  // 29: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
 	5,  // 30: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
 	1,  // 31: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
 	2,  // 32: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
 	5,  // 33: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
 	5,  // 34: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	25, // 35: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	5,  // 36: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	5,  // 37: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	5,  // 38: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	5,  // 39: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	5,  // 40: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	15, // 41: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	26, // 35: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	22, // 36: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	5,  // 37: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	5,  // 38: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	5,  // 39: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	5,  // 40: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	5,  // 41: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	15, // 42: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -2683,7 +2752,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -64,6 +64,7 @@ type Command struct {
 	//	*Command_Fail
 	//	*Command_Rollback
 	//	*Command_Steer
+	//	*Command_Notified
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -382,6 +383,15 @@ func (x *Command) GetSteer() *SteerRequest {
 	return nil
 }
 
+func (x *Command) GetNotified() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Notified); ok {
+			return x.Notified
+		}
+	}
+	return ""
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -491,6 +501,11 @@ type Command_Steer struct {
 	Steer *SteerRequest `protobuf:"bytes,46,opt,name=steer,proto3,oneof"`
 }
 
+type Command_Notified struct {
+	// The id of a notice that has been delivered.
+	Notified string `protobuf:"bytes,47,opt,name=notified,proto3,oneof"`
+}
+
 func (*Command_BeginTerm) isCommand_Kind() {}
 
 func (*Command_Enrol) isCommand_Kind() {}
@@ -542,6 +557,8 @@ func (*Command_Fail) isCommand_Kind() {}
 func (*Command_Rollback) isCommand_Kind() {}
 
 func (*Command_Steer) isCommand_Kind() {}
+
+func (*Command_Notified) isCommand_Kind() {}
 
 // A leader's first command.
 type BeginTerm struct {
@@ -1315,7 +1332,9 @@ type ServiceRecord struct {
 	// The newest commit that has been in a success.
 	ShippedSeq uint64 `protobuf:"varint,14,opt,name=shipped_seq,json=shippedSeq,proto3" json:"shipped_seq,omitempty"`
 	// The commit that hosts are fetching for the next rollout.
-	Next          *Pick `protobuf:"bytes,15,opt,name=next,proto3" json:"next,omitempty"`
+	Next *Pick `protobuf:"bytes,15,opt,name=next,proto3" json:"next,omitempty"`
+	// The webhooks that have yet to be delivered, oldest first.
+	Outbox        []*Notice `protobuf:"bytes,17,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1462,6 +1481,81 @@ func (x *ServiceRecord) GetNext() *Pick {
 	return nil
 }
 
+func (x *ServiceRecord) GetOutbox() []*Notice {
+	if x != nil {
+		return x.Outbox
+	}
+	return nil
+}
+
+type Notice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	Type          string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
+	Rollout       string                 `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Notice) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Notice) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Notice) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Notice) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
 // A rejected build. If the fleet's stable release has the same bytes, only that way of running them is barred.
 type Bar struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1475,7 +1569,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1581,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1594,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Bar) GetBuild() string {
@@ -1544,7 +1638,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1650,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1663,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -1611,7 +1705,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb8\r\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xd6\r\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -1650,7 +1744,8 @@ const file_log_proto_rawDesc = "" +
 	"\asucceed\x18+ \x01(\v2\x15.fleetwave.v1.SucceedH\x00R\asucceed\x12(\n" +
 	"\x04fail\x18, \x01(\v2\x12.fleetwave.v1.FailH\x00R\x04fail\x12;\n" +
 	"\brollback\x18- \x01(\v2\x1d.fleetwave.v1.RollbackRequestH\x00R\brollback\x122\n" +
-	"\x05steer\x18. \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steerB\x06\n" +
+	"\x05steer\x18. \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steer\x12\x1c\n" +
+	"\bnotified\x18/ \x01(\tH\x00R\bnotifiedB\x06\n" +
 	"\x04kind\"\xa2\x01\n" +
 	"\tBeginTerm\x12\x18\n" +
 	"\aamnesic\x18\x01 \x01(\bR\aamnesic\x12\x1d\n" +
@@ -1713,7 +1808,7 @@ const file_log_proto_rawDesc = "" +
 	"\bservices\x18\n" +
 	" \x03(\v2\x1b.fleetwave.v1.ServiceRecordR\bservices\x126\n" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
-	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\"\xe5\x04\n" +
+	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\"\x93\x05\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -1734,7 +1829,13 @@ const file_log_proto_rawDesc = "" +
 	"\x04head\x18\r \x01(\tR\x04head\x12\x1f\n" +
 	"\vshipped_seq\x18\x0e \x01(\x04R\n" +
 	"shippedSeq\x12&\n" +
-	"\x04next\x18\x0f \x01(\v2\x12.fleetwave.v1.PickR\x04next\"\x81\x01\n" +
+	"\x04next\x18\x0f \x01(\v2\x12.fleetwave.v1.PickR\x04next\x12,\n" +
+	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\"X\n" +
+	"\x06Notice\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
+	"\x04type\x18\x03 \x01(\tR\x04type\x12\x18\n" +
+	"\arollout\x18\x04 \x01(\tR\arollout\"\x81\x01\n" +
 	"\x03Bar\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
 	"\fonly_release\x18\x02 \x01(\tR\vonlyRelease\x12)\n" +
@@ -1759,7 +1860,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: fleetwave.v1.Command
 	(*BeginTerm)(nil),               // 1: fleetwave.v1.BeginTerm
@@ -1774,90 +1875,92 @@ var file_log_proto_goTypes = []any{
 	(*Fail)(nil),                    // 10: fleetwave.v1.Fail
 	(*Ledger)(nil),                  // 11: fleetwave.v1.Ledger
 	(*ServiceRecord)(nil),           // 12: fleetwave.v1.ServiceRecord
-	(*Bar)(nil),                     // 13: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 14: fleetwave.v1.OrderReceipt
-	nil,                             // 15: fleetwave.v1.Succeed.ReasonsEntry
-	(*Stamp)(nil),                   // 16: fleetwave.v1.Stamp
-	(*Node)(nil),                    // 17: fleetwave.v1.Node
-	(*ChangeNodeRequest)(nil),       // 18: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 19: fleetwave.v1.Limits
-	(*ChangeControllerRequest)(nil), // 20: fleetwave.v1.ChangeControllerRequest
-	(*Service)(nil),                 // 21: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 22: fleetwave.v1.ServiceOrder
-	(*RegisterBuildRequest)(nil),    // 23: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 24: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 25: fleetwave.v1.FinishCommitRequest
-	(*StartRolloutRequest)(nil),     // 26: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 27: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 28: fleetwave.v1.SteerRequest
-	(*Roster)(nil),                  // 29: fleetwave.v1.Roster
-	(Role)(0),                       // 30: fleetwave.v1.Role
-	(Cause)(0),                      // 31: fleetwave.v1.Cause
-	(*AuditRecord)(nil),             // 32: fleetwave.v1.AuditRecord
-	(*Goal)(nil),                    // 33: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 34: fleetwave.v1.Rollout
-	(*Release)(nil),                 // 35: fleetwave.v1.Release
-	(*Build)(nil),                   // 36: fleetwave.v1.Build
-	(*Commit)(nil),                  // 37: fleetwave.v1.Commit
+	(*Notice)(nil),                  // 13: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 14: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 15: fleetwave.v1.OrderReceipt
+	nil,                             // 16: fleetwave.v1.Succeed.ReasonsEntry
+	(*Stamp)(nil),                   // 17: fleetwave.v1.Stamp
+	(*Node)(nil),                    // 18: fleetwave.v1.Node
+	(*ChangeNodeRequest)(nil),       // 19: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 20: fleetwave.v1.Limits
+	(*ChangeControllerRequest)(nil), // 21: fleetwave.v1.ChangeControllerRequest
+	(*Service)(nil),                 // 22: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 23: fleetwave.v1.ServiceOrder
+	(*RegisterBuildRequest)(nil),    // 24: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 25: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 26: fleetwave.v1.FinishCommitRequest
+	(*StartRolloutRequest)(nil),     // 27: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 28: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 29: fleetwave.v1.SteerRequest
+	(*Roster)(nil),                  // 30: fleetwave.v1.Roster
+	(Role)(0),                       // 31: fleetwave.v1.Role
+	(Cause)(0),                      // 32: fleetwave.v1.Cause
+	(*AuditRecord)(nil),             // 33: fleetwave.v1.AuditRecord
+	(*Goal)(nil),                    // 34: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 35: fleetwave.v1.Rollout
+	(*Release)(nil),                 // 36: fleetwave.v1.Release
+	(*Build)(nil),                   // 37: fleetwave.v1.Build
+	(*Commit)(nil),                  // 38: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
-	16, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	16, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	17, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	17, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
 	1,  // 2: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
 	2,  // 3: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	17, // 4: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	17, // 5: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	18, // 6: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	18, // 4: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	18, // 5: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	19, // 6: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	4,  // 7: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	19, // 8: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	20, // 9: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	21, // 10: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	22, // 11: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	22, // 12: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	22, // 13: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	23, // 14: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	20, // 8: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	21, // 9: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	22, // 10: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	23, // 11: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	23, // 12: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	23, // 13: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	24, // 14: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	5,  // 15: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	24, // 16: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	25, // 17: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	25, // 16: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	26, // 17: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	6,  // 18: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
 	6,  // 19: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	26, // 20: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	27, // 20: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	7,  // 21: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	8,  // 22: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	9,  // 23: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	10, // 24: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	27, // 25: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	28, // 26: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	17, // 27: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	29, // 28: fleetwave.v1.BeginTerm.roster:type_name -> fleetwave.v1.Roster
+	28, // 25: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	29, // 26: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	18, // 27: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	30, // 28: fleetwave.v1.BeginTerm.roster:type_name -> fleetwave.v1.Roster
 	3,  // 29: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	17, // 30: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	30, // 31: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	16, // 32: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	16, // 33: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	15, // 34: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	31, // 35: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	16, // 36: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
-	17, // 37: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
+	18, // 30: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	31, // 31: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	17, // 32: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	17, // 33: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	16, // 34: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	32, // 35: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	17, // 36: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
+	18, // 37: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
 	4,  // 38: fleetwave.v1.Ledger.tokens:type_name -> fleetwave.v1.Token
-	29, // 39: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
+	30, // 39: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
 	12, // 40: fleetwave.v1.Ledger.services:type_name -> fleetwave.v1.ServiceRecord
-	14, // 41: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
-	32, // 42: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
-	21, // 43: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	33, // 44: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	34, // 45: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	35, // 46: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	36, // 47: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	13, // 48: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	37, // 49: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	15, // 41: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
+	33, // 42: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
+	22, // 43: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	34, // 44: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	35, // 45: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	36, // 46: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	37, // 47: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	14, // 48: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	38, // 49: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
 	6,  // 50: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	31, // 51: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	13, // 51: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	32, // 52: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1894,6 +1997,7 @@ func file_log_proto_init() {
 		(*Command_Fail)(nil),
 		(*Command_Rollback)(nil),
 		(*Command_Steer)(nil),
+		(*Command_Notified)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1901,7 +2005,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,6 +86,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 func (t *term) run() {
 	t.work.Go(t.keepSecuring)
 	t.work.Go(t.keepEnrolling)
+	t.work.Go(t.keepNotifying)
 	tick := time.NewTicker(rollout.StepEvery)
 	defer tick.Stop()
 	for t.ctx.Err() == nil {

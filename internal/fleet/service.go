@@ -21,6 +21,7 @@ const (
 	minDeadline    = 10 * time.Second
 	maxWaves       = 20
 	maxComparisons = 16
+	maxNotified    = 8
 )
 
 var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._@-]{0,127}$`)
@@ -138,11 +139,20 @@ func CheckService(s *api.Service) error {
 			need(c.Prometheus+c.Query == "" && c.Max == nil && c.MaxRatio == nil, "rollout.compare.command of %s decides by its exit status: leave out prometheus, query and the limits", c.Name)
 			continue
 		}
-		server, err := url.Parse(c.Prometheus)
-		need(err == nil && (server.Scheme == "http" || server.Scheme == "https"), "rollout.compare.prometheus of %s must be the server's URL, unless there is a command", c.Name)
+		need(isWebURL(c.Prometheus), "rollout.compare.prometheus of %s must be the server's URL, unless there is a command", c.Name)
 		need(strings.Contains(c.Query, "$build") || strings.Contains(c.Query, "$hosts"), "rollout.compare.query of %s must use $build or $hosts, to tell the new from the old", c.Name)
 		need(c.Max != nil || c.MaxRatio != nil, "rollout.compare.max or max_ratio is missing from %s: say which values are bad", c.Name)
 	}
 
+	need(len(s.GetNotify()) <= maxNotified, "notify may have %d entries at most", maxNotified)
+	for _, receiver := range s.GetNotify() {
+		need(isWebURL(receiver), "notify has %q, and must have http or https URLs", receiver)
+	}
+
 	return errors.Join(problems...)
+}
+
+func isWebURL(text string) bool {
+	u, err := url.Parse(text)
+	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != ""
 }

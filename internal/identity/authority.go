@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
@@ -143,6 +144,13 @@ func (a *Authority) NewIdentity(n *api.Node, roster *api.Signed) (*Identity, err
 func (a *Authority) Sign(m proto.Message) *api.Signed {
 	body := must(proto.MarshalOptions{Deterministic: true}.Marshal(m))
 	return &api.Signed{Body: body, Signature: ed25519.Sign(a.key, signedText(m, body))}
+}
+
+// SignWebhook returns the webhook-signature header of the Standard Webhooks convention. The text that it signs starts
+// with the id, which is neither a message's type nor the start of a certificate.
+func (a *Authority) SignWebhook(id string, unixSeconds int64, body []byte) string {
+	text := append(fmt.Appendf(nil, "%s.%d.", id, unixSeconds), body...)
+	return "v1a," + base64.StdEncoding.EncodeToString(ed25519.Sign(a.key, text))
 }
 
 // ErrForged means that a message does not bear this fleet's signature.

@@ -221,6 +221,9 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return s.rollback(svc, cmd, kind.Rollback)
 	case *api.Command_Steer:
 		return s.steer(svc, cmd, kind.Steer)
+	case *api.Command_Notified:
+		svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return n.Id == kind.Notified })
+		return nil, nil
 	}
 	return nil, reject(Invalid, "this controller does not know the command %T: upgrade it", cmd.Kind)
 }

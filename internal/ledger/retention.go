@@ -14,7 +14,9 @@ const (
 	// keptGoodReleases is also one more than the number of successes in a row that an operator can undo.
 	keptGoodReleases = 5
 	keptWithdrawals  = 16
-	keptBars         = 10_000
+	// keptNotices is how many webhooks can wait for receivers that are down.
+	keptNotices = 1000
+	keptBars    = 10_000
 
 	// keptSpareBuilds are the newest builds, whatever became of them.
 	keptSpareBuilds = 10

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -285,6 +286,19 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)
 	r.Ending, r.CountedHosts, svc.WaveHosts = ending, nil, nil
 	svc.EndedIndex = s.data.Index
+	if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
+		svc.notify(r, "rollout.succeeded")
+	} else {
+		svc.notify(r, "rollout.rolled_back")
+	}
+}
+
+// notify puts the webhooks in the log with the event itself, so that whoever leads next still owes them.
+func (svc *Service) notify(r *api.Rollout, event string) {
+	for i, url := range svc.Spec.Notify {
+		id := fmt.Sprintf("%s-%s-%d", r.Id, strings.TrimPrefix(event, "rollout."), i)
+		svc.Outbox = newest(append(svc.Outbox, &api.Notice{Id: id, Url: url, Type: event, Rollout: r.Id}), keptNotices)
+	}
 }
 
 // rollback is the operator's order: it ends the running rollout or, if there is none, takes back the last success.
@@ -311,6 +325,7 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 		}
 		svc.Good, svc.Next = svc.Good[1:], nil
 		svc.bar(r.Release, api.Cause_CAUSE_OPERATOR, reason)
+		svc.notify(r, "rollout.withdrawn")
 	}
 	svc.stopTrain(r, reason)
 	s.record(cmd.By, "rolled back rollout %s of %s%s", r.Id, svc.Name(), suffix(": ", req.Reason))

@@ -105,6 +105,7 @@ func (s *State) applyService(by string, spec *api.Service) (*Service, error) {
 		svc.members, svc.membersVersion = roaring.New(), 0
 	}
 	svc.Spec, svc.Deleted = spec, false
+	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
 	s.record(by, "applied service %s", spec.Name)
 	return svc, nil
 }
@@ -115,6 +116,7 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	}
 	svc.Deleted, svc.Good, svc.Builds, svc.FrozenBecause = true, nil, nil, ""
 	svc.Commits, svc.Head, svc.ShippedSeq, svc.Next = nil, "", 0, nil
+	svc.Outbox = nil
 	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
 }
 

@@ -80,6 +80,7 @@ func serviceFields(s *api.Service) fields {
 		"source":  func(v value) { s.Source = &api.Source{}; v.fields(sourceFields(s.Source)) },
 		"run":     func(v value) { s.Run = &api.Run{}; v.fields(runFields(s.Run)) },
 		"hosts":   func(v value) { s.Hosts = selector(v) },
+		"notify":  func(v value) { s.Notify = v.texts() },
 		"rollout": func(v value) { s.Policy = &api.Policy{}; v.fields(rolloutFields(s.Policy)) },
 	}
 }

@@ -50,7 +50,7 @@ func (r *reader) parse(text []byte) (root value, ok bool) {
 	return value{}, false
 }
 
-var keyPattern = regexp.MustCompile(`^name\b|\b(source|run|rollout)(\.[a-z_]+)+`)
+var keyPattern = regexp.MustCompile(`^(name|notify)\b|\b(source|run|rollout)(\.[a-z_]+)+`)
 
 // lineOfSubject finds the first key that a message names or, if that is missing, the section that should have it.
 func (r *reader) lineOfSubject(message string) int {
