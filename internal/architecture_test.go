@@ -1,0 +1,101 @@
+// Package internal has only this test, which holds the code to docs/ARCHITECTURE.md.
+package internal
+
+import (
+	"go/build"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/fleetwave/fleetwave/"
+
+// The deciding code, which the lab runs in virtual time.
+var pure = []string{"fleet", "ledger", "rollout", "swarm", "switchover", "tally"}
+
+// The roles meet only over the network.
+var roles = []string{"agent", "builder", "controller", "relay", "store"}
+
+func packages(t *testing.T) map[string]*build.Package {
+	all := map[string]*build.Package{}
+	err := filepath.WalkDir(".", func(dir string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() || dir == "." {
+			return err
+		}
+		if entry.Name() == "testdata" {
+			return fs.SkipDir
+		}
+		if p, err := build.ImportDir(dir, 0); err == nil && len(p.GoFiles) > 0 {
+			all[dir] = p
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return all
+}
+
+func inLab(name string) bool { return strings.HasPrefix(name, "lab/") }
+
+func TestImportsGoOneWay(t *testing.T) {
+	worldly := regexp.MustCompile(`^(os|os/.*|syscall|net/http.*|log.*|sync.*|context|crypto/rand|math/rand.*|golang.org/x/sys/.*)$`)
+	for name, p := range packages(t) {
+		for _, path := range p.Imports {
+			own, isOwn := strings.CutPrefix(path, module+"internal/")
+			switch {
+			case slices.Contains(pure, name) && (worldly.MatchString(path) || isOwn && !slices.Contains(pure, own)):
+				t.Errorf("%s is pure, and imports %s", name, path)
+			case isOwn && inLab(own) && !inLab(name):
+				t.Errorf("%s is part of the product, and imports %s", name, own)
+			case isOwn && slices.Contains(roles, name) && slices.Contains(roles, own):
+				t.Errorf("the role %s imports the role %s", name, own)
+			case isOwn && name == "lab/check" && !inLab(own):
+				t.Errorf("the checker imports %s, which it is to judge", own)
+			}
+		}
+	}
+}
+
+func TestClocksAreReadOnlyWhereTheyMayBe(t *testing.T) {
+	anyClock := regexp.MustCompile(`\btime\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker)\(|(?m)^\s*go \w`)
+	wallClock := regexp.MustCompile(`\btime\.Now\(\)\.(Unix|UTC|Format)`)
+	for name, p := range packages(t) {
+		for _, file := range p.GoFiles {
+			source, err := os.ReadFile(filepath.Join(name, file))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if use := anyClock.Find(source); use != nil && slices.Contains(pure, name) {
+				t.Errorf("%s/%s is pure, and has %q", name, file, use)
+			}
+			if use := wallClock.Find(source); use != nil && !inLab(name) {
+				t.Errorf("%s/%s has %q: use clock.Wall", name, file, use)
+			}
+		}
+	}
+}
+
+func TestEveryPackageSaysWhatItIsForAndIsOnTheMap(t *testing.T) {
+	document, err := os.ReadFile("../docs/ARCHITECTURE.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, p := range packages(t) {
+		if p.Doc == "" {
+			t.Errorf("%s does not open with what it is for", name)
+		}
+		if top, _, _ := strings.Cut(name, "/"); !strings.Contains(string(document), "`"+top+"`") {
+			t.Errorf("docs/ARCHITECTURE.md does not mention %s", top)
+		}
+	}
+	for _, named := range regexp.MustCompile("`([a-z]+/[a-z]+\\.go)`").FindAllSubmatch(document, -1) {
+		if _, err := os.Stat(string(named[1])); err != nil {
+			t.Errorf("docs/ARCHITECTURE.md names %s, which is not there", named[1])
+		}
+	}
+}
