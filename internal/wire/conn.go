@@ -83,6 +83,19 @@ func (c *Conn) WriteAll(parts ...[]byte) error {
 	return c.writeErr
 }
 
+// ReadFull fills p. It costs less than io.ReadFull where p is large and the link is slower than the reader.
+func (c *Conn) ReadFull(p []byte) error {
+	defer func() { c.socket.awaited = 0 }()
+	for len(p) > 0 {
+		c.socket.awaited = len(p) - recordBytes // TLS may be holding part of a record.
+		n, err := c.Conn.Read(p)
+		if p = p[n:]; err != nil && len(p) > 0 {
+			return err
+		}
+	}
+	return nil
+}
+
 // Frame encodes a message as Send does, for writing the same one to many connections.
 func Frame(m proto.Message) ([]byte, error) {
 	frame := make([]byte, headerBytes, headerBytes+proto.Size(m))

@@ -112,7 +112,7 @@ func (s *Server) accept(handshakes int) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		sock := &socket{Conn: tcp}
+		sock := newSocket(tcp)
 		s.track(sock)
 		ctx, leave := lobby.enter()
 		go func() {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"syscall"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/identity"
@@ -22,6 +23,10 @@ var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
 // buffer for each write, so an idle connection holds none. Buffering reads too costs more than it saves.
 type socket struct {
 	net.Conn
+	raw syscall.RawConn
+
+	// awaited is how many more bytes the reader is sure to need, and mark how many the kernel was told to wait for.
+	awaited, mark int
 
 	writing sync.Mutex
 	batch   []byte // while it is not nil, writes gather here
@@ -31,6 +36,11 @@ type socket struct {
 	mu      sync.Mutex
 	closed  bool
 	cleanup []func()
+}
+
+func newSocket(tcp net.Conn) *socket {
+	raw, _ := tcp.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
+	return &socket{Conn: tcp, raw: raw}
 }
 
 func socketOf(conn *tls.Conn) *socket { return conn.NetConn().(*socket) }
@@ -67,10 +77,11 @@ func (s *socket) Close() error {
 func (s *socket) Write(p []byte) (int, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if s.batch == nil {
-		return s.Conn.Write(p)
+	if s.batch != nil {
+		s.batch = append(s.batch, p...)
+	} else if err := s.flush(p); err != nil {
+		return 0, err
 	}
-	s.batch = append(s.batch, p...)
 	return len(p), nil
 }
 
@@ -87,7 +98,7 @@ func (s *socket) inOneWrite(write func() error) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if err == nil {
-		_, err = s.Conn.Write(s.batch)
+		err = s.flush(s.batch)
 	}
 	s.batch = nil
 	return err

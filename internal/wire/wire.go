@@ -73,7 +73,7 @@ func handshake(ctx context.Context, address string, config *tls.Config) (*tls.Co
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(&socket{Conn: tcp}, config)
+	conn := tls.Client(newSocket(tcp), config)
 	err = conn.HandshakeContext(ctx)
 	if err == nil && conn.ConnectionState().NegotiatedProtocol == "" {
 		err = fmt.Errorf("it does not speak %s", config.NextProtos[0])
