@@ -6,8 +6,15 @@ import (
 	"time"
 )
 
-// barred is the turn of a node that is not to import.
-const barred = 0xff
+const (
+	// barred is the turn of a node that is not to import.
+	barred = 0xff
+	// progressTicks is how long a Progress note may wait for others to travel with.
+	progressTicks = 4
+	hoardWeight   = 4
+	// laggard is how far behind ours a rack must be for us to spare it what we can get elsewhere.
+	laggard = 100 * time.Millisecond
+)
 
 // A border is the edge of the rack or of the region, as one download sees it. For each lane, those who may import
 // stand in a line. The first may take a piece as soon as it sees one outside, and each of the others a moment after
@@ -78,22 +85,53 @@ func (n *Node) border(d *download, beyond tier) *border {
 	return b
 }
 
-// countBacklogs corrects the borders' running counts.
-func (d *download) countBacklogs() {
+// survey works out how far the rack has got, and corrects the borders' running counts.
+func (n *Node) survey(now Time, d *download) {
+	// A host that is far behind, such as one that has just joined, is not waited for.
+	held, hopeless := d.pieces-d.lacks, 2*n.pace.lead(d, sameRegion)
+	sum, hosts := held, 1
+	for _, s := range d.sources {
+		if s.peer.tier == sameRack && s.trusted && s.standing&isReady != 0 && held-s.holds < hopeless {
+			sum, hosts = sum+s.holds, hosts+1
+		}
+	}
+	if progress := sum / hosts; progress != d.progress {
+		d.progress = progress
+		for _, w := range d.watchers {
+			if w.peer.tier != sameRack {
+				w.peer.send(now-now%tick+progressTicks*tick, Note{Kind: Progress, Slot: w.slot, Span: Span{Bits: uint64(progress)}})
+			}
+		}
+	}
+
+	// A host that runs ahead of its rack has what the others lack, and only its own link to send that through. So it
+	// counts their backlog heavily.
 	rack, region := &d.borders[sameRegion], &d.borders[far]
-	rack.backlog, region.backlog = 0, 0
+	rack.backlog = hoardWeight * max(0, held-d.progress)
+	region.backlog = rack.backlog
 	for w, missing := range d.missing {
+		if missing == 0 {
+			continue
+		}
 		var inside [tiers]uint64
 		for _, s := range d.sources {
 			if s.trusted {
 				inside[s.peer.tier] |= s.has.word(uint32(w)) | s.claimed.word(uint32(w))
 			}
 		}
-		asked := d.asked.word(uint32(w))
-		inRack := inside[sameRack] | asked
+		inRack := inside[sameRack] | d.asked.word(uint32(w))
 		rack.backlog += bits.OnesCount64(missing & inRack)
 		region.backlog += bits.OnesCount64(missing & (inRack | inside[sameRegion]))
 	}
+}
+
+// ease ranks the sources beyond a border. Every host must send about as much as it receives, so a rack that exports more
+// than its share falls behind. The further one has got, the more it has to spare.
+func (s *source) ease() int {
+	if s.standing == 0 || s.peer.isStore() {
+		return s.holds
+	}
+	return s.progress
 }
 
 // sighted notes that pieces can be had from the tier.

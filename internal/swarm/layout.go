@@ -14,7 +14,7 @@ const (
 	lanes = 8
 	// rackRings and laneRings say how many rings, each in an order of its own, join a large rack's hosts and a
 	// lane's doors. Two or more make a graph whose paths grow with the logarithm of its size.
-	rackRings = 3
+	rackRings = 4
 	laneRings = 2
 	// farNeighbours bounds the regions that one gateway talks to.
 	farNeighbours = 12

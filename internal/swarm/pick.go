@@ -23,6 +23,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 		}
 	}
 
+	spare := tier == sameRegion && !from.peer.isStore() && n.pace.timeFor(d, d.progress-from.ease()) > laggard
 	words := uint32(min(len(from.has), len(d.missing)))
 	start, bestScore, compared := uint32(n.roll()>>33), math.MaxInt, 0
 	for i := uint32(0); i < words && compared < wordsToCompare; i++ {
@@ -41,6 +42,8 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 			case !s.trusted || s == from:
 			case s.peer.tier < tier:
 				offer &^= has | s.claimed.word(w)
+			case spare && s.ease() > from.ease():
+				offer &^= has
 			default:
 				common[3] |= common[2] & has
 				common[2] |= common[1] & has
@@ -79,8 +82,8 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 
 // myTurn narrows an offer from beyond a border to the pieces that this node may import, and has the best seat for.
 func (n *Node) myTurn(now Time, d *download, beyond tier, offer Span) (mine uint64, score int) {
-	line, moment, bestSeat := &d.borders[beyond], n.pace.moment(beyond), uint8(math.MaxUint8)
-	short := n.isStore() || line.backlog < n.lead(d, beyond)/2
+	line, moment, bestSeat := &d.borders[beyond], n.pace.moment(d, beyond), uint8(math.MaxUint8)
+	short := n.isStore() || line.backlog < n.pace.lead(d, beyond)/2
 	for lane := range lanes {
 		due := offer.Bits & laneBits(lane)
 		if due == 0 || line.seat[lane] > bestSeat || line.turn[lane] > 0 && !short {

@@ -142,7 +142,7 @@ func (n *Node) readAnswer(l *link, length int64) error {
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	*buf = slices.Grow((*buf)[:0], int(length))[:length]
-	if _, err := io.ReadFull(l.data, *buf); err != nil {
+	if err := l.data.ReadFull(*buf); err != nil {
 		return err
 	}
 

@@ -15,7 +15,7 @@ const (
 	firstWindow = 10 * packetBytes
 	minRTO      = 200 * time.Millisecond
 	// A queue that is longer than this would drop packets. Here the sender slows down as if it had.
-	queueLimit = 100 * time.Millisecond
+	queueLimit = 40 * time.Millisecond
 )
 
 // A wire is one direction of a link: a queue that drains at a fixed rate, and then a delay.
