@@ -16,3 +16,6 @@ One line each: what was wrong, how it was found, and the fix.
 - On a machine that had run out of threads, a launcher or a program died as it started, and a good build was blamed and barred. Found by scenarios/host-faults.yaml on an overloaded machine. A launcher now says when it is about to exec, and a death before that is the host's fault; so is a crash while the machine is within a tenth of kernel.pid_max. A cgroup's limit on tasks is not recognised.
 - Statuses for relays filled the leader's link, so permits came up to 6 s late. Found in `stragglers`, from the programs' start times. Counts are now paced ([status-to-relays.md](status-to-relays.md)).
 - Someone following a build's log was told that it had ended, if the store lost the builder's connection first. Found by `TestALogIsFollowedAcrossALostStore` on two cores. Now the store says that the log was cut, and the reader goes on at another.
+- A leader whose disk was full or hung stopped its heartbeats but not its empty appends, so nobody replaced it. Found by `TestAConnectedMajorityLeadsWhateverElseIsCut`. Every request now leaves through one gate that checks the disk.
+- A store that lost its disk while a controller was being vouched for could be renewed by the deposed leader, and a shown entry lost. Found by spin (`journal/models.md`). The stores are now read after the peers are fenced.
+- A controller that had been added but not promoted restarted Raft every 4 s and said that it was catching up. Found by `controllers.txtar`. It now waits, and says that it has no vote.

@@ -118,6 +118,11 @@ func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err er
 
 // refound puts a new configuration at the end of the log or, given a state, in place of the log.
 func (n *Node) refound(at position, c raft.Configuration, state []byte) error {
+	if state != nil {
+		if err := n.machine.Restore(io.NopCloser(bytes.NewReader(state))); err != nil {
+			return fmt.Errorf("the backup cannot be read: %w", err)
+		}
+	}
 	if err := n.raiseTerm(n.ctx, at.term); err != nil {
 		return err
 	}
@@ -125,9 +130,6 @@ func (n *Node) refound(at position, c raft.Configuration, state []byte) error {
 	if state == nil {
 		return n.disk.append(n.ctx, &raft.Log{Index: at.index, Term: at.term, Type: raft.LogConfiguration,
 			Data: raft.EncodeConfiguration(c)})
-	}
-	if err := n.machine.Restore(io.NopCloser(bytes.NewReader(state))); err != nil {
-		return fmt.Errorf("the backup cannot be read: %w", err)
 	}
 	sink, err := n.disk.Create(raft.SnapshotVersionMax, at.index, at.term, c, at.index, (*replica)(nil))
 	if err != nil {

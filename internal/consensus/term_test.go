@@ -50,32 +50,34 @@ func TestConfirmTakesOneRoundTripForEveryCaller(t *testing.T) {
 // In each trap the leader's disk hangs, which keeps Raft from noticing that it has been deposed.
 func TestADeposedLeaderIsNotConfirmed(t *testing.T) {
 	t.Parallel()
-	traps := map[string]func(w *world, a *box) (spring func()){
-		"replies to earlier heartbeats arrive late": func(w *world, a *box) func() {
-			for _, b := range w.except(a) {
-				w.cutOneWay(b, a, "")
-			}
-			time.Sleep(2 * roundTrip)
-			w.split(a)
-			return func() {
-				for _, b := range w.except(a) {
-					w.net.change(func() { delete(w.net.cuts, route{b.name, a.name, ""}) })
+	traps := map[string]func(w *world, a, learner *box){
+		"replies to earlier heartbeats arrive late": func(w *world, a, _ *box) {
+			w.net.change(func() {
+				w.net.oneWay = func(_, to string) time.Duration {
+					return map[bool]time.Duration{false: roundTrip / 2, true: maxSilence - 2*roundTrip}[to == a.name]
 				}
+			})
+			time.Sleep(time.Second)
+			for _, b := range w.except(a) {
+				w.cutOneWay(a, b, "")
 			}
+			w.mustLead(a)
 		},
-		"only a learner answers": func(w *world, a *box) func() {
+		"only a learner answers": func(w *world, a, learner *box) {
 			w.split(a)
-			w.net.change(func() { delete(w.net.cuts, route{a.name, "learner", ""}) })
-			return func() {}
+			for _, b := range w.except(a) {
+				w.cut(b, learner)
+			}
+			w.mustLead(a)
 		},
-		"a controller that has forgotten the later term answers": func(w *world, a *box) func() {
+		"a controller that has forgotten the later term answers": func(w *world, a, _ *box) {
 			old := w.except(a)[0].disk.read()
 			w.split(a)
-			return func() {
-				leader := w.mustLead(a)
-				w.split(leader)
-				w.restartOn(w.except(a, leader)[0], old)
-			}
+			leader := w.mustLead(a)
+			b := w.except(a, leader)[0]
+			w.kill(b)
+			w.split(leader)
+			w.restartOn(b, old)
 		},
 	}
 	for name, set := range traps {
@@ -88,13 +90,7 @@ func TestADeposedLeaderIsNotConfirmed(t *testing.T) {
 				w.eventually(func() bool { return learner.fsm.has("first") })
 				a.hang(true)
 				a.order("V")
-				spring := set(w, a)
-				w.mustSecure("W", a)
-				confirmed := make(chan error)
-				go func() { confirmed <- term.Confirm(t.Context()) }()
-				time.Sleep(roundGap * 2)
-				spring()
-				if <-confirmed == nil {
+				if set(w, a, learner); term.Confirm(t.Context()) == nil {
 					t.Error("it was confirmed")
 				}
 			})
