@@ -37,6 +37,9 @@ func Finished(runs []Run) (string, error) {
 		if i < 0 || !r.Shaped {
 			return "", fmt.Errorf("%s has no shaped ship to draw", r.Label)
 		}
+		if r.Scenario != runs[0].Scenario {
+			return "", fmt.Errorf("%s and %s are different scenarios: draw each by itself", runs[0].Scenario, r.Scenario)
+		}
 		steps, longest = append(steps, r.Steps[i]), max(longest, slices.Max(r.Steps[i].Finished) / *r.Steps[i].Floor)
 	}
 	if len(steps) == 0 {
