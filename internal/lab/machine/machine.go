@@ -165,8 +165,8 @@ type Usage struct {
 	// CPU is user and system time of the processes that run the main process's binary, and so not that of the programs
 	// and build commands that they start.
 	CPU time.Duration
-	// PeakRSSBytes is that of the main process.
-	PeakRSSBytes int64
+	// These are of the main process.
+	RSSBytes, PeakRSSBytes int64
 }
 
 // Usage looks at the living processes, and remembers them for when they are gone.
@@ -183,11 +183,11 @@ func (m *Machine) Usage() (u Usage) {
 			m.cpu[s.life] = s.cpu
 		}
 	}
-	m.peakRSSBytes = max(m.peakRSSBytes, peakRSSBytes(m.main))
+	m.peakRSSBytes = max(m.peakRSSBytes, memoryBytes(m.main, "VmHWM"))
 	for _, cpu := range m.cpu {
 		u.CPU += cpu
 	}
-	u.PeakRSSBytes = m.peakRSSBytes
+	u.RSSBytes, u.PeakRSSBytes = memoryBytes(m.main, "VmRSS"), m.peakRSSBytes
 	return u
 }
 

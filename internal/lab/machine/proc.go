@@ -93,9 +93,10 @@ func readStat(pid int) (s stat, ok bool) {
 	return s, true
 }
 
-func peakRSSBytes(pid int) int64 {
+// memoryBytes reads one of the sizes in a process's status.
+func memoryBytes(pid int, field string) int64 {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	_, rest, _ := strings.Cut(string(status), field+":")
 	var kib int64
 	fmt.Sscan(rest, &kib)
 	return kib << 10

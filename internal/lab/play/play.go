@@ -101,6 +101,7 @@ func (r *run) play(ctx context.Context) {
 	during, stepsEnded := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	background.Go(func() { r.read(during) })
+	background.Go(func() { r.takeFootprints(during) })
 	for _, t := range r.triggers {
 		background.Go(func() { t.run(during) })
 	}

@@ -54,6 +54,15 @@ type Result struct {
 	CPUBusyPercent Number `json:"cpu_busy_percent,omitempty"`
 
 	Steps []*Step `json:"steps"`
+	// Footprints are taken once a minute, to show whether anything grows.
+	Footprints []Footprint `json:"footprints,omitempty"`
+}
+
+// A Footprint is, for each role, the most memory and disk that any one node is using.
+type Footprint struct {
+	At     Number             `json:"at_s"`
+	RSSMB  map[string]float64 `json:"rss_mb"`
+	DiskMB map[string]float64 `json:"disk_mb"`
 }
 
 // Readers is how the people who watched were served.
