@@ -28,6 +28,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/keeper"
+	"github.com/fleetwave/fleetwave/internal/metrics"
 	"github.com/fleetwave/fleetwave/internal/transfer"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
@@ -48,8 +49,9 @@ type Config struct {
 	DataDir  string
 	Listen   string
 	// Bind replaces an empty host in a service's listen address, so that many hosts can share one loopback.
-	Bind string
-	Log  *slog.Logger
+	Bind    string
+	Log     *slog.Logger
+	Metrics *metrics.Registry // may be nil
 
 	// beforeStep lets a test fail a step on the disk, or crash there.
 	beforeStep func(step string) error
@@ -93,8 +95,9 @@ func Run(ctx context.Context, config Config) error {
 		Keeper: func(ctx context.Context, service string, tell func(*api.KeeperState)) Keeper {
 			return keeper.Connect(ctx, filepath.Join(services, service), tell)
 		},
-		Bind: config.Bind,
-		Log:  log,
+		Bind:    config.Bind,
+		Log:     log,
+		Metrics: config.Metrics,
 	}
 
 	group, running := errgroup.WithContext(ctx)

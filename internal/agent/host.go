@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/metrics"
 	"github.com/fleetwave/fleetwave/internal/switchover"
 )
 
@@ -29,8 +30,9 @@ type Host struct {
 	// Tell may wait, so Send must not call it; this function may, once.
 	Keeper func(ctx context.Context, service string, tell func(*api.KeeperState)) Keeper
 	// Bind replaces an empty host in a service's listen address.
-	Bind string
-	Log  *slog.Logger
+	Bind    string
+	Log     *slog.Logger
+	Metrics *metrics.Registry // may be nil
 }
 
 // Payload is the builds on the host's disk, and the swarm that brings them. Only Verify may block.
@@ -87,6 +89,7 @@ func (h Host) Run(ctx context.Context) error {
 	}
 	c.Payload.SetLimits(c.Identity.Roster().GetLimits())
 	defer c.hangUp()
+	c.Metrics.AddRole(c.measure)
 
 	timer := time.NewTimer(0)
 	defer timer.Stop()

@@ -52,14 +52,23 @@ func (b *builder) work(ctx context.Context) {
 		}
 		log := b.log.With("service", claim.Service.GetName(), "commit", fleet.Short(claim.Commit.Id))
 		log.Info("building")
-		switch result, err := b.fulfil(ctx, claim.Service, claim.Commit.Id); {
+		b.figures.running.Add(1)
+		result, err := b.fulfil(ctx, claim.Service, claim.Commit.Id)
+		b.figures.running.Add(-1)
+		switch {
 		case err == nil:
+			if result.Failure == "" {
+				b.figures.built.Add(1)
+			} else {
+				b.figures.failed.Add(1)
+			}
 			log.Info("finished", "build", fleet.Short(result.Build), "failure", result.Failure, "took", fleet.Millis(result.TookMs))
 			pause, rest = 0, minRest
 		case errors.Is(err, errClaimLost) || ctx.Err() != nil:
 			log.Info("stopped building", "reason", err)
 			pause = 0
 		default:
+			b.figures.abandoned.Add(1)
 			log.Error("cannot build here; leaving the commit to another builder", "err", err, "resting", rest)
 			pause, rest = rest, min(2*rest, maxRest)
 		}

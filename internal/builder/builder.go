@@ -24,6 +24,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/artifact"
 	"github.com/fleetwave/fleetwave/internal/client"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/metrics"
 	"github.com/fleetwave/fleetwave/internal/publish"
 )
 
@@ -40,6 +41,7 @@ type Config struct {
 	Identity *identity.Identity
 	DataDir  string
 	Log      *slog.Logger
+	Metrics  *metrics.Registry // may be nil
 	// Jobs is how many builds may run at once. Zero means DefaultJobs.
 	Jobs int
 	// BuildUser, if set, is who build commands run as. The builder must then run as root.
@@ -68,6 +70,7 @@ type builder struct {
 	log         *slog.Logger
 	dir         string
 	account     account
+	figures     figures
 	// One job asks at a time, so that commits that come together go to different machines, and a builder that is
 	// frozen sits on one at most.
 	claiming sync.Mutex
@@ -89,6 +92,7 @@ func run(ctx context.Context, cfg Config, c controllers, s stores) error {
 		return fmt.Errorf("builder: %w", err)
 	}
 	b.controllers, b.stores = c, s
+	cfg.Metrics.AddRole(b.figures.measure)
 	defer func() {
 		for _, space := range b.workspaces {
 			space.hold(nil)
@@ -135,6 +139,7 @@ func (b *builder) followServices(ctx context.Context) {
 	trouble := complaint{log: b.log, what: "listing the services"}
 	for pause := time.Duration(0); sleep(ctx, pause); pause = listEvery {
 		list, err := call(ctx, b.controllers.ListServices, &api.ListServicesRequest{})
+		b.figures.led.Store(err == nil)
 		if trouble.note(ctx, err); err != nil {
 			continue
 		}

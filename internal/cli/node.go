@@ -7,17 +7,14 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net"
-	"net/http"
-	"net/http/pprof"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/client"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/metrics"
 )
 
 // A node is what every role is started with.
@@ -25,21 +22,34 @@ type node struct {
 	id              *identity.Identity
 	dataDir, listen string
 	log             *slog.Logger
+	metrics         *metrics.Registry
 }
 
 // nodeCommand makes the command that plays a role: it enrols if it must, keeps the certificate renewed, and runs.
 func (a *app) nodeCommand(name string, role api.Role, short string, run func(context.Context, node) error) *cobra.Command {
 	var (
-		n                   node
-		asked               = &api.Node{Role: role}
-		token, debugAddress string
-		verbose             bool
+		n                            node
+		asked                        = &api.Node{Role: role}
+		token                        string
+		metricsAddress, debugAddress string
+		verbose                      bool
 	)
 	c := command(name, short, func(ctx context.Context, _ []string) (err error) {
 		slog.SetDefault(a.newLogger(verbose))
 		token = cmp.Or(token, os.Getenv(tokenEnv))
 		os.Unsetenv(tokenEnv) // Programs and build commands must not inherit it.
 
+		n.metrics = new(metrics.Registry)
+		if metricsAddress != "" {
+			if err := servePlain("--metrics-listen", metricsAddress, n.metrics); err != nil {
+				return err
+			}
+		}
+		if debugAddress != "" {
+			if err := serveDebug(debugAddress, n.metrics); err != nil {
+				return err
+			}
+		}
 		if n.id, err = a.loadOrEnrol(ctx, asked, token); err != nil {
 			if ctx.Err() != nil {
 				return nil
@@ -47,11 +57,7 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 			return err
 		}
 		n.log = slog.Default().With("node", n.id.Node().Name)
-		if debugAddress != "" {
-			if err := serveDebug(debugAddress); err != nil {
-				return err
-			}
-		}
+		n.metrics.Add(measureNode(n.id))
 		go client.KeepRenewed(ctx, n.id)
 		if err = run(ctx, n); ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil
@@ -63,7 +69,9 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 	flags.StringVar(&n.dataDir, "data", "", "the `folder` for everything but the credentials")
 	flags.StringVar(&n.listen, "listen", "",
 		"the `address` to listen on (default: the advertised port, on every interface)")
-	flags.StringVar(&debugAddress, "debug-listen", "", "a loopback `address` at which to serve /healthz and /debug/pprof/")
+	flags.StringVar(&metricsAddress, "metrics-listen", "",
+		"an `address` at which to serve /metrics and /healthz, to anybody, without TLS")
+	flags.StringVar(&debugAddress, "debug-listen", "", "a loopback `address` at which to serve those and /debug/pprof/")
 	flags.BoolVarP(&verbose, "verbose", "v", false, "log more")
 	if role != api.Role_ROLE_CONTROLLER {
 		flags.StringVar(&token, "token", "", "the `token` to enrol with, if --identity is empty (or $"+tokenEnv+")")
@@ -150,22 +158,4 @@ func enrol(ctx context.Context, dir string, asked *api.Node, token string) (*ide
 		}
 	}
 	return client.Enrol(ctx, dir, token, asked)
-}
-
-// serveDebug asks for no certificate, so it serves this machine only.
-func serveDebug(address string) error {
-	if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		return usageError("--debug-listen %s must be a loopback address, such as 127.0.0.1:6060", address)
-	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return fmt.Errorf("--debug-listen: %w", err)
-	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	go (&http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}).Serve(listener)
-	return nil
 }

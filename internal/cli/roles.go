@@ -18,20 +18,23 @@ func (a *app) roleCommands() []*cobra.Command {
 	controllerCommand := a.nodeCommand("controller",
 		api.Role_ROLE_CONTROLLER, "Decide, with the other controllers, what the fleet runs",
 		func(ctx context.Context, n node) error {
-			return controller.Run(ctx, controller.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log})
+			return controller.Run(ctx,
+				controller.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log, Metrics: n.metrics})
 		})
 
 	relayCommand := a.nodeCommand("relay",
 		api.Role_ROLE_RELAY, "Carry goals down to a region's hosts, and their reports up",
 		func(ctx context.Context, n node) error {
-			return relay.Run(ctx, relay.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log})
+			return relay.Run(ctx,
+				relay.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log, Metrics: n.metrics})
 		})
 
 	var bucket string
 	storeCommand := a.nodeCommand("store", api.Role_ROLE_STORE, "Keep a region's copy of the builds, and seed the swarm",
 		func(ctx context.Context, n node) error {
-			return store.Run(ctx,
-				store.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bucket: bucket, Log: n.log})
+			return store.Run(ctx, store.Config{
+				Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bucket: bucket, Log: n.log, Metrics: n.metrics,
+			})
 		})
 	storeCommand.Flags().StringVar(&bucket, "bucket", "",
 		"a folder, or a `URL` such as s3://builds?region=eu-west-1, for this store alone (default: under --data)")
@@ -39,7 +42,7 @@ func (a *app) roleCommands() []*cobra.Command {
 	var building builder.Config
 	builderCommand := a.nodeCommand("builder", api.Role_ROLE_BUILDER, "Watch git, build each commit and publish it",
 		func(ctx context.Context, n node) error {
-			building.Identity, building.DataDir, building.Log = n.id, n.dataDir, n.log
+			building.Identity, building.DataDir, building.Log, building.Metrics = n.id, n.dataDir, n.log, n.metrics
 			return builder.Run(ctx, building)
 		})
 	flags := builderCommand.Flags()
@@ -53,8 +56,9 @@ func (a *app) roleCommands() []*cobra.Command {
 	var bind string
 	agentCommand := a.nodeCommand("agent", api.Role_ROLE_HOST, "Be a host: fetch builds, share them and run them",
 		func(ctx context.Context, n node) error {
-			return agent.Run(ctx,
-				agent.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log})
+			return agent.Run(ctx, agent.Config{
+				Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log, Metrics: n.metrics,
+			})
 		})
 	agentCommand.Flags().StringVar(&bind, "bind", "",
 		"the `IP` for services that listen on \":PORT\" (default: every interface)")

@@ -24,6 +24,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/consensus"
 	"github.com/fleetwave/fleetwave/internal/durable"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/metrics"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -35,8 +36,9 @@ type Config struct {
 	Identity *identity.Identity
 	DataDir  string
 	// Listen defaults to the port in the certificate.
-	Listen string
-	Log    *slog.Logger
+	Listen  string
+	Log     *slog.Logger
+	Metrics *metrics.Registry // may be nil
 }
 
 type controller struct {
@@ -80,6 +82,7 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	if err != nil {
 		return fmt.Errorf("opening the log in %s: %w", cfg.DataDir, err)
 	}
+	cfg.Metrics.AddRole(c.measure)
 	server.HTTP(c.handler())
 	links := server.Stream(wire.LeaderLink, api.Role_ROLE_RELAY, api.Role_ROLE_STORE)
 

@@ -236,6 +236,8 @@ func (t *term) grant(l *link, asks *api.AskBatch) {
 	t.machine.Lock()
 	defer t.machine.Unlock()
 	grant := t.leader.Grant(t.machine.now(), asks)
+	t.granted += uint64(len(grant.Allowed))
+	t.heldBack += uint64(max(len(asks.Wanted)-len(grant.Allowed), 0))
 	if len(l.grants) < maxOpenAsks {
 		l.grants = append(l.grants, &api.GrantReply{Root: asks.Root, Grant: t.Identity.Authority().Sign(grant)})
 	}

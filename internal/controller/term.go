@@ -50,6 +50,9 @@ type term struct {
 	moved chan struct{}
 	// A majority last stored an entry of this term at backedAt, and that entry set out at proposedAt.
 	backedAt, proposedAt time.Time
+
+	totals            map[string]*totals
+	granted, heldBack uint64
 }
 
 // An outcome is what became of a proposal.
@@ -78,7 +81,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.state, leader: leader,
 		step: make(chan struct{}, 1), secure: make(chan struct{}, 1), enrolments: make(chan *enrolment),
 		orders: map[*rollout.Proposal]chan<- outcome{}, bulletin: newBulletin(c.Identity.Authority()),
-		links: map[string]*link{}, moved: make(chan struct{}),
+		links: map[string]*link{}, moved: make(chan struct{}), totals: startTotals(c.machine.state),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,6 +31,8 @@ const (
 	hostsPerRack = 4
 	maxFleets    = 256
 	firstPort    = 7400
+	// metricsOffset is how far above a node's own port it serves its metrics.
+	metricsOffset = 2000
 
 	startTimeout = 2 * time.Minute
 	stopTimeout  = 5 * time.Second
@@ -148,6 +151,28 @@ func (f *Fleet) Signal(name string, signal os.Signal) error {
 	return fmt.Errorf("there is no node %s", name)
 }
 
+// MetricsAddress is where a node serves /metrics and /healthz.
+func (f *Fleet) MetricsAddress(n *api.Node) string {
+	address := netip.MustParseAddrPort(n.Address)
+	return netip.AddrPortFrom(address.Addr(), address.Port()+metricsOffset).String()
+}
+
+// Halt stops one node as an init system would, and returns once it has gone. An agent's programs go on.
+func (f *Fleet) Halt(n *api.Node) {
+	if p := f.processes[n.Name]; p != nil {
+		p.Signal(syscall.SIGTERM)
+		p.Signal(syscall.SIGCONT)
+		defer time.AfterFunc(stopTimeout, func() { p.Kill() }).Stop()
+		<-p.exited
+	}
+}
+
+// Restart halts a node if it runs, and starts it from whatever Program is now.
+func (f *Fleet) Restart(n *api.Node) error {
+	f.Halt(n)
+	return f.spawn(n, "")
+}
+
 func (f *Fleet) start(ctx context.Context) error {
 	if err := os.MkdirAll(f.LogDir(), 0o755); err != nil {
 		return err
@@ -184,7 +209,7 @@ func (f *Fleet) start(ctx context.Context) error {
 
 func (f *Fleet) spawn(n *api.Node, token string) error {
 	args := []string{identity.RoleName(n.Role), "--identity", f.IdentityDir(n.Name), "--data",
-		f.dataDir(n.Name), "--listen", n.Address}
+		f.dataDir(n.Name), "--listen", n.Address, "--metrics-listen", f.MetricsAddress(n)}
 	if n.Role != api.Role_ROLE_CONTROLLER {
 		args = append(args, "--name", n.Name, "--region", n.Region, "--advertise", n.Address)
 	}
@@ -193,7 +218,7 @@ func (f *Fleet) spawn(n *api.Node, token string) error {
 		args = append(args, "--rack", n.Rack, "--bind", ip)
 		args[0] = "agent"
 	}
-	log, err := os.Create(f.logFile(n.Name))
+	log, err := os.OpenFile(f.logFile(n.Name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
@@ -251,16 +276,8 @@ func (f *Fleet) Stop() error {
 	errs := make([]error, len(f.Nodes))
 	var stopped sync.WaitGroup
 	for i, n := range f.Nodes {
-		p := f.processes[n.Name]
-		if p == nil {
-			continue
-		}
 		stopped.Go(func() {
-			p.Signal(syscall.SIGTERM)
-			p.Signal(syscall.SIGCONT)
-			defer time.AfterFunc(stopTimeout, func() { p.Kill() }).Stop()
-			<-p.exited
-			if n.Role == api.Role_ROLE_HOST {
+			if f.Halt(n); n.Role == api.Role_ROLE_HOST {
 				errs[i] = agent.StopPrograms(f.dataDir(n.Name))
 			}
 		})

@@ -63,6 +63,9 @@ func (r *relay) tell(h *tally.Host, conn *wire.Conn) {
 	for {
 		r.mu.Lock()
 		m := r.core.ToHost(clock.Boot(), h)
+		if m.GetPermit() != nil {
+			r.permits++
+		}
 		r.mu.Unlock()
 		if m == nil {
 			return

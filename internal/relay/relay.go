@@ -19,6 +19,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/metrics"
 	"github.com/fleetwave/fleetwave/internal/statusboard"
 	"github.com/fleetwave/fleetwave/internal/tally"
 	"github.com/fleetwave/fleetwave/internal/uplink"
@@ -31,6 +32,7 @@ type Config struct {
 	DataDir  string // unused: a relay keeps nothing
 	Listen   string
 	Log      *slog.Logger
+	Metrics  *metrics.Registry // may be nil
 }
 
 // Neighbourhoods are planned at most every planGap, and for at most one part in planShare of the time.
@@ -48,6 +50,7 @@ type relay struct {
 	core     *tally.Relay
 	hosts    map[*tally.Host]*wire.Conn
 	sessions map[*tally.Leader]*session
+	permits  uint64
 }
 
 // Run listens, and serves until ctx ends.
@@ -79,6 +82,7 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	}
 
 	hosts := server.Stream(wire.HostLink, api.Role_ROLE_HOST)
+	cfg.Metrics.AddRole(r.measure)
 	server.HTTP(r.statusAPI())
 	r.running.Go(func() { r.accept(ctx, hosts) })
 	r.running.Go(func() { r.expire(ctx) })

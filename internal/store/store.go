@@ -20,6 +20,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -31,6 +32,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/depot"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/metrics"
 	"github.com/fleetwave/fleetwave/internal/transfer"
 	"github.com/fleetwave/fleetwave/internal/uplink"
 	"github.com/fleetwave/fleetwave/internal/wire"
@@ -44,8 +46,9 @@ type Config struct {
 	Listen string
 	// Bucket is a folder, or a URL such as s3://name?region=eu-west-1. It defaults to DataDir, and must be this
 	// store's alone.
-	Bucket string
-	Log    *slog.Logger
+	Bucket  string
+	Log     *slog.Logger
+	Metrics *metrics.Registry // may be nil
 }
 
 type store struct {
@@ -60,6 +63,9 @@ type store struct {
 	opening   chan struct{}   // a semaphore, for hashing those
 	begun     signal          // the depot may have a new copy
 	running   sync.WaitGroup
+
+	leaders           atomic.Int32
+	damaged, failures atomic.Uint64
 
 	// mu is held from the decision to remove builds until they are gone, so that none is wanted again in between.
 	mu        sync.Mutex
@@ -120,6 +126,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, tuning tuning) 
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewBuildLogsHandler(logs, connect.WithReadMaxBytes(fleet.MaxRequestBytes)))
 	server.HTTP(mux)
+	cfg.Metrics.AddRole(s.measure)
 
 	ctx, stop := context.WithCancelCause(ctx)
 	s.found(ctx, s.depot.List())
@@ -142,6 +149,8 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, tuning tuning) 
 
 // follow takes a leader's catalogues, and sends it the inventory the moment that it changes.
 func (s *store) follow(ctx context.Context, session *uplink.Session) error {
+	s.leaders.Add(1)
+	defer s.leaders.Add(-1)
 	over := make(chan struct{})
 	defer close(over)
 	s.running.Go(func() {
@@ -245,6 +254,7 @@ func (s *store) complain(ctx context.Context, what string, err error, attrs ...a
 	if ctx.Err() != nil {
 		return false
 	}
+	s.failures.Add(1)
 	s.log.Error(what+"; will try again", append(attrs, "err", err)...)
 	select {
 	case <-ctx.Done():

@@ -87,6 +87,7 @@ func (s *store) keep(ctx context.Context, build string) {
 		err := s.awaitDamage(ctx, c, copier, &changed)
 		s.inventory.remove(build)
 		if ctx.Err() == nil {
+			s.damaged.Add(1)
 			log.Error("a build is damaged; it is out of the inventory until it is repaired", "err", err)
 			// Damage seldom comes alone. What this finds is dropped, and fetched again with the rest.
 			_ = c.Verify(ctx)

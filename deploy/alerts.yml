@@ -1,0 +1,90 @@
+# Prometheus rules for one fleet. Scrape each node's --metrics-listen in a job called fleetwave; agents are optional,
+# because the leader counts the hosts. docs/RUNBOOK.md has a section for each alert.
+groups:
+  - name: fleetwave
+    rules:
+      - alert: FleetwaveNoLeader
+        expr: absent(fleetwave_controller_leading == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No controller leads. Hosts keep serving, but nothing can be shipped or rolled back.
+          runbook: docs/RUNBOOK.md#there-is-no-majority
+
+      - alert: FleetwaveControllerWaiting
+        expr: fleetwave_controller_waiting == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot tell that its disk or its decisions are safe."
+          runbook: docs/RUNBOOK.md#a-controller-waits
+
+      - alert: FleetwaveTooFewStores
+        expr: fleetwave_store_regions < 2
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Stores work in fewer than two regions, so no new build can become ready.
+          runbook: docs/RUNBOOK.md#a-build-does-not-become-ready
+
+      - alert: FleetwaveHostsTroubled
+        expr: >
+          fleetwave_service_hosts{state="troubled"}
+          / ignoring (state) fleetwave_service_hosts{state="all"} > 0.005
+          and on (service) fleetwave_rollout_age_seconds == 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the hosts of {{ $labels.service }} are silent or unhealthy."
+          runbook: docs/RUNBOOK.md#hosts-are-silent-or-unhealthy
+
+      - alert: FleetwaveCommitsLate
+        expr: fleetwave_queue_age_seconds > 1800 and on (service) fleetwave_service_frozen == 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A commit to {{ $labels.service }} has waited {{ $value | humanizeDuration }}."
+          runbook: docs/RUNBOOK.md#a-commit-is-not-live
+
+      - alert: FleetwaveRolloutSlow
+        expr: fleetwave_rollout_age_seconds > 1500
+        labels: {severity: ticket}
+        annotations:
+          summary: "A rollout of {{ $labels.service }} has run for {{ $value | humanizeDuration }}."
+          runbook: docs/RUNBOOK.md#a-rollout-waits
+
+      - alert: FleetwaveRolledBack
+        expr: sum by (service, ending) (increase(fleetwave_rollouts_total{ending=~"verdict|deadline"}[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A rollout of {{ $labels.service }} was rolled back ({{ $labels.ending }})."
+          runbook: docs/RUNBOOK.md#a-rollout-was-rolled-back
+
+      - alert: FleetwaveNodeDown
+        expr: up{job="fleetwave"} == 0 or fleetwave_healthy == 0 or fleetwave_server_linked == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ or $labels.server $labels.instance }} is down, or cannot do its job."
+          runbook: docs/RUNBOOK.md#a-node-does-not-start-or-join
+
+      - alert: FleetwaveStoreDamage
+        expr: increase(fleetwave_store_damaged_total[1h]) > 0 or increase(fleetwave_store_failures_total[10m]) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk or bucket of {{ $labels.instance }} damages builds, or fails."
+          runbook: docs/RUNBOOK.md#a-store-finds-damage
+
+      - alert: FleetwaveBuilderFailing
+        expr: increase(fleetwave_builder_builds_total{result="abandoned"}[15m]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps leaving commits to other builders."
+          runbook: docs/RUNBOOK.md#a-commit-is-not-live
+
+      - alert: FleetwaveCertificateNotRenewed
+        expr: fleetwave_certificate_expiry_timestamp_seconds - time() < 240 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} was due for renewal a month ago."
+          runbook: docs/RUNBOOK.md#a-certificate-is-refused

@@ -1,0 +1,25 @@
+package builder
+
+import (
+	"sync/atomic"
+
+	"github.com/fleetwave/fleetwave/internal/metrics"
+)
+
+// figures are what a builder counts.
+type figures struct {
+	running                  atomic.Int64
+	built, failed, abandoned atomic.Uint64
+	led                      atomic.Bool
+}
+
+func (f *figures) measure(p *metrics.Page) {
+	p.Gauge("builder_running", "Builds that are running here.", float64(f.running.Load()))
+	const builds = "Builds that worked, that failed because of the commit, and that failed because of this builder."
+	p.Counter("builder_builds_total", builds, f.built.Load(), "result", "built")
+	p.Counter("builder_builds_total", builds, f.failed.Load(), "result", "failed")
+	p.Counter("builder_builds_total", builds, f.abandoned.Load(), "result", "abandoned")
+	if !f.led.Load() {
+		p.Unwell("it hears no leader")
+	}
+}

@@ -1,0 +1,15 @@
+package relay
+
+import (
+	"github.com/fleetwave/fleetwave/internal/metrics"
+)
+
+func (r *relay) measure(p *metrics.Page) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p.Gauge("relay_hosts", "Hosts that are connected to this relay.", float64(len(r.hosts)))
+	p.Counter("relay_permits_total", "Permits passed to hosts.", r.permits)
+	if len(r.sessions) == 0 {
+		p.Unwell("it hears no leader")
+	}
+}
