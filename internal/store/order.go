@@ -9,10 +9,10 @@ import (
 // underWayDivisor makes a build count as under way once a tenth of it is here.
 const underWayDivisor = 10
 
-// fetchOrder returns each service's builds in the order in which to fetch them: the catalogue's, except that a
+// FetchOrder returns each service's builds in the order in which to fetch them: the catalogue's, except that a
 // contender which is under way is finished before a newer one is begun. Newest first alone would never finish any, while
 // commits come faster than a build crosses the WAN, and then no train would leave.
-func fetchOrder(catalogue *api.Catalogue, flow func(build string) *api.Flow) map[string][]*api.Stage {
+func FetchOrder(catalogue *api.Catalogue, flow func(build string) *api.Flow) map[string][]*api.Stage {
 	order := map[string][]*api.Stage{}
 	firstContender := map[string]int{}
 	for _, entry := range catalogue.Builds {

@@ -19,7 +19,7 @@ func TestABuildUnderWayIsFinishedFirst(t *testing.T) {
 		entry.Stage.SizeBytes, entry.Contender = 100, i >= 1 && i <= 4
 	}
 	var order []string
-	for _, stage := range fetchOrder(c, func(build string) *api.Flow { return flows[build] })["search"] {
+	for _, stage := range FetchOrder(c, func(build string) *api.Flow { return flows[build] })["search"] {
 		order = append(order, stage.Build)
 	}
 	if got, want := strings.Join(order, " "), "staged half newest just-begun borrowed overtaken"; got != want {

@@ -196,7 +196,7 @@ func (s *store) fetch(ctx context.Context, catalogue *api.Catalogue) {
 	for _, entry := range catalogue.Builds {
 		s.tend(ctx, entry.GetStage().GetBuild())
 	}
-	wanted := fetchOrder(catalogue, s.swarm.Flow)
+	wanted := FetchOrder(catalogue, s.swarm.Flow)
 	for service, stages := range wanted {
 		s.swarm.Want(service, stages)
 	}

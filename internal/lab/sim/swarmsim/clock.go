@@ -7,6 +7,13 @@ type Clock struct {
 	now    time.Duration
 	set    uint64
 	events []event // a heap
+
+	// If it has been split, or is a part of one that has.
+	parts  []*Clock
+	partOf map[string]*Clock
+	window time.Duration
+	busy   bool
+	outbox []letter
 }
 
 type event struct {
@@ -35,6 +42,12 @@ func (c *Clock) After(delay time.Duration, do func()) {
 func (c *Clock) RunUntil(limit time.Duration, done func() bool) bool {
 	end := c.now + limit
 	for !done() {
+		if c.parts != nil && c.now < end {
+			c.runWindow()
+			continue
+		} else if c.parts != nil {
+			return false
+		}
 		if len(c.events) == 0 || c.events[0].at > end {
 			c.now = end
 			return false

@@ -1,8 +1,8 @@
 // Package swarmsim runs package swarm's own deciding code over a model of a scenario's links, in virtual time. The same
 // calls give the same run.
 //
-// Links are queues that drain at their rate, and connections are a sketch of TCP. Nothing is charged for the CPU or the
-// disk but a fixed moment for each piece, and connections are made in no time.
+// Links are queues that drain at their rate, and connections are a sketch of TCP. A disk is a queue of writes. Nothing
+// is charged for the CPU but a fixed moment for each piece and a store's encoding. Connections are made in no time.
 package swarmsim
 
 import (
@@ -36,8 +36,8 @@ type Fleet struct {
 
 type duplex struct{ out, in *wire }
 
-func newDuplex(mbit float64) *duplex {
-	return &duplex{newWire(mbit, hopDelay), newWire(mbit, hopDelay)}
+func newDuplex(clock *Clock, mbit float64) *duplex {
+	return &duplex{newWire(clock, mbit, hopDelay), newWire(clock, mbit, hopDelay)}
 }
 
 // New builds the fleet, with its stores connected to each other and its hosts in no service.
@@ -56,22 +56,30 @@ func New(clock *Clock, spec *scenario.Fleet) *Fleet {
 
 // Add starts a new, empty host or store.
 func (f *Fleet) Add(n scenario.Node) *Machine {
-	m := &Machine{fleet: f, Node: &api.Node{Name: n.Name, Region: n.Region}, copies: map[string]*copyOf{}}
+	m := &Machine{
+		fleet: f, clock: f.Of(n.Region), Node: &api.Node{Name: n.Name, Region: n.Region},
+		copies: map[string]*copyOf{}, bases: map[string]string{}, encoder: wire{rate: encodeRate},
+	}
+	m.SetDiskRate(f.spec.DiskMBPerS)
 	if n.Role == scenario.Store {
-		m.Node.Role, m.link = api.Role_ROLE_STORE, newDuplex(f.spec.StoreMbit)
+		m.Node.Role, m.link = api.Role_ROLE_STORE, newDuplex(m.clock, f.spec.StoreMbit)
 		f.Stores = append(f.Stores, m)
 	} else {
 		region, rack := f.spec.Region(n.Region), [2]string{n.Region, n.RackName()}
 		if f.uplinks[rack] == nil {
-			f.uplinks[rack] = newDuplex(region.RackUplinkMbit)
+			f.uplinks[rack] = newDuplex(m.clock, region.RackUplinkMbit)
 		}
-		m.Node.Role, m.Node.Rack, m.link, m.uplink = api.Role_ROLE_HOST, n.RackName(), newDuplex(region.HostMbit), f.uplinks[rack]
+		m.Node.Role, m.Node.Rack = api.Role_ROLE_HOST, n.RackName()
+		m.link, m.uplink = newDuplex(m.clock, region.HostMbit), f.uplinks[rack]
 		f.Hosts = append(f.Hosts, m)
 	}
 	f.machines[n.Name] = m
 	m.Start()
 	return m
 }
+
+// Publish makes a build known, so that machines can be told to want it by name.
+func (f *Fleet) Publish(b *Build) { f.builds[b.ID] = b }
 
 // Machine returns the host or store of that name, or nil.
 func (f *Fleet) Machine(name string) *Machine { return f.machines[name] }
@@ -110,7 +118,7 @@ func (f *Fleet) wanWire(from, to string) *wire {
 	key := [2]string{from, to}
 	if f.wan[key] == nil {
 		link := f.spec.Link(from, to)
-		f.wan[key] = newWire(link.Mbit, time.Duration(link.RTTMs/2*float64(time.Millisecond)))
+		f.wan[key] = newWire(f.Of(from), link.Mbit, time.Duration(link.RTTMs/2*float64(time.Millisecond)))
 		f.wan[key].loss = link.LossPercent / 100
 	}
 	return f.wan[key]
@@ -127,7 +135,7 @@ func (f *Fleet) stream(from, to *Machine) *stream {
 	if from.uplink != to.uplink && to.uplink != nil {
 		path = append(path, to.uplink.in)
 	}
-	return newStream(f.Clock, append(path, to.link.in), f.SegmentBytes)
+	return newStream(from.clock, append(path, to.link.in), f.SegmentBytes)
 }
 
 func nodesOf(machines []*Machine) []*api.Node {

@@ -16,8 +16,8 @@ const storeTime = 300 * time.Microsecond
 type Build struct {
 	ID, Base           string
 	Pieces, ChunkBytes int
-	// DeltaBytes, if set, is the size of each piece for a machine that holds Base.
-	DeltaBytes func(piece int) int
+	// DeltaBytes, if set, is the size of each piece for a machine that holds the base.
+	DeltaBytes func(base string, piece int) int
 }
 
 // Bytes is the build's plain size.
@@ -29,21 +29,28 @@ type Machine struct {
 	// Lies makes every piece that it sends wrong.
 	Lies bool
 
-	fleet        *Fleet
-	link, uplink *duplex
-	copies       map[string]*copyOf // its disk
+	fleet         *Fleet
+	clock         *Clock
+	link, uplink  *duplex
+	disk, encoder wire
+	copies        map[string]*copyOf // its disk
+	bases         map[string]string  // against which each build is wanted
 
-	core    *swarm.Node // nil while it is dead
-	links   []*link
-	alarmAt swarm.Time
-	frozen  bool
-	backlog []func() // what came while it was frozen
+	core     *swarm.Node // nil while it is dead
+	links    []*link
+	alarmAt  swarm.Time
+	unlinked bool // some neighbour may be
+	frozen   bool
+	backlog  []func() // what came while it was frozen
 }
 
 type copyOf struct {
 	have    []bool
 	lacks   int
 	wholeAt time.Duration
+	// deltasAgainst is the base of the deltas that it came as, and encodedAt is when a store had made others.
+	deltasAgainst string
+	encodedAt     map[encoding]time.Duration
 }
 
 // A link is one end of the pair of connections between two machines.
@@ -52,23 +59,26 @@ type link struct {
 	peer          *swarm.Peer // nil once this end knows that it is closed
 	other         *link
 	control, data *stream
+	answeredAt    time.Duration // when the last answer was, or will be, ready
 }
 
 // Start runs the machine on whatever its disk holds. It has forgotten its places and its wants.
 func (m *Machine) Start() {
 	core := swarm.NewNode(m.Node)
-	m.core, m.alarmAt = core, swarm.Never
+	m.core, m.alarmAt, m.unlinked = core, swarm.Never, true
 	for _, id := range slices.Sorted(maps.Keys(m.copies)) {
 		m.open(m.fleet.builds[id])
 	}
 	var tend func()
 	tend = func() {
 		if m.core == core {
-			m.do(m.callNeighbours)
-			m.fleet.After(tendEvery, tend)
+			if m.unlinked || m.alarmAt != swarm.Never {
+				m.do(m.callNeighbours)
+			}
+			m.clock.After(tendEvery, tend)
 		}
 	}
-	m.fleet.After(0, tend)
+	m.clock.After(0, tend)
 }
 
 // Kill ends the process. Its peers soon find their connections closed.
@@ -96,6 +106,12 @@ func (m *Machine) Freeze(frozen bool) {
 // SetRate changes the speed of the machine's link.
 func (m *Machine) SetRate(mbit float64) { m.link.in.rate, m.link.out.rate = mbit*1e6/8, mbit*1e6/8 }
 
+// Isolate cuts or restores the machine's link.
+func (m *Machine) Isolate(cut bool) { m.link.in.cut, m.link.out.cut = cut, cut }
+
+// RackTraffic is the bytes that have entered a host's rack.
+func (m *Machine) RackTraffic() int64 { return m.uplink.in.carried }
+
 // Traffic is the bytes that have crossed the machine's link.
 func (m *Machine) Traffic() (in, out int64) { return m.link.in.carried, m.link.out.carried }
 
@@ -104,12 +120,12 @@ func (m *Machine) LongestWait() time.Duration { return max(m.link.in.longest, m.
 
 // SetNeighbourhood is as in package transfer.
 func (m *Machine) SetNeighbourhood(place *api.Neighbourhood) {
-	m.do(func() { m.core.SetNeighbourhood(m.fleet.now, place) })
+	m.do(func() { m.core.SetNeighbourhood(m.clock.now, place); m.unlinked = true })
 }
 
 // SetLimits is as in package transfer, but uploads are not throttled.
 func (m *Machine) SetLimits(limits *api.Limits) {
-	m.do(func() { m.core.SetLimits(m.fleet.now, limits) })
+	m.do(func() { m.core.SetLimits(m.clock.now, limits) })
 }
 
 // Want is as in package transfer.
@@ -119,12 +135,43 @@ func (m *Machine) Want(service string, builds ...*Build) {
 		m.fleet.builds[b.ID] = b
 		stages = append(stages, &api.Stage{Build: b.ID, SizeBytes: b.Bytes(), Base: b.Base})
 	}
-	m.do(func() { m.core.Want(m.fleet.now, service, stages) })
+	m.WantStages(service, stages)
+}
+
+// WantStages is Want for builds that have been published.
+func (m *Machine) WantStages(service string, stages []*api.Stage) {
+	m.do(func() {
+		m.core.Want(m.clock.now, service, stages)
+		for _, s := range stages {
+			if m.bases[s.Build] != s.Base {
+				m.bases[s.Build] = s.Base
+				m.rebase(s.Build)
+			}
+		}
+	})
+}
+
+// rebase tells the core afresh what an unfinished build can be decoded against.
+func (m *Machine) rebase(id string) {
+	if m.copies[id] != nil && !m.Holds(id) {
+		m.open(m.fleet.builds[id])
+	}
+}
+
+// Flow is as in package transfer.
+func (m *Machine) Flow(id string) *api.Flow {
+	flow := m.core.Flow(id)
+	if b := m.fleet.builds[id]; flow != nil {
+		flow.DoneBytes = int64(b.Pieces-m.Lacks(b)) * int64(b.ChunkBytes)
+	}
+	return flow
 }
 
 // Put stores the pieces from first up to end, as an upload does.
 func (m *Machine) Put(b *Build, first, end int) {
-	m.fleet.builds[b.ID] = b
+	if m.fleet.builds[b.ID] == nil {
+		m.fleet.Publish(b)
+	}
 	m.do(func() {
 		if m.copies[b.ID] == nil {
 			m.open(b)
@@ -163,7 +210,7 @@ func (m *Machine) do(change func()) {
 		return
 	}
 	change()
-	now := m.fleet.now
+	now := m.clock.now
 	effects := m.core.Step(now)
 	for _, s := range effects.Sends {
 		s.To.Link.(*link).sendNotes(slices.Clone(s.Notes))
@@ -173,7 +220,7 @@ func (m *Machine) do(change func()) {
 	}
 	if at := effects.Wake; at < m.alarmAt {
 		m.alarmAt = at
-		m.fleet.After(at-now, func() {
+		m.clock.After(at-now, func() {
 			if m.alarmAt == at {
 				m.do(func() { m.alarmAt = swarm.Never })
 			}
@@ -184,11 +231,23 @@ func (m *Machine) do(change func()) {
 func (m *Machine) callNeighbours() {
 	f := m.fleet
 	m.core.SetStores(nodesOf(f.Stores))
+	m.unlinked = false
 	for _, neighbour := range m.core.Neighbours() {
 		o := f.machines[neighbour.Name]
-		if o.core == nil || o.frozen || m.isLinkedTo(o) || o.isLinkedTo(m) {
+		switch {
+		case m.isLinkedTo(o):
 			continue
+		case o.clock == m.clock:
+			m.call(o)
+		default:
+			m.clock.Send(f.Clock, 0, func() { m.do(func() { m.call(o) }) })
 		}
+		m.unlinked = true
+	}
+}
+
+func (m *Machine) call(o *Machine) {
+	if f := m.fleet; o.core != nil && !o.frozen && !m.isLinkedTo(o) && !o.isLinkedTo(m) {
 		near := &link{owner: m, control: f.stream(m, o), data: f.stream(m, o)}
 		near.other = &link{owner: o, control: f.stream(o, m), data: f.stream(o, m), other: near}
 		near.open()
@@ -205,41 +264,46 @@ func (m *Machine) open(b *Build) {
 		m.copies[b.ID] = &copyOf{have: make([]bool, b.Pieces), lacks: b.Pieces}
 	}
 	base := ""
-	if c := m.copies[b.Base]; c != nil && c.lacks == 0 {
-		base = b.Base
+	if m.Holds(m.bases[b.ID]) {
+		base = m.bases[b.ID]
 	}
-	m.core.Described(m.fleet.now, b.ID, b.Pieces, b.ChunkBytes)
-	m.core.Opened(m.fleet.now, b.ID, base, m.copies[b.ID].have)
+	m.core.Described(m.clock.now, b.ID, b.Pieces, b.ChunkBytes)
+	m.core.Opened(m.clock.now, b.ID, base, m.copies[b.ID].have)
 }
 
 func (m *Machine) set(b *Build, piece int, held bool) {
 	c := m.copies[b.ID]
-	if c.have[piece] == held {
+	if c == nil || c.have[piece] == held {
 		return
 	}
 	c.have[piece] = held
-	m.core.Holds(m.fleet.now, b.ID, piece, held)
+	m.core.Holds(m.clock.now, b.ID, piece, held)
 	if !held {
 		c.lacks++
 	} else if c.lacks--; c.lacks == 0 {
-		c.wholeAt = m.fleet.now
+		c.wholeAt = m.clock.now
+		for _, id := range slices.Sorted(maps.Keys(m.bases)) {
+			if m.bases[id] == b.ID {
+				m.rebase(id)
+			}
+		}
 		if m.fleet.OnWhole != nil {
-			m.fleet.After(0, func() { m.fleet.OnWhole(m, b) })
+			m.clock.After(0, func() { m.fleet.OnWhole(m, b) })
 		}
 	}
 }
 
 func (l *link) open() {
-	l.peer = l.owner.core.Connected(l.owner.fleet.now, l.other.owner.Node)
+	l.peer = l.owner.core.Connected(l.owner.clock.now, l.other.owner.Node)
 	l.peer.Link = l
 	l.peer.Measured(l.control.roundTrip)
 	l.owner.links = append(l.owner.links, l)
 }
 
 func (l *link) close() {
-	l.owner.core.Disconnected(l.owner.fleet.now, l.peer)
+	l.owner.core.Disconnected(l.owner.clock.now, l.peer)
 	l.owner.links = slices.DeleteFunc(l.owner.links, func(o *link) bool { return o == l })
-	l.peer = nil
+	l.peer, l.owner.unlinked = nil, true
 }
 
 // do is the owner's do, for as long as the link is open.
@@ -256,7 +320,7 @@ func (l *link) sendNotes(notes []swarm.Note) {
 	l.control.send(len(notes)*swarm.NoteBytes, func() {
 		to.do(func() {
 			for _, note := range notes {
-				if err := to.owner.core.Receive(to.owner.fleet.now, to.peer, note); err != nil {
+				if err := to.owner.core.Receive(to.owner.clock.now, to.peer, note); err != nil {
 					panic("swarmsim: " + l.owner.Node.Name + " broke the protocol: " + err.Error())
 				}
 			}
@@ -267,16 +331,15 @@ func (l *link) sendNotes(notes []swarm.Note) {
 func (l *link) answer(u swarm.Upload) {
 	m, to := l.owner, l.other
 	b, c := m.fleet.builds[u.Build], m.copies[u.Build]
-	outcome, bytes := swarm.Stored, 0
+	outcome, bytes, written, readyAt := swarm.Stored, 0, 0, time.Duration(0)
 	switch {
 	case c == nil || u.Piece != swarm.Manifest && !c.have[u.Piece]:
 		outcome = swarm.Refused
 	case u.Piece == swarm.Manifest:
 		bytes = 32 * b.Pieces
-	case u.Base != "" && b.DeltaBytes != nil && m.copies[u.Base] != nil:
-		bytes = b.DeltaBytes(u.Piece)
 	default:
-		bytes = b.ChunkBytes
+		written = b.ChunkBytes
+		bytes, readyAt = m.delta(b, u.Piece, u.Base)
 	}
 	if m.Lies && outcome == swarm.Stored {
 		outcome = swarm.Wrong
@@ -285,9 +348,17 @@ func (l *link) answer(u swarm.Upload) {
 		if outcome == swarm.Stored && u.Piece == swarm.Manifest {
 			to.owner.open(b)
 		} else if outcome == swarm.Stored {
+			if c := to.owner.copies[b.ID]; c != nil && bytes < written {
+				c.deltasAgainst = u.Base
+			}
 			to.owner.set(b, u.Piece, true)
 		}
-		to.owner.core.Answered(m.fleet.now, to.peer, outcome, bytes)
+		to.owner.core.Answered(to.owner.clock.now, to.peer, outcome, bytes)
 	}
-	l.data.send(4+bytes, func() { m.fleet.After(storeTime, func() { to.do(arrive) }) })
+	store := func() { to.owner.clock.After(storeTime+to.owner.Write(written), func() { to.do(arrive) }) }
+	if l.answeredAt = max(l.answeredAt, readyAt); l.answeredAt < m.clock.now {
+		l.data.send(4+bytes, store)
+	} else {
+		m.clock.After(l.answeredAt-m.clock.now, func() { l.data.send(4+bytes, store) })
+	}
 }

@@ -20,6 +20,7 @@ const (
 
 // A wire is one direction of a link: a queue that drains at a fixed rate, and then a delay.
 type wire struct {
+	clock  *Clock  // of its near end
 	rate   float64 // bytes a second
 	delay  time.Duration
 	loss   float64
@@ -30,8 +31,8 @@ type wire struct {
 	longest time.Duration
 }
 
-func newWire(mbit float64, delay time.Duration) *wire {
-	return &wire{rate: mbit * 1e6 / 8, delay: delay}
+func newWire(clock *Clock, mbit float64, delay time.Duration) *wire {
+	return &wire{clock: clock, rate: mbit * 1e6 / 8, delay: delay}
 }
 
 // carry queues bytes, and returns how long they wait, and how long it is until they have left.
@@ -122,16 +123,17 @@ func (g *segment) travel() {
 	switch hop := g.hop; {
 	case hop < len(g.path):
 		w := g.path[hop]
-		wait, left := w.carry(g.clock.now, int(float64(g.bytes)*wireFactor)+headerBytes)
+		wait, left := w.carry(w.clock.now, int(float64(g.bytes)*wireFactor)+headerBytes)
 		g.congested = g.congested || wait > queueLimit
-		g.clock.After(left+w.delay, g.next)
-		if g.hop++; hop == 1 {
+		g.hop++
+		w.clock.Send(g.path[min(hop+1, len(g.path)-1)].clock, left+w.delay, g.next)
+		if hop == 1 {
 			g.local--
 			g.pump()
 		}
 	case hop == len(g.path):
 		g.hop++
-		g.clock.After(g.roundTrip/2, g.next)
+		g.path[hop-1].clock.Send(g.clock, g.roundTrip/2, g.next)
 		for _, deliver := range g.completes {
 			deliver()
 		}

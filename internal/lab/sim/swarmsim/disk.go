@@ -1,0 +1,71 @@
+package swarmsim
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// encodeRate is the bytes a second of which a store makes deltas: eight cores, each as measured in journal/deltas.md.
+const encodeRate = 8 * 200e6
+
+// SetDiskRate changes how fast the machine's disk writes. Zero is no limit.
+func (m *Machine) SetDiskRate(mbPerS float64) { m.disk.rate = mbPerS * 1e6 }
+
+// Write queues bytes for the disk, and returns how long it is until they are on it.
+func (m *Machine) Write(bytes int) time.Duration {
+	if m.disk.rate == 0 {
+		return max(m.disk.freeAt-m.clock.now, 0)
+	}
+	_, left := m.disk.carry(m.clock.now, bytes)
+	return left
+}
+
+// Keep removes the other builds from the disk.
+func (m *Machine) Keep(keep func(id string) bool) {
+	m.do(func() {
+		for _, id := range slices.Sorted(maps.Keys(m.copies)) {
+			if !keep(id) {
+				delete(m.copies, id)
+				delete(m.bases, id)
+				m.core.Closed(m.clock.now, id)
+			}
+		}
+	})
+}
+
+// Whole lists the builds that are whole on the disk.
+func (m *Machine) Whole() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.copies)), func(id string) bool { return !m.Holds(id) })
+}
+
+// Holds says whether a build is whole on the disk.
+func (m *Machine) Holds(id string) bool { return m.copies[id] != nil && m.copies[id].lacks == 0 }
+
+// delta returns the size of a piece against the base, and when it can be sent. A store encodes each piece once. A host
+// only passes on the deltas that it got.
+func (m *Machine) delta(b *Build, piece int, base string) (bytes int, readyAt time.Duration) {
+	c := m.copies[b.ID]
+	switch {
+	case base == "" || b.DeltaBytes == nil:
+		return b.ChunkBytes, 0
+	case base == c.deltasAgainst:
+		return b.DeltaBytes(base, piece), 0
+	case m.uplink != nil || !m.Holds(base) || b.DeltaBytes(base, piece) == b.ChunkBytes:
+		return b.ChunkBytes, 0
+	}
+	key := encoding{base, piece}
+	if c.encodedAt[key] == 0 {
+		if c.encodedAt == nil {
+			c.encodedAt = map[encoding]time.Duration{}
+		}
+		_, left := m.encoder.carry(m.clock.now, b.ChunkBytes)
+		c.encodedAt[key] = m.clock.now + left
+	}
+	return b.DeltaBytes(base, piece), c.encodedAt[key]
+}
+
+type encoding struct {
+	base  string
+	piece int
+}
