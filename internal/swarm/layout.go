@@ -14,10 +14,10 @@ const (
 	lanes = 8
 	// rackRings and laneRings say how many rings, each in an order of its own, join a large rack's hosts and a
 	// lane's doors. Two or more make a graph whose paths grow with the logarithm of its size.
-	rackRings = 4
-	laneRings = 2
+	rackRings = 2
+	laneRings = 1
 	// farNeighbours bounds the regions that one gateway talks to.
-	farNeighbours = 12
+	farRings = 4
 )
 
 // A Layout places the hosts of one service. It does not change once made, and is safe for concurrent use.
@@ -34,6 +34,8 @@ type place struct {
 	hash       uint64
 	rack       *rack
 	neighbours []*api.Node
+	parents    [lanes]string
+	storeLanes uint32
 }
 
 type rack struct {
@@ -54,21 +56,20 @@ type region struct {
 func NewLayout(service string, hosts, stores []*api.Node) *Layout {
 	l := &Layout{service: service, places: make(map[string]*place, len(hosts))}
 	regions := l.group(hosts)
+	stores = distinct(slices.Clone(stores))
+	for i, s := range stores {
+		stores[i] = brief(s)
+	}
+	plant(regions, stores)
 	for _, r := range regions {
-		for _, k := range r.racks {
-			k.arrange()
-		}
-		r.arrange()
+		r.addSpareLinks(stores)
 	}
 	for lane := range lanes {
 		gateways := make([]*place, len(regions))
 		for i, r := range regions {
 			gateways[i] = r.gateways[lane]
 		}
-		join(gateways, farNeighbours/2, uint64(lane))
-	}
-	for _, s := range stores {
-		attachStore(brief(s), regions)
+		join(gateways, farRings, uint64(lane))
 	}
 	return l
 }
@@ -83,6 +84,8 @@ func (l *Layout) Neighbourhood(name string) *api.Neighbourhood {
 	n := &api.Neighbourhood{
 		Service:     l.service,
 		Neighbours:  distinct(slices.Clone(p.neighbours)),
+		Parents:     slices.Clone(p.parents[:]),
+		StoreLanes:  p.storeLanes,
 		Doors:       names(p.rack.doors),
 		RegionHosts: 1 << bits.Len(uint(region.hosts-1)),
 	}
@@ -116,22 +119,25 @@ func (l *Layout) group(hosts []*api.Node) []*region {
 		k.hosts = append(k.hosts, p)
 		r.hosts++
 	}
+	for _, r := range regions {
+		slices.SortFunc(r.racks, func(a, b *rack) int { return cmp.Compare(a.hash, b.hash) })
+		for _, k := range r.racks {
+			slices.SortFunc(k.hosts, func(a, b *place) int { return cmp.Compare(a.hash, b.hash) })
+		}
+	}
 	return slices.SortedFunc(maps.Values(regions), func(a, b *region) int { return cmp.Compare(a.name, b.name) })
 }
 
-func (k *rack) arrange() {
-	k.doors = seat(k.hosts, func(p *place) uint64 { return p.hash })
-	join(k.hosts, rackRings, 0)
-	joinAll(k.doors[:])
-}
-
-func (r *region) arrange() {
-	for lane, k := range seat(r.racks, func(k *rack) uint64 { return k.hash }) {
-		r.gateways[lane] = k.doors[lane]
+// addSpareLinks adds the links that are used when a tree fails.
+func (r *region) addSpareLinks(stores []*api.Node) {
+	for _, k := range r.racks {
+		join(k.hosts, rackRings, 0)
+		joinAll(k.doors[:])
 	}
 	joinAll(r.gateways[:])
 	doors := make([]*place, len(r.racks))
-	for lane := range lanes {
+	for lane, g := range r.gateways {
+		g.neighbours = append(g.neighbours, stores...)
 		for i, k := range r.racks {
 			doors[i] = k.doors[lane]
 		}
@@ -139,44 +145,9 @@ func (r *region) arrange() {
 	}
 }
 
-// attachStore gives the store every gateway of its own region, and for each lane one gateway elsewhere. With more, the
-// far regions would crowd the store's own out of its link; they can feed each other.
-func attachStore(store *api.Node, regions []*region) {
-	var others []*region
-	for _, r := range regions {
-		if r.name != store.Region {
-			others = append(others, r)
-			continue
-		}
-		for _, g := range r.gateways {
-			g.neighbours = append(g.neighbours, store)
-		}
-	}
-	if len(others) == 0 {
-		return
-	}
-	for lane, r := range seat(others, func(r *region) uint64 { return hashName(r.name) ^ hashName(store.Name) }) {
-		r.gateways[lane].neighbours = append(r.gateways[lane].neighbours, store)
-	}
-}
-
-// seat gives each lane to the candidate that hashes highest for it, among those with the fewest lanes so far.
-func seat[T comparable](candidates []T, hash func(T) uint64) (seats [lanes]T) {
-	for lane := range seats {
-		seated := seats[lane-lane%len(candidates) : lane]
-		var highest uint64
-		for _, c := range candidates {
-			if h := mix(hash(c) + uint64(lane)); h >= highest && !slices.Contains(seated, c) {
-				seats[lane], highest = c, h
-			}
-		}
-	}
-	return seats
-}
-
 // join links the places in rings, or each to all the others if that takes hardly more links. It reorders them.
 func join(places []*place, rings int, salt uint64) {
-	if len(places) <= 2*rings+2 {
+	if len(places) <= 9 && (rings > 1 || len(places) <= 3) {
 		joinAll(places)
 		return
 	}
