@@ -34,11 +34,7 @@ type Neighbourhood struct {
 	// For each lane, the host that brings it into this region. Empty unless this host is one of them.
 	Gateways []string `protobuf:"bytes,4,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// How many of the service's hosts the region has, rounded up to a power of two so that it seldom changes.
-	RegionHosts uint32 `protobuf:"varint,5,opt,name=region_hosts,json=regionHosts,proto3" json:"region_hosts,omitempty"`
-	// For each lane, the neighbour to take it from while all is well. An empty name stands for any store.
-	Parents []string `protobuf:"bytes,6,rep,name=parents,proto3" json:"parents,omitempty"`
-	// A bit for each lane that stores are to take from this host.
-	StoreLanes    uint32 `protobuf:"varint,7,opt,name=store_lanes,json=storeLanes,proto3" json:"store_lanes,omitempty"`
+	RegionHosts   uint32 `protobuf:"varint,5,opt,name=region_hosts,json=regionHosts,proto3" json:"region_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,20 +104,6 @@ func (x *Neighbourhood) GetRegionHosts() uint32 {
 	return 0
 }
 
-func (x *Neighbourhood) GetParents() []string {
-	if x != nil {
-		return x.Parents
-	}
-	return nil
-}
-
-func (x *Neighbourhood) GetStoreLanes() uint32 {
-	if x != nil {
-		return x.StoreLanes
-	}
-	return 0
-}
-
 // What a peer sends in answer to a request for a build's manifest.
 type SealedManifest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -180,7 +162,7 @@ var File_swarm_proto protoreflect.FileDescriptor
 
 const file_swarm_proto_rawDesc = "" +
 	"\n" +
-	"\vswarm.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\xed\x01\n" +
+	"\vswarm.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\xb2\x01\n" +
 	"\rNeighbourhood\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x122\n" +
 	"\n" +
@@ -188,10 +170,7 @@ const file_swarm_proto_rawDesc = "" +
 	"neighbours\x12\x14\n" +
 	"\x05doors\x18\x03 \x03(\tR\x05doors\x12\x1a\n" +
 	"\bgateways\x18\x04 \x03(\tR\bgateways\x12!\n" +
-	"\fregion_hosts\x18\x05 \x01(\rR\vregionHosts\x12\x18\n" +
-	"\aparents\x18\x06 \x03(\tR\aparents\x12\x1f\n" +
-	"\vstore_lanes\x18\a \x01(\rR\n" +
-	"storeLanes\"V\n" +
+	"\fregion_hosts\x18\x05 \x01(\rR\vregionHosts\"V\n" +
 	"\x0eSealedManifest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12(\n" +
 	"\x04seal\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\x04sealB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"

@@ -2,12 +2,18 @@ package swarm
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 )
 
-// barred is the turn of a node that is not to import.
-const barred = 0xff
+const (
+	// barred is the turn of a node that is not to import.
+	barred = 0xff
+	// progressTicks is how long a Progress note may wait for others to travel with.
+	progressTicks = 4
+	hoardWeight   = 4
+	// laggard is how far behind ours a rack must be for us to spare it what we can get elsewhere.
+	laggard = 100 * time.Millisecond
+)
 
 // A border is the edge of the rack or of the region, as one download sees it. For each lane, those who may import
 // stand in a line. The first may take a piece as soon as it sees one outside, and each of the others a moment after
@@ -25,10 +31,7 @@ type border struct {
 	sightedAt []uint32
 }
 
-func (d *download) linesStale() {
-	d.borders[sameRegion].fresh, d.borders[far].fresh = false, false
-	d.fedFresh = false
-}
+func (d *download) linesStale() { d.borders[sameRegion].fresh, d.borders[far].fresh = false, false }
 
 // border returns the border beyond which the tier lies.
 func (n *Node) border(d *download, beyond tier) *border {
@@ -36,91 +39,38 @@ func (n *Node) border(d *download, beyond tier) *border {
 	if b.fresh {
 		return b
 	}
-	*b = border{fresh: true, backlog: b.backlog, sightedAt: b.sightedAt}
-	seats, role := d.service.place.GetDoors(), uint64(isDoor)
-	if beyond == far {
-		seats, role = d.service.place.GetGateways(), isGateway
-	}
-
-	// One that lacks the base would import whole chunks where another imports deltas.
-	var present []string
-	var stores uint8
-	mine, outranked := d.told.Bits, false
-	for _, s := range d.sources {
-		if s.peer.tier >= beyond || !s.trusted || s.standing&role == 0 {
-			continue
-		}
-		outranked = outranked || s.standing&^mine&hasBase != 0
-		switch name := s.peer.Node.Name; {
-		case s.standing&isReady == 0 || mine&^s.standing&hasBase != 0:
-		case !s.peer.isStore():
-			present = append(present, name)
-		case !n.isStore() || name < n.self.Name:
-			stores++
-		}
-	}
-
-	for lane := range lanes {
-		switch {
-		case n.isStore() && beyond == sameRegion:
-		case n.isStore():
-			b.turn[lane] = stores
-		case mine&role == 0 || outranked || len(seats) != lanes:
-			b.turn[lane], b.seat[lane] = barred, lanes
-		default:
-			b.turn[lane] = stores
-			var counted uint64
-			for ; seats[(lane+int(b.seat[lane]))%lanes] != n.self.Name; b.seat[lane]++ {
-				if i := slices.Index(present, seats[(lane+int(b.seat[lane]))%lanes]); i >= 0 && counted>>i&1 == 0 {
-					counted |= 1 << i
-					b.turn[lane]++
-				}
-			}
-		}
-	}
+	// Anyone may import whatever no nearer neighbour has.
+	b.fresh = true
 	return b
 }
 
-// findParents works out which sources are this node's parents.
-func (n *Node) findParents(d *download) {
-	if d.fedFresh {
-		return
-	}
-	d.fed, d.fedFresh = 0, true
+// survey works out how far the rack has got, and corrects the borders' running counts.
+func (n *Node) survey(now Time, d *download) {
+	// A host that is far behind, such as one that has just joined, is not waited for.
+	held, hopeless := d.pieces-d.lacks, 2*n.pace.lead(d, sameRegion)
+	sum, hosts := held, 1
 	for _, s := range d.sources {
-		s.feeds = 0
-		if n.isStore() && s.peer.tier == far {
-			s.feeds = uint8(s.standing >> storeLanesShift)
+		if s.peer.tier == sameRack && s.trusted && s.standing&isReady != 0 && held-s.holds < hopeless {
+			sum, hosts = sum+s.holds, hosts+1
 		}
-		for lane, name := range d.service.place.GetParents() {
-			if name == s.peer.Node.Name || name == "" && s.peer.isStore() {
-				s.feeds |= 1 << lane
+	}
+	if progress := sum / hosts; progress != d.progress {
+		d.progress = progress
+		for _, w := range d.watchers {
+			if w.peer.tier != sameRack {
+				w.peer.send(now-now%tick+progressTicks*tick, Note{Kind: Progress, Slot: w.slot, Span: Span{Bits: uint64(progress)}})
 			}
 		}
-		absent := !s.trusted || s.standing == 0 && !s.described || s.standing != 0 && d.told.Bits&^s.standing&hasBase != 0
-		if absent || s.peer.tier != sameRack && n.border(d, s.peer.tier).turn[0] == barred {
-			s.feeds = 0
-		}
-		d.fed |= s.feeds
 	}
-	for _, s := range d.sources {
-		if eager := s.feeds | ^d.fed; eager != s.toldEager {
-			s.toldEager = eager
-			note := d.told
-			note.Bits |= uint64(eager) << eagerShift
-			s.peer.send(0, note)
-		}
-	}
-}
 
-// countBacklogs corrects the borders' running counts.
-func (d *download) countBacklogs() {
+	// A host that runs ahead of its rack has what the others lack, and only its own link to send that through. So it
+	// counts their backlog heavily.
 	rack, region := &d.borders[sameRegion], &d.borders[far]
-	rack.backlog, region.backlog = 0, 0
-	d.needs = [lanes]int{}
+	rack.backlog = hoardWeight * max(0, held-d.progress)
+	region.backlog = rack.backlog
 	for w, missing := range d.missing {
-		for lane := range lanes {
-			d.needs[lane] += bits.OnesCount64(missing &^ d.asked.word(uint32(w)) & laneBits(lane))
+		if missing == 0 {
+			continue
 		}
 		var inside [tiers]uint64
 		for _, s := range d.sources {
@@ -128,15 +78,26 @@ func (d *download) countBacklogs() {
 				inside[s.peer.tier] |= s.has.word(uint32(w)) | s.claimed.word(uint32(w))
 			}
 		}
-		asked := d.asked.word(uint32(w))
-		inRack := inside[sameRack] | asked
+		inRack := inside[sameRack] | d.asked.word(uint32(w))
 		rack.backlog += bits.OnesCount64(missing & inRack)
 		region.backlog += bits.OnesCount64(missing & (inRack | inside[sameRegion]))
 	}
 }
 
+// ease ranks the sources beyond a border. Every host must send about as much as it receives, so a rack that exports more
+// than its share falls behind. The further one has got, the more it has to spare.
+func (s *source) ease() int {
+	if s.standing == 0 || s.peer.isStore() {
+		return s.holds
+	}
+	return s.progress
+}
+
 // sighted notes that pieces can be had from the tier.
 func (d *download) sighted(now Time, beyond tier, span Span) {
+	if beyond == sameRack {
+		return
+	}
 	b := &d.borders[beyond]
 	if short := int(span.Word+1)*64 - len(b.sightedAt); short > 0 {
 		b.sightedAt = append(b.sightedAt, make([]uint32, short)...)
@@ -148,20 +109,12 @@ func (d *download) sighted(now Time, beyond tier, span Span) {
 	}
 }
 
-// sightedAt is when the piece was first seen beyond the border.
-func (d *download) sightedAt(b *border, piece int) Time {
-	if piece >= len(b.sightedAt) || b.sightedAt[piece] == 0 {
-		return Never
-	}
-	return d.startedAt + Time(b.sightedAt[piece]-1)*time.Millisecond
+// waited is how long those before this node have had to take the piece.
+func (d *download) waited(now Time, b *border, piece int) time.Duration {
+	return now - max(d.unsettledAt, d.startedAt+Time(b.sightedAt[piece]-1)*time.Millisecond)
 }
 
 // claim tells the other importers on this side of the border that the pieces are on their way.
 func (d *download) claim(now Time, beyond tier, span Span) {
 	d.borders[beyond].backlog += bits.OnesCount64(span.Bits)
-	for _, w := range d.watchers {
-		if t := w.peer.tier; t == sameRack && w.standing&isDoor != 0 || t == sameRegion && beyond == far && w.standing&isGateway != 0 {
-			w.peer.send(now, Note{Kind: Claim, Slot: w.slot, Span: span})
-		}
-	}
 }

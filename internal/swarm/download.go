@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -25,15 +26,14 @@ type download struct {
 	sources []*source // one for each peer, nearest first
 	asked   pieceSet  // and still expected in good time
 	plain   pieceSet  // whose delta could not be decoded here
-	// askedManifest is the same for the manifest.
-	askedManifest bool
-	pieceBytes    int // what a piece weighs lately
-	weighed       int // how many that is judged from
+	// askedManifest counts such requests for the manifest.
+	askedManifest int
+	pieceBytes    int           // what a piece weighs lately
+	progress      int           // how many pieces the hosts of its rack have, on average
+	queue         time.Duration // how long its requests are meant to wait
+	weighed       int           // how many that is judged from
 
 	borders     [tiers]border // of the rack and of the region, under the tier that lies beyond
-	fed         uint8         // the lanes whose parent is there
-	fedFresh    bool
-	needs       [lanes]int // pieces neither held nor asked for
 	startedAt   Time
 	unsettledAt Time // when a peer that others relied on last failed
 
@@ -48,13 +48,13 @@ type source struct {
 	peer      *Peer
 	described bool
 	has       pieceSet
+	holds     int // how many that is
+	progress  int // of its rack, as it last told
 	claimed   pieceSet
 	claims    []claim // oldest first
 	standing  uint64
-	toldEager uint8
-	feeds     uint8 // the lanes of which it is our parent
-	trusted   bool  // to deliver in good time what it has or has claimed
-	dry       bool  // it had nothing for us when last looked at
+	trusted   bool // to deliver in good time what it has or has claimed
+	dry       bool // it had nothing for us when last looked at
 }
 
 type claim struct {
@@ -94,6 +94,9 @@ func (n *Node) replan(now Time) {
 		}
 	}
 	for _, d := range n.downloads {
+		if d.weighed == 0 {
+			d.pieceBytes = max(d.chunkBytes, 1)
+		}
 		standing := n.standing(d)
 		if d.told.Subject == nil || d.told.Bits != standing || d.told.Subject.Base != d.base {
 			d.told = Note{Kind: Watch, Slot: d.slot, Span: Span{Bits: standing}, Subject: &Subject{d.id, d.base}}
@@ -118,7 +121,6 @@ func (n *Node) standing(d *download) (standing uint64) {
 	if d.opened && d.pausedUntil == 0 {
 		standing |= isReady
 	}
-	standing |= uint64(d.service.place.GetStoreLanes()) << storeLanesShift
 	if d.base != "" {
 		standing |= hasBase
 	}
@@ -128,16 +130,15 @@ func (n *Node) standing(d *download) (standing uint64) {
 func (d *download) tell(now Time, note Note) {
 	for _, s := range d.sources {
 		s.peer.send(now, note)
-		s.toldEager = 0
-		d.fedFresh = false
 	}
 }
 
 func (d *download) addSource(now Time, p *Peer) {
-	s := &source{peer: p, trusted: true}
+	// A store is asked for the manifest on the chance that it has it, which saves a round trip.
+	s := &source{peer: p, trusted: true, described: p.isStore() && !d.described}
 	for _, w := range p.watchers {
 		if w.build == d.build {
-			s.standing = w.standing & (1<<eagerShift - 1)
+			s.standing = w.standing
 		}
 	}
 	i := slices.IndexFunc(d.sources, func(o *source) bool { return o.peer.tier > p.tier })
@@ -154,7 +155,7 @@ func (d *download) source(p *Peer) *source {
 }
 
 func (b *build) restand(p *Peer, standing uint64) {
-	if d := b.download; d != nil && d.source(p).standing != standing {
+	if d := b.download; d != nil {
 		d.source(p).standing = standing
 		d.linesStale()
 	}
@@ -164,22 +165,25 @@ func (b *build) restand(p *Peer, standing uint64) {
 func (d *download) hear(now Time, s *source, note Note) {
 	switch note.Kind {
 	case Have:
-		if !s.described {
-			d.linesStale()
-		}
 		s.described, s.dry = true, false
+		s.holds += bits.OnesCount64(note.Bits &^ s.has.word(note.Word))
 		s.has.add(note.Span)
-		if !s.peer.isStore() {
-			d.sighted(now, s.peer.tier, note.Span)
-		}
+		d.sighted(now, s.peer.tier, note.Span)
 	case Lost:
-		s.has.remove(note.Span)
+		s.lose(note.Span)
+	case Progress:
+		s.progress = int(min(note.Bits, MaxPieces))
 	case Claim:
 		if s.peer.tier != far && len(s.claims) < maxClaims {
 			s.claimed.add(note.Span)
 			s.claims = append(s.claims, claim{note.Span, now})
 		}
 	}
+}
+
+func (s *source) lose(span Span) {
+	s.holds -= bits.OnesCount64(span.Bits & s.has.word(span.Word))
+	s.has.remove(span)
 }
 
 // changed notes that a piece was gained or lost.
@@ -211,7 +215,7 @@ func (d *download) unsettle(now Time, p *Peer) {
 
 // review does all that depends on time passing: it gives up on what is late, and notices a download that is stuck.
 func (n *Node) review(now Time) {
-	n.reviewAt = now + reviewEvery
+	n.reviewAt = now - now%tick + tick
 	for _, p := range n.peers {
 		n.chase(now, p)
 	}
@@ -234,7 +238,8 @@ func (n *Node) review(now Time) {
 		}
 		d.refresh()
 		d.linesStale()
-		d.countBacklogs()
+		n.survey(now, d)
+		d.queue = n.pace.queue(d)
 	}
 	if resumed {
 		n.replan(now)
@@ -247,7 +252,7 @@ func (n *Node) expireClaims(now Time, d *download, s *source) {
 	if s.peer.tier == sameRack && s.standing&isGateway == 0 {
 		beyond = sameRegion
 	}
-	patience := 2 * n.patience(d, beyond)
+	patience := 2 * n.pace.patience(d, beyond)
 	s.claims = slices.DeleteFunc(s.claims, func(c claim) bool {
 		unmet := c.Bits & d.missing.word(c.Word) &^ s.has.word(c.Word)
 		if unmet != 0 && now-c.at < patience {

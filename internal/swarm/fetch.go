@@ -2,16 +2,19 @@ package swarm
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 )
 
 const (
-	// A peer that sends wrong bytes is left alone for shunFor, and for twice as long each time up to maxShunDoublings.
-	// It is not left for ever, since it may be mended, and may then be the only one with a piece.
-	shunFor          = 2 * time.Second
-	maxShunDoublings = 5
+	// A peer that sends wrong bytes is not asked at all for shunFor, and then only as a last resort for distrustFor. It
+	// may be mended by then, and be the only one with a piece.
+	shunFor     = time.Second
+	distrustFor = time.Minute
 	// pauseFor is how long a download waits after the disk has refused a piece.
 	pauseFor = time.Second
+	// weighedPieces is about how many pieces the size of the next is judged from.
+	weighedPieces = 32
 	// manifestBytes is the room that a manifest is assumed to take in a window.
 	manifestBytes = 64 << 10
 )
@@ -52,15 +55,13 @@ func (n *Node) Answered(now Time, p *Peer, outcome Outcome, bytes int) {
 	a := n.settle(p)
 	d := a.download
 	n.count(d.build, p, bytes)
-	n.intake.spend(now, bytes-int(a.bytes))
-	p.wan.spend(now, bytes-int(a.bytes))
+	n.spend(now, p, bytes-int(a.bytes))
 	if outcome == Stored && a.piece != Manifest {
-		d.pieceBytes += (bytes - d.pieceBytes) / 4
-		if bytes < d.pieceBytes/8 && d.weighed < 2 {
-			d.pieceBytes = bytes
-		}
-		d.weighed++
+		d.weigh(bytes)
 		n.pace.answered(now, p, a, bytes, full)
+		if a.lastResort && now >= p.shunUntil {
+			p.restUntil = 0
+		}
 		if !a.lastResort {
 			d.fedAt, d.starving = now, false
 		}
@@ -68,19 +69,16 @@ func (n *Node) Answered(now Time, p *Peer, outcome Outcome, bytes int) {
 	if d.download != d {
 		return
 	}
-	switch s := d.source(p); {
+	s := d.source(p)
+	s.described = s.described || outcome != Refused
+	switch {
 	case outcome == Refused && a.piece == Manifest:
-		s.described = false
 	case outcome == Refused:
-		s.has.remove(spanOf(int(a.piece)))
+		s.lose(spanOf(int(a.piece)))
 	case outcome == Undecodable && !d.plain.has(int(a.piece)):
 		d.plain.add(spanOf(int(a.piece)))
 	case outcome == Wrong || outcome == Undecodable:
-		if now >= p.shunUntil {
-			p.shunUntil = now + shunFor<<min(p.lies, maxShunDoublings)
-			p.lies++
-			n.reviewAt = now
-		}
+		p.shunUntil, p.restUntil, n.reviewAt = now+shunFor, now+distrustFor, now
 	case outcome == Unstorable:
 		d.pausedUntil = now + pauseFor
 		n.replan(now)
@@ -88,6 +86,12 @@ func (n *Node) Answered(now Time, p *Peer, outcome Outcome, bytes int) {
 	if outcome != Stored {
 		d.refresh()
 	}
+}
+
+// weigh keeps the mean size of the first pieces, and then of the latest.
+func (d *download) weigh(bytes int) {
+	d.weighed = min(d.weighed+1, weighedPieces)
+	d.pieceBytes = max(1, d.pieceBytes+(bytes-d.pieceBytes)/d.weighed)
 }
 
 func (n *Node) count(b *build, from *Peer, bytes int) {
@@ -113,7 +117,7 @@ func (n *Node) settle(p *Peer) ask {
 func (n *Node) release(p *Peer, a ask) {
 	n.pace.askedBytes[p.tier] -= int(a.bytes)
 	if a.piece == Manifest {
-		a.download.askedManifest = false
+		a.download.askedManifest--
 	} else {
 		a.download.asked.remove(spanOf(int(a.piece)))
 	}
@@ -127,13 +131,22 @@ func (n *Node) chase(now Time, p *Peer) {
 		if a.late {
 			continue
 		}
-		if now-a.at <= n.patience(a.download, p.tier) {
+		d, waited := a.download, now-a.at
+		if waited <= n.pace.patience(d, sameRack) && waited <= n.pace.patience(d, p.tier) {
 			return
+		}
+		if waited <= n.pace.patience(d, p.tier) && !d.inRack(a.piece) {
+			continue
 		}
 		a.late = true
 		n.release(p, *a)
 		n.pace.overdue(now, p, *a)
 	}
+}
+
+// inRack says whether the piece has come into the rack by some other way.
+func (d *download) inRack(piece int32) bool {
+	return piece != Manifest && slices.ContainsFunc(d.sources, func(s *source) bool { return s.peer.tier == sameRack && s.has.has(int(piece)) })
 }
 
 // trusts says whether the peer can be expected to deliver in good time. One that was slow gets another chance once it
@@ -142,7 +155,7 @@ func (n *Node) trusts(now Time, d *download, p *Peer) bool {
 	if now < p.restUntil || now < p.shunUntil || len(p.asks) > 0 && p.asks[0].late {
 		return false
 	}
-	return p.latency <= n.patience(d, p.tier) || now-p.answeredAt > restFactor*p.latency
+	return p.latency <= n.pace.patience(d, p.tier) || now-p.answeredAt > restFactor*p.latency
 }
 
 // fetch fills the windows. Each request goes to the service that has had least, and to its most urgent build that
@@ -172,11 +185,7 @@ func (n *Node) askOnce(now Time, d *download) bool {
 	if !d.opened {
 		return false
 	}
-	n.findParents(d)
-	if d.weighed == 0 {
-		d.pieceBytes = d.chunkBytes
-	}
-	size := max(1, d.pieceBytes)
+	size := d.pieceBytes
 	for {
 		// Imports come first, since all on this side of the border wait for them.
 		var from *source
@@ -201,7 +210,6 @@ func (n *Node) askOnce(now Time, d *download) bool {
 		from.peer.send(now, Note{Kind: kind, Slot: d.slot, Span: span})
 		d.asked.add(span)
 		for piece := range span.pieces() {
-			d.needs[piece%lanes]--
 			n.expect(from.peer, ask{download: d, piece: int32(piece), bytes: int32(size), at: now, lastResort: lastResort})
 		}
 		if from.peer.tier != sameRack {
@@ -213,19 +221,16 @@ func (n *Node) askOnce(now Time, d *download) bool {
 }
 
 func (n *Node) askManifest(now Time, d *download) bool {
-	n.findParents(d)
-	if d.askedManifest {
-		return false
-	}
 	for _, s := range d.sources {
-		if s.peer.isStore() && s.feeds == 0 && d.fed != 0 && now-d.startedAt < time.Second {
+		p := s.peer
+		if d.askedManifest > 0 && (!p.isStore() || now > d.startedAt) {
 			continue
 		}
-		if p := s.peer; s.described && n.room(now, d, s, manifestBytes) > 0 && (s.trusted || d.starving) {
+		if s.described && len(p.asks) < MaxAsks && now >= p.shunUntil && (s.trusted || d.starving && len(p.asks) == 0) {
 			p.send(now, Note{Kind: AskManifest, Slot: d.slot})
 			n.expect(p, ask{download: d, piece: Manifest, bytes: manifestBytes, at: now})
-			d.askedManifest = true
-			break
+			d.askedManifest++
+			s.described = false
 		}
 	}
 	return false
@@ -236,8 +241,7 @@ func (n *Node) expect(p *Peer, a ask) {
 	p.asks = append(p.asks, a)
 	p.askedBytes += int(a.bytes)
 	n.pace.askedBytes[p.tier] += int(a.bytes)
-	n.intake.spend(a.at, int(a.bytes))
-	p.wan.spend(a.at, int(a.bytes))
+	n.spend(a.at, p, int(a.bytes))
 }
 
 // charge counts bytes against a service's share. One that has had nothing to fetch saves up no credit.
@@ -248,12 +252,12 @@ func (n *Node) charge(s *service, bytes int) {
 
 // before orders the peers that have room.
 func (s *source) before(other *source) bool {
-	if (s.feeds == 0) != (other.feeds == 0) {
-		return s.feeds != 0
-	}
 	p, o := s.peer, other.peer
 	if p.tier != o.tier {
 		return p.tier > o.tier
+	}
+	if p.tier != sameRack && s.ease() != other.ease() {
+		return s.ease() > other.ease()
 	}
 	if p.askedBytes != o.askedBytes {
 		return p.askedBytes < o.askedBytes

@@ -14,10 +14,10 @@ const (
 	lanes = 8
 	// rackRings and laneRings say how many rings, each in an order of its own, join a large rack's hosts and a
 	// lane's doors. Two or more make a graph whose paths grow with the logarithm of its size.
-	rackRings = 2
-	laneRings = 1
+	rackRings = 4
+	laneRings = 2
 	// farNeighbours bounds the regions that one gateway talks to.
-	farRings = 4
+	farNeighbours = 12
 )
 
 // A Layout places the hosts of one service. It does not change once made, and is safe for concurrent use.
@@ -34,8 +34,6 @@ type place struct {
 	hash       uint64
 	rack       *rack
 	neighbours []*api.Node
-	parents    [lanes]string
-	storeLanes uint32
 }
 
 type rack struct {
@@ -56,20 +54,25 @@ type region struct {
 func NewLayout(service string, hosts, stores []*api.Node) *Layout {
 	l := &Layout{service: service, places: make(map[string]*place, len(hosts))}
 	regions := l.group(hosts)
-	stores = distinct(slices.Clone(stores))
-	for i, s := range stores {
-		stores[i] = brief(s)
-	}
-	plant(regions, stores)
 	for _, r := range regions {
-		r.addSpareLinks(stores)
-	}
-	for lane := range lanes {
-		gateways := make([]*place, len(regions))
-		for i, r := range regions {
-			gateways[i] = r.gateways[lane]
+		for _, k := range r.racks {
+			k.arrange()
 		}
-		join(gateways, farRings, uint64(lane))
+		r.arrange()
+	}
+	// Each host has about two neighbours in other regions.
+	for i, r := range regions {
+		for _, k := range r.racks {
+			for _, p := range k.hosts {
+				if len(regions) > 1 {
+					other := regions[(i+1+int(p.hash>>8%uint64(len(regions)-1)))%len(regions)]
+					link(p, other.any(p.hash))
+				}
+			}
+		}
+	}
+	for _, s := range stores {
+		attachStore(brief(s), regions)
 	}
 	return l
 }
@@ -84,8 +87,6 @@ func (l *Layout) Neighbourhood(name string) *api.Neighbourhood {
 	n := &api.Neighbourhood{
 		Service:     l.service,
 		Neighbours:  distinct(slices.Clone(p.neighbours)),
-		Parents:     slices.Clone(p.parents[:]),
-		StoreLanes:  p.storeLanes,
 		Doors:       names(p.rack.doors),
 		RegionHosts: 1 << bits.Len(uint(region.hosts-1)),
 	}
@@ -119,35 +120,72 @@ func (l *Layout) group(hosts []*api.Node) []*region {
 		k.hosts = append(k.hosts, p)
 		r.hosts++
 	}
-	for _, r := range regions {
-		slices.SortFunc(r.racks, func(a, b *rack) int { return cmp.Compare(a.hash, b.hash) })
-		for _, k := range r.racks {
-			slices.SortFunc(k.hosts, func(a, b *place) int { return cmp.Compare(a.hash, b.hash) })
-		}
-	}
 	return slices.SortedFunc(maps.Values(regions), func(a, b *region) int { return cmp.Compare(a.name, b.name) })
 }
 
-// addSpareLinks adds the links that are used when a tree fails.
-func (r *region) addSpareLinks(stores []*api.Node) {
-	for _, k := range r.racks {
-		join(k.hosts, rackRings, 0)
-		joinAll(k.doors[:])
+func (k *rack) arrange() {
+	k.doors = seat(k.hosts, func(p *place) uint64 { return p.hash })
+	join(k.hosts, rackRings, 0)
+}
+
+func (r *region) arrange() {
+	for lane, k := range seat(r.racks, func(k *rack) uint64 { return k.hash }) {
+		r.gateways[lane] = k.doors[lane]
 	}
-	joinAll(r.gateways[:])
-	doors := make([]*place, len(r.racks))
-	for lane, g := range r.gateways {
-		g.neighbours = append(g.neighbours, stores...)
-		for i, k := range r.racks {
-			doors[i] = k.doors[lane]
+	// And about two in other racks.
+	for i, k := range r.racks {
+		for _, p := range k.hosts {
+			if len(r.racks) > 1 {
+				other := r.racks[(i+1+int(p.hash>>16%uint64(len(r.racks)-1)))%len(r.racks)]
+				link(p, other.hosts[p.hash>>32%uint64(len(other.hosts))])
+			}
 		}
-		join(doors, laneRings, uint64(lane))
 	}
+}
+
+func (r *region) any(hash uint64) *place {
+	k := r.racks[hash>>24%uint64(len(r.racks))]
+	return k.hosts[hash>>40%uint64(len(k.hosts))]
+}
+
+// attachStore gives the store every gateway of its own region, and for each lane one gateway elsewhere. With more, the
+// far regions would crowd the store's own out of its link; they can feed each other.
+func attachStore(store *api.Node, regions []*region) {
+	var others []*region
+	for _, r := range regions {
+		if r.name != store.Region {
+			others = append(others, r)
+			continue
+		}
+		for _, g := range r.gateways {
+			g.neighbours = append(g.neighbours, store)
+		}
+	}
+	if len(others) == 0 {
+		return
+	}
+	for lane, r := range seat(others, func(r *region) uint64 { return hashName(r.name) ^ hashName(store.Name) }) {
+		r.gateways[lane].neighbours = append(r.gateways[lane].neighbours, store)
+	}
+}
+
+// seat gives each lane to the candidate that hashes highest for it, among those with the fewest lanes so far.
+func seat[T comparable](candidates []T, hash func(T) uint64) (seats [lanes]T) {
+	for lane := range seats {
+		seated := seats[lane-lane%len(candidates) : lane]
+		var highest uint64
+		for _, c := range candidates {
+			if h := mix(hash(c) + uint64(lane)); h >= highest && !slices.Contains(seated, c) {
+				seats[lane], highest = c, h
+			}
+		}
+	}
+	return seats
 }
 
 // join links the places in rings, or each to all the others if that takes hardly more links. It reorders them.
 func join(places []*place, rings int, salt uint64) {
-	if len(places) <= 9 && (rings > 1 || len(places) <= 3) {
+	if len(places) <= 2*rings+2 {
 		joinAll(places)
 		return
 	}

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -9,6 +10,9 @@ import (
 // usableShare is the part of a cap that pieces may fill. The rest is for headers, acknowledgements and notes.
 const usableShare = 0.95
 
+// maxDebt bounds the wait that a peer's word can cause.
+const maxDebt = time.Minute
+
 // A budget holds requests to a rate. It is spent when a piece is asked for, and corrected when its size is known.
 type budget struct {
 	rate   float64 // bytes a second, or zero for no limit
@@ -16,13 +20,38 @@ type budget struct {
 }
 
 func (b *budget) spend(now Time, bytes int) {
-	if b != nil && b.rate > 0 {
-		// Time that went unused is made up for, but only as much as one review may be late by.
-		b.freeAt = max(b.freeAt, now-2*reviewEvery) + time.Duration(float64(bytes)/b.rate*float64(time.Second))
+	if b.rate > 0 {
+		// Time that went unused is made up for, but only as much as a tick.
+		b.freeAt = max(b.freeAt, now-tick) + time.Duration(float64(bytes)/b.rate*float64(time.Second))
 	}
 }
 
 func (b *budget) allows(now Time) bool { return b == nil || b.freeAt <= now }
+
+// spend counts bytes from the peer against the caps. A link between regions is shared by all the importers at its end,
+// so each keeps the same account of it, and tells the others what it takes. Any one of them can then use the whole cap.
+func (n *Node) spend(now Time, from *Peer, bytes int) {
+	n.intake.spend(now, bytes)
+	if from.wan == nil || from.wan.rate == 0 || bytes == 0 {
+		return
+	}
+	from.wan.spend(now, bytes)
+	note := Note{Kind: Spent, Slot: uint32(hashName(from.Node.Region)), Span: Span{Bits: uint64(bytes)}}
+	for _, p := range n.peers {
+		if p.tier != far && slices.ContainsFunc(p.watchers, func(w *watcher) bool { return w.standing&isGateway != 0 }) {
+			p.send(now, note)
+		}
+	}
+}
+
+func (n *Node) hearSpent(now Time, from *Peer, note Note) {
+	for region, b := range n.wan {
+		if from.tier != far && uint32(hashName(region)) == note.Slot {
+			b.spend(now, int(int32(note.Bits)))
+			b.freeAt = min(b.freeAt, now+maxDebt)
+		}
+	}
+}
 
 // SetLimits applies the operator's caps to what this node asks for.
 func (n *Node) SetLimits(now Time, limits *api.Limits) {

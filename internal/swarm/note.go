@@ -28,6 +28,12 @@ const (
 	// Claim tells a watcher of pieces that have been asked for from outside the rack or region that both are in.
 	Claim
 
+	// Progress tells a watcher outside the rack how many pieces the hosts of the rack have, on average, in its Bits.
+	Progress
+	// Spent tells the region's other importers of bytes, in its Bits, that count against the operator's cap on the link
+	// from another region. Its Slot is a hash of that region's name. The bytes are negative in a refund.
+	Spent
+
 	// Ping is answered by a Pong with the same Bits. They measure the round trip, and show that the peer lives.
 	Ping
 	Pong
@@ -39,9 +45,6 @@ const (
 	isGateway             // it may import into its region
 	isReady               // it has the manifest, and room for the build
 	hasBase               // it can take deltas
-	// Above these is a bit for each lane that stores are to take from it.
-	storeLanesShift = 8
-	eagerShift      = 16
 )
 
 // A Note is one message on a control connection.

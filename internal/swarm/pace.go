@@ -1,53 +1,77 @@
 package swarm
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 const (
-	// queueTarget is the wait, beyond the round trips, at which a peer's window stops growing.
-	queueTarget = 150 * time.Millisecond
-	// queueLimit bounds all that a node has asked of one tier, as time at the rate at which it receives. Goals and
-	// permits share its link, and wait behind that.
-	queueLimit = 300 * time.Millisecond
-	// A rack or a region imports only so far ahead of its hosts. Further would take from the exporters' own hosts.
-	rackLead     = 600 * time.Millisecond
-	regionLead   = 1000 * time.Millisecond
-	momentFactor = 8.0
-	// slack covers the delays that have nothing to do with the network.
-	slack = 60 * time.Millisecond
+	// A peer's window grows until its answers wait this long: as long as queuePieces take on this node's link, within
+	// bounds. Fewer leave links idle, and more would hold up the goals and permits that share them.
+	queuePieces = 14
+	minQueue    = 50 * time.Millisecond
+	maxQueue    = 300 * time.Millisecond
 	// minWindowBytes is what a peer may always owe, or else one piece.
 	minWindowBytes = 64 << 10
-	// reviewEvery is how often deadlines are looked at, while anything is being fetched.
-	reviewEvery = 30 * time.Millisecond
+
+	// A rack or a region imports only so far ahead of its hosts. Further would take from the exporters' own hosts.
+	rackLead      = 3 * time.Second
+	regionLead    = 4 * time.Second
+	minLeadPieces = 32
+
+	// slack covers the delays that have nothing to do with the network.
+	slack = 60 * time.Millisecond
 	// firstGuess stands for the usual latency until one has been measured.
 	firstGuess = 250 * time.Millisecond
-	lazy       = 100 * time.Millisecond
 	maxUsual   = 20 * time.Second
+	// rateMemory is about how long it takes to believe that the link has become slower.
+	rateMemory = 1500 * time.Millisecond
 	// restFactor is how many times its own latency a slow peer is left alone for.
 	restFactor = 8
+
+	// tick is how often deadlines are looked at, and the longest that news waits. Both happen on multiples of it,
+	// since waking up costs more than anything that is then done.
+	tick = time.Duration(1 << 26) // 67 ms
 )
 
 // A pace is what a node has learnt of its network. All its windows and deadlines follow from that.
 type pace struct {
-	askedBytes  [tiers]int           // that are expected in good time
-	received    int64                // ever
-	rate        float64              // bytes a second, lately
-	usual       [tiers]time.Duration // from asking to having
-	measured    [tiers]bool
-	backedOffAt Time
+	askedBytes           [tiers]int           // that are expected in good time
+	received             int64                // bytes, ever
+	rate                 float64              // bytes a second, lately
+	usual                [tiers]time.Duration // from asking to having
+	measuredAt           [tiers]Time
+	ratedAt, backedOffAt Time
 }
 
 func newPace() pace { return pace{usual: [tiers]time.Duration{firstGuess, firstGuess, 2 * firstGuess}} }
 
-// room is how many pieces of this size the source may be asked for now.
+// timeFor is how long so many of the download's pieces take to arrive.
+func (c *pace) timeFor(d *download, pieces int) time.Duration {
+	seconds := float64(pieces) * float64(d.pieceBytes) / max(c.rate, 1)
+	return time.Duration(max(-1e6, min(seconds, 1e6)) * float64(time.Second))
+}
+
+func (c *pace) bytesIn(d time.Duration) int { return int(c.rate * d.Seconds()) }
+
+// queue is how long the download's requests are meant to wait.
+func (c *pace) queue(d *download) time.Duration {
+	return min(max(c.timeFor(d, queuePieces), minQueue), maxQueue)
+}
+
+// room is how many pieces the source may be asked for now.
 func (n *Node) room(now Time, d *download, s *source, size int) int {
 	p := s.peer
-	if now < p.shunUntil || !s.trusted && len(p.asks) > 0 || !n.intake.allows(now) || !p.wan.allows(now) {
+	room := min((max(p.window, size, minWindowBytes)-p.askedBytes)/size, MaxAsks-len(p.asks))
+	if room <= 0 || now < p.shunUntil || !s.trusted && len(p.asks) > 0 || !n.intake.allows(now) || !p.wan.allows(now) {
 		return 0
 	}
 	// Each tier has room of its own, so that requests which spend their time in a long pipe do not starve the rest.
-	all := max(int(n.pace.rate*(queueLimit+2*p.roundTrip).Seconds())+size, 2*size, 2*minWindowBytes) - n.pace.askedBytes[p.tier]
-	own := max(p.window, size, minWindowBytes) - p.askedBytes
-	room := min(min(all, own)/size, MaxAsks-len(p.asks))
+	all := max(n.pace.bytesIn(d.queue*4/3+2*p.roundTrip)+size, (2+int(p.tier))*max(size, minWindowBytes))
+	room = min(room, (all-n.pace.askedBytes[p.tier])/size)
+	if p.tier != sameRack && !n.isStore() {
+		room = min(room, n.pace.lead(d, p.tier)-d.borders[p.tier].backlog)
+	}
 	if room*size < minWindowBytes/4 && room < MaxAsks/4 {
 		return 0 // Small pieces are asked for many at a time.
 	}
@@ -55,26 +79,33 @@ func (n *Node) room(now Time, d *download, s *source, size int) int {
 }
 
 // lead is how many pieces may be inside a border, or on their way in, and not yet here.
-func (n *Node) lead(d *download, beyond tier) int {
+func (c *pace) lead(d *download, beyond tier) int {
 	lead := rackLead
 	if beyond == far {
 		lead = regionLead
 	}
-	size := max(d.pieceBytes, 1)
-	return max(int(n.pace.rate*lead.Seconds()), 32*max(size, minWindowBytes/4)) / size
+	return max(c.bytesIn(lead), minLeadPieces*max(d.pieceBytes, minWindowBytes/4)) / d.pieceBytes
 }
 
 // answered learns from a piece that took from a.at until now. full says that the peer's window held us back.
 func (c *pace) answered(now Time, p *Peer, a ask, bytes int, full bool) {
 	took := max(now-a.at, time.Microsecond)
 	c.received += int64(bytes)
-	c.rate += (float64(c.received-a.received)/took.Seconds() - c.rate) / 4
-
-	usual := &c.usual[p.tier]
-	if !c.measured[p.tier] {
-		*usual, c.measured[p.tier] = (*usual+took)/2, true
+	rate, weight := float64(c.received-a.received)/took.Seconds(), 0.25
+	if rate < c.rate {
+		// Windows follow the rate, and the rate follows the windows. A dip must not feed on itself.
+		weight = min(weight, float64(now-c.ratedAt)/float64(rateMemory))
 	}
-	*usual += (min(took, 2**usual) - *usual) / 8
+	c.rate, c.ratedAt = c.rate+(rate-c.rate)*weight, now
+
+	// Slow answers raise what is usual only slowly, or a link that collapses with many requests on it would make itself
+	// the norm before they were given up on.
+	usual := &c.usual[p.tier]
+	if c.measuredAt[p.tier] == 0 {
+		*usual = (*usual + took) / 2
+	}
+	*usual = min(*usual+min((took-*usual)/8, *usual/8, (now-c.measuredAt[p.tier])/4), maxUsual)
+	c.measuredAt[p.tier] = now
 
 	p.Measured(took)
 	if p.latency == 0 || now-p.answeredAt > restFactor*p.latency {
@@ -83,10 +114,16 @@ func (c *pace) answered(now Time, p *Peer, a ask, bytes int, full bool) {
 	p.latency += (took - p.latency) / 2
 	p.answeredAt = now
 
-	// Each piece moves the window by up to its own size, so a round of them can double it or halve it.
-	target := queueTarget + p.roundTrip*5/2
-	if change := min(1, max(-0.5, float64(target)/float64(took)-1)); change < 0 || full {
-		p.window = max(p.window, bytes, minWindowBytes) + int(change*float64(bytes))
+	// Each piece moves the window by up to its own size, so a round of them can double it or halve it. A connection
+	// that has been idle starts slowly, and takes more than one round trip for a piece.
+	target := a.download.queue + p.roundTrip*5/2
+	switch window := max(p.window, bytes, minWindowBytes); {
+	case took > target:
+		p.window = window - int(min(0.5, 1-float64(target)/float64(took))*float64(bytes))
+	case full && took < target*3/4:
+		p.window = window + bytes
+	case full:
+		p.window = window + bytes/4
 	}
 }
 
@@ -99,20 +136,32 @@ func (c *pace) overdue(now Time, p *Peer, a ask) {
 	}
 }
 
-// patience is how long a request to the tier may take. While much remains to be done a late piece holds nothing up,
-// and a second request would only waste bytes.
-func (n *Node) patience(d *download, t tier) time.Duration {
-	least := 3*n.pace.usual[t] + slack
-	remaining := float64(d.lacks) * float64(d.pieceBytes) / max(n.pace.rate, 1)
-	return max(least, time.Duration(min(remaining/4, 4*least.Seconds())*float64(time.Second)))
+// unhurried stretches a wait, up to fourfold, while much of the download remains. What is late then holds nothing up,
+// and asking twice would only waste bytes.
+func (c *pace) unhurried(d *download, least time.Duration) time.Duration {
+	return min(max(c.timeFor(d, d.lacks)/4, least), 4*least)
 }
 
-// moment is how long each in the line at a border waits for the one before it.
-func (c *pace) moment(beyond tier) time.Duration {
-	return time.Duration(momentFactor * float64(c.usual[beyond]+slack))
+// patience is how long a request to the tier may take.
+func (c *pace) patience(d *download, t tier) time.Duration { return c.unhurried(d, 3*c.usual[t]+slack) }
+
+// moment is how long each in the line at a border waits for the one before it. The doors of a large region are several
+// hops apart, so one may see a piece well before another does. Gateways are all one hop apart.
+func (c *pace) moment(d *download, beyond tier) time.Duration {
+	if beyond == far {
+		return c.usual[far] + slack
+	}
+	return c.unhurried(d, c.usual[beyond]+slack)
 }
 
-func (c *pace) announceEvery() time.Duration { return min(c.usual[sameRack]/2, slack) }
+// announceBy is when news is to leave for a peer that last had some at the given time.
+func (c *pace) announceBy(now, last Time) Time {
+	every := min(time.Duration(1)<<bits.Len64(uint64(c.usual[sameRack]/4)), tick)
+	if now-last > 2*every {
+		return now
+	}
+	return now - now%every + every
+}
 
 // starvedAfter is how long a download goes without a piece before it tries what the usual rules forbid.
 func (c *pace) starvedAfter() time.Duration {

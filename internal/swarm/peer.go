@@ -40,9 +40,8 @@ type Peer struct {
 	roundTrip  time.Duration // the least seen
 	latency    time.Duration // from asking to having, smoothed
 	answeredAt Time
-	restUntil  Time // after a broken claim
-	shunUntil  Time // after a lie
-	lies       int
+	restUntil  Time // it is not trusted, after a lie or a broken claim
+	shunUntil  Time // it is not asked, after a lie
 
 	// What it asks of us.
 	watchers []*watcher
@@ -115,7 +114,9 @@ func (n *Node) Receive(now Time, p *Peer, note Note) error {
 		}
 	case AskManifest, Ask, AskPlain:
 		return p.owe(note)
-	case Have, Lost, Claim:
+	case Spent:
+		n.hearSpent(now, p, note)
+	case Have, Lost, Claim, Progress:
 		for _, d := range n.downloads {
 			if d.slot == note.Slot {
 				d.hear(now, d.source(p), note)
@@ -140,7 +141,7 @@ func (n *Node) watch(now Time, p *Peer, note Note) error {
 		}
 	}
 	w.base, w.standing = note.Subject.Base, note.Bits
-	w.build.restand(p, w.standing&(1<<eagerShift-1))
+	w.build.restand(p, w.standing)
 	return nil
 }
 
@@ -187,11 +188,7 @@ func (p *Peer) owe(note Note) error {
 // with: a write costs far more than the few bytes in it.
 func (n *Node) announce(now Time, b *build, kind Kind, span Span) {
 	for _, w := range b.watchers {
-		by := w.peer.flushedAt + lazy
-		if eager := w.standing >> eagerShift; span.Bits&(eager&(1<<lanes-1)*laneBits(0)) != 0 {
-			by = w.peer.flushedAt + 2*time.Millisecond
-		}
-		w.peer.send(max(now, by), Note{Kind: kind, Slot: w.slot, Span: span})
+		w.peer.send(n.pace.announceBy(now, w.peer.flushedAt), Note{Kind: kind, Slot: w.slot, Span: span})
 	}
 }
 
@@ -211,13 +208,15 @@ func (n *Node) announceAll(now Time, b *build, to []*watcher, kind Kind) {
 // send queues a note, to leave by the given time.
 func (p *Peer) send(by Time, note Note) {
 	p.flushAt = min(p.flushAt, by)
-	if note.Kind == Have {
-		// Announcements may pass each other, but nothing else.
-		for i := len(p.outbox) - 1; i >= 0 && p.outbox[i].Kind == Have; i-- {
-			if o := &p.outbox[i]; o.Slot == note.Slot && o.Word == note.Word {
-				o.Bits |= note.Bits
-				return
+	// Announcements may pass each other, but nothing else.
+	announcement := func(n Note) bool { return n.Kind == Have || n.Kind == Progress }
+	for i := len(p.outbox) - 1; i >= 0 && announcement(note) && announcement(p.outbox[i]); i-- {
+		if o := &p.outbox[i]; o.Kind == note.Kind && o.Slot == note.Slot && o.Word == note.Word {
+			if note.Kind == Have {
+				note.Bits |= o.Bits
 			}
+			*o = note
+			return
 		}
 	}
 	p.outbox = append(p.outbox, note)

@@ -3,6 +3,7 @@ package swarm
 import (
 	"math"
 	"math/bits"
+	"time"
 )
 
 // wordsToCompare bounds the work of one choice: the best piece is taken from this many words that offer any.
@@ -15,21 +16,19 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 	if !from.trusted && !d.starving {
 		return Span{}, false
 	}
-	n.findParents(d)
-	isBarred := tier != sameRack && n.border(d, tier).turn[0] == barred
-	if isBarred && !d.starving {
-		return Span{}, false
-	}
-	terms := n.terms(now, d, from)
-	if terms.any == 0 {
-		return Span{}, false
+	var line *border
+	if tier != sameRack {
+		if line = n.border(d, tier); line.turn[0] == barred && !d.starving {
+			return Span{}, false
+		}
 	}
 
+	spare := tier == sameRegion && !from.peer.isStore() && n.pace.timeFor(d, d.progress-from.ease()) > laggard
 	words := uint32(min(len(from.has), len(d.missing)))
 	start, bestScore, compared := uint32(n.roll()>>33), math.MaxInt, 0
 	for i := uint32(0); i < words && compared < wordsToCompare; i++ {
 		w := (start + i) % words
-		offer := from.has[w] & d.missing[w] &^ d.asked.word(w) & terms.any
+		offer := from.has[w] & d.missing[w] &^ d.asked.word(w)
 		if offer == 0 {
 			continue
 		}
@@ -43,6 +42,8 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 			case !s.trusted || s == from:
 			case s.peer.tier < tier:
 				offer &^= has | s.claimed.word(w)
+			case spare && s.ease() > from.ease():
+				offer &^= has
 			default:
 				common[3] |= common[2] & has
 				common[2] |= common[1] & has
@@ -50,7 +51,10 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 				common[0] |= has
 			}
 		}
-		offer, score := terms.narrow(d, Span{w, offer})
+		score := 0
+		if line != nil {
+			offer, score = n.myTurn(now, d, tier, Span{w, offer})
+		}
 		if offer == 0 {
 			continue
 		}
@@ -73,84 +77,34 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 		best.Bits = plain
 	}
 	best.Bits = someOf(best.Bits, limit, int(start>>20))
-	return best, !from.trusted || isBarred
+	return best, !from.trusted || line != nil && line.turn[0] == barred
 }
 
-// terms say which pieces may be asked of one source now.
-type terms struct {
-	any uint64 // the lanes that are not ruled out
-	// sightedBy is the latest that a piece of the lane may have been first seen in the source's tier, or Never.
-	sightedBy [lanes]Time
-	score     [lanes]int
-	line      *border
-}
-
-func (n *Node) terms(now Time, d *download, from *source) (t terms) {
-	tier := from.peer.tier
-	t.line = &d.borders[tier]
-	moment, mean, most := n.pace.moment(tier), 0, 0
-	for _, need := range d.needs {
-		mean, most = mean+need, max(most, need)
-	}
-	mean /= lanes
-	lead := n.lead(d, tier)
-	for lane, need := range d.needs {
-		parent, fed := from.feeds>>lane&1 == 1, d.fed>>lane&1 == 1
-		turn := 0
-		if !parent {
-			if turn = int(min(t.line.turn[lane], lanes)); fed && turn == 0 {
-				turn = 1
-			}
-		}
-		if !d.starving && tier != sameRack && !n.isStore() {
-			if mean-need > lead/lanes || !parent && t.line.turn[lane] > 0 && t.line.backlog > lead/2 {
-				continue
-			}
-		}
-		t.sightedBy[lane] = Never
-		if turn > 0 {
-			t.sightedBy[lane] = now - Time(turn)*moment
-			if t.sightedBy[lane] < max(d.unsettledAt, d.startedAt) {
-				continue
-			}
-			// A store is always ahead, so that says nothing of our parent.
-			if from.peer.isStore() && (need-mean > turn*lead/lanes || now-d.movedAt > Time(turn)*moment) {
-				t.sightedBy[lane] = Never
-			}
-		}
-		t.any |= laneBits(lane)
-		t.score[lane] = min(most-need, 7) * 8
-		if !parent {
-			t.score[lane] += 64 + 64*int(t.line.seat[lane])
-		}
-	}
-	return t
-}
-
-// narrow keeps the best of the pieces that the terms allow.
-func (t *terms) narrow(d *download, offer Span) (best uint64, score int) {
-	score = math.MaxInt
+// myTurn narrows an offer from beyond a border to the pieces that this node may import, and has the best seat for.
+func (n *Node) myTurn(now Time, d *download, beyond tier, offer Span) (mine uint64, score int) {
+	line, moment, bestSeat := &d.borders[beyond], n.pace.moment(d, beyond), uint8(math.MaxUint8)
+	short := n.isStore() || line.backlog < n.pace.lead(d, beyond)/2
 	for lane := range lanes {
 		due := offer.Bits & laneBits(lane)
-		if due == 0 || t.score[lane] > score {
+		if due == 0 || line.seat[lane] > bestSeat || line.turn[lane] > 0 && !short {
 			continue
 		}
-		if t.sightedBy[lane] != Never {
+		if turn := min(line.turn[lane], lanes); turn > 0 {
 			for piece := range (Span{offer.Word, due}).pieces() {
-				if d.sightedAt(t.line, piece) > t.sightedBy[lane] {
+				if d.waited(now, line, piece) < time.Duration(turn)*moment {
 					due &^= spanOf(piece).Bits
 				}
 			}
 		}
 		switch {
 		case due == 0:
-		case t.score[lane] < score:
-			best, score = due, t.score[lane]
+		case line.seat[lane] < bestSeat:
+			mine, bestSeat = due, line.seat[lane]
 		default:
-			best |= due
+			mine |= due
 		}
 	}
-	return best, score
+	return mine, 8 * int(bestSeat)
 }
 
 // someOf keeps at most limit of the bits, starting from an arbitrary one.

@@ -60,4 +60,4 @@ func allPieces(count int) pieceSet {
 }
 
 // laneBits has a bit for each piece of the lane, in any word.
-func laneBits(lane int) uint64 { return ^uint64(0) / (1<<lanes - 1) << lane }
+func laneBits(lane int) uint64 { return 0x0101010101010101 << lane }
