@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 )
 
@@ -39,8 +40,48 @@ func (n *Node) border(d *download, beyond tier) *border {
 	if b.fresh {
 		return b
 	}
-	// Anyone may import whatever no nearer neighbour has.
-	b.fresh = true
+	*b = border{fresh: true, backlog: b.backlog, sightedAt: b.sightedAt}
+	seats, role := d.service.place.GetDoors(), uint64(isDoor)
+	if beyond == far {
+		seats, role = d.service.place.GetGateways(), isGateway
+	}
+
+	// One that lacks the base would import whole chunks where another imports deltas.
+	var present []string
+	var stores uint8
+	mine, outranked := d.told.Bits, false
+	for _, s := range d.sources {
+		if s.peer.tier >= beyond || !s.trusted || s.standing&role == 0 {
+			continue
+		}
+		outranked = outranked || s.standing&^mine&hasBase != 0
+		switch name := s.peer.Node.Name; {
+		case s.standing&isReady == 0 || mine&^s.standing&hasBase != 0:
+		case !s.peer.isStore():
+			present = append(present, name)
+		case !n.isStore() || name < n.self.Name:
+			stores++
+		}
+	}
+
+	for lane := range lanes {
+		switch {
+		case n.isStore() && beyond == sameRegion:
+		case n.isStore():
+			b.turn[lane] = stores
+		case mine&role == 0 || outranked || len(seats) != lanes:
+			b.turn[lane], b.seat[lane] = barred, lanes
+		default:
+			b.turn[lane] = stores
+			var counted uint64
+			for ; seats[(lane+int(b.seat[lane]))%lanes] != n.self.Name; b.seat[lane]++ {
+				if i := slices.Index(present, seats[(lane+int(b.seat[lane]))%lanes]); i >= 0 && counted>>i&1 == 0 {
+					counted |= 1 << i
+					b.turn[lane]++
+				}
+			}
+		}
+	}
 	return b
 }
 
@@ -57,7 +98,7 @@ func (n *Node) survey(now Time, d *download) {
 	if progress := sum / hosts; progress != d.progress {
 		d.progress = progress
 		for _, w := range d.watchers {
-			if w.peer.tier != sameRack {
+			if w.peer.tier == far {
 				w.peer.send(now-now%tick+progressTicks*tick, Note{Kind: Progress, Slot: w.slot, Span: Span{Bits: uint64(progress)}})
 			}
 		}
@@ -117,4 +158,9 @@ func (d *download) waited(now Time, b *border, piece int) time.Duration {
 // claim tells the other importers on this side of the border that the pieces are on their way.
 func (d *download) claim(now Time, beyond tier, span Span) {
 	d.borders[beyond].backlog += bits.OnesCount64(span.Bits)
+	for _, w := range d.watchers {
+		if t := w.peer.tier; t == sameRack && w.standing&isDoor != 0 || t == sameRegion && beyond == far && w.standing&isGateway != 0 {
+			w.peer.send(now, Note{Kind: Claim, Slot: w.slot, Span: span})
+		}
+	}
 }

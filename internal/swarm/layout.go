@@ -15,7 +15,6 @@ const (
 	// rackRings and laneRings say how many rings, each in an order of its own, join a large rack's hosts and a
 	// lane's doors. Two or more make a graph whose paths grow with the logarithm of its size.
 	rackRings = 4
-	laneRings = 2
 	// farNeighbours bounds the regions that one gateway talks to.
 	farNeighbours = 12
 )
@@ -60,16 +59,12 @@ func NewLayout(service string, hosts, stores []*api.Node) *Layout {
 		}
 		r.arrange()
 	}
-	// Each host has about two neighbours in other regions.
-	for i, r := range regions {
-		for _, k := range r.racks {
-			for _, p := range k.hosts {
-				if len(regions) > 1 {
-					other := regions[(i+1+int(p.hash>>8%uint64(len(regions)-1)))%len(regions)]
-					link(p, other.any(p.hash))
-				}
-			}
+	for lane := range lanes {
+		gateways := make([]*place, len(regions))
+		for i, r := range regions {
+			gateways[i] = r.gateways[lane]
 		}
+		join(gateways, farNeighbours/2, uint64(lane))
 	}
 	for _, s := range stores {
 		attachStore(brief(s), regions)
@@ -90,9 +85,7 @@ func (l *Layout) Neighbourhood(name string) *api.Neighbourhood {
 		Doors:       names(p.rack.doors),
 		RegionHosts: 1 << bits.Len(uint(region.hosts-1)),
 	}
-	if slices.Contains(region.gateways[:], p) {
-		n.Gateways = names(region.gateways)
-	}
+	n.Gateways = names(region.gateways)
 	return n
 }
 
@@ -126,26 +119,19 @@ func (l *Layout) group(hosts []*api.Node) []*region {
 func (k *rack) arrange() {
 	k.doors = seat(k.hosts, func(p *place) uint64 { return p.hash })
 	join(k.hosts, rackRings, 0)
+	joinAll(k.doors[:])
 }
 
 func (r *region) arrange() {
 	for lane, k := range seat(r.racks, func(k *rack) uint64 { return k.hash }) {
 		r.gateways[lane] = k.doors[lane]
 	}
-	// And about two in other racks.
-	for i, k := range r.racks {
-		for _, p := range k.hosts {
-			if len(r.racks) > 1 {
-				other := r.racks[(i+1+int(p.hash>>16%uint64(len(r.racks)-1)))%len(r.racks)]
-				link(p, other.hosts[p.hash>>32%uint64(len(other.hosts))])
-			}
-		}
+	// The tracker may name any host as a source.
+	var all []*place
+	for _, k := range r.racks {
+		all = append(all, k.hosts...)
 	}
-}
-
-func (r *region) any(hash uint64) *place {
-	k := r.racks[hash>>24%uint64(len(r.racks))]
-	return k.hosts[hash>>40%uint64(len(k.hosts))]
+	joinAll(all)
 }
 
 // attachStore gives the store every gateway of its own region, and for each lane one gateway elsewhere. With more, the
