@@ -98,7 +98,7 @@ func (n *Node) survey(now Time, d *download) {
 	if progress := sum / hosts; progress != d.progress {
 		d.progress = progress
 		for _, w := range d.watchers {
-			if w.peer.tier == far {
+			if w.peer.tier != sameRack {
 				w.peer.send(now-now%tick+progressTicks*tick, Note{Kind: Progress, Slot: w.slot, Span: Span{Bits: uint64(progress)}})
 			}
 		}

@@ -31,8 +31,7 @@ type download struct {
 	pieceBytes    int           // what a piece weighs lately
 	progress      int           // how many pieces the hosts of its rack have, on average
 	queue         time.Duration // how long its requests are meant to wait
-	reported      *Peer
-	weighed       int // how many that is judged from
+	weighed       int           // how many that is judged from
 
 	borders     [tiers]border // of the rack and of the region, under the tier that lies beyond
 	startedAt   Time

@@ -185,20 +185,6 @@ func (n *Node) askOnce(now Time, d *download) bool {
 	if !d.opened {
 		return false
 	}
-	if !n.isStore() {
-		if tracker := n.trackerOf(d); tracker != d.reported {
-			d.reported = tracker
-			for _, s := range d.sources {
-				for w, has := range s.has {
-					n.reach(now, d, s.peer, Span{uint32(w), has})
-				}
-			}
-			for w, all := range allPieces(d.pieces) {
-				n.report(now, d, Report, Span{uint32(w), all &^ d.missing[w]})
-			}
-		}
-		return false
-	}
 	size := d.pieceBytes
 	for {
 		// Imports come first, since all on this side of the border wait for them.

@@ -15,6 +15,7 @@ const (
 	// rackRings and laneRings say how many rings, each in an order of its own, join a large rack's hosts and a
 	// lane's doors. Two or more make a graph whose paths grow with the logarithm of its size.
 	rackRings = 4
+	laneRings = 2
 	// farNeighbours bounds the regions that one gateway talks to.
 	farNeighbours = 12
 )
@@ -85,7 +86,9 @@ func (l *Layout) Neighbourhood(name string) *api.Neighbourhood {
 		Doors:       names(p.rack.doors),
 		RegionHosts: 1 << bits.Len(uint(region.hosts-1)),
 	}
-	n.Gateways = names(region.gateways)
+	if slices.Contains(region.gateways[:], p) {
+		n.Gateways = names(region.gateways)
+	}
 	return n
 }
 
@@ -126,12 +129,14 @@ func (r *region) arrange() {
 	for lane, k := range seat(r.racks, func(k *rack) uint64 { return k.hash }) {
 		r.gateways[lane] = k.doors[lane]
 	}
-	// The tracker may name any host as a source.
-	var all []*place
-	for _, k := range r.racks {
-		all = append(all, k.hosts...)
+	joinAll(r.gateways[:])
+	doors := make([]*place, len(r.racks))
+	for lane := range lanes {
+		for i, k := range r.racks {
+			doors[i] = k.doors[lane]
+		}
+		join(doors, laneRings, uint64(lane))
 	}
-	joinAll(all)
 }
 
 // attachStore gives the store every gateway of its own region, and for each lane one gateway elsewhere. With more, the

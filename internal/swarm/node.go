@@ -33,10 +33,6 @@ type Node struct {
 	intake budget
 	wan    map[string]*budget // by the region at the other end
 
-	loopback     *Peer
-	tracking     []*build
-	assignedFrom uint32
-
 	pace     pace
 	reviewAt Time // when deadlines are next looked at
 	effects  Effects
@@ -64,7 +60,6 @@ type build struct {
 	lacks   int // how many are missing
 
 	watchers []*watcher
-	tracker  *tracker
 	download *download // while it is wanted and not whole
 	flow     api.Flow
 }
@@ -93,9 +88,7 @@ type Upload struct {
 
 // NewNode returns the part of a host or store that knows nothing yet.
 func NewNode(self *api.Node) *Node {
-	n := &Node{self: self, random: hashName(self.Name), builds: map[string]*build{}, wan: map[string]*budget{}, pace: newPace()}
-	n.loopback = n.Connected(0, self)
-	return n
+	return &Node{self: self, random: hashName(self.Name), builds: map[string]*build{}, wan: map[string]*budget{}, pace: newPace()}
 }
 
 // Step decides what to do about all that has happened since the last one.
@@ -104,17 +97,13 @@ func (n *Node) Step(now Time) *Effects {
 		n.review(now)
 	}
 	n.fetch(now)
-	n.stepTrackers(now)
 
 	e := &n.effects
 	e.Sends, e.Uploads, e.Wake = e.Sends[:0], e.Uploads[:0], Never
 	if len(n.downloads) > 0 {
 		e.Wake = n.reviewAt
 	}
-	if len(n.tracking) > 0 {
-		e.Wake = now + trackEvery
-	}
-	for _, p := range n.peers[1:] {
+	for _, p := range n.peers {
 		e.Uploads = append(e.Uploads, p.owed...)
 		p.owed = p.owed[:0]
 		if p.flushAt <= now {
@@ -201,9 +190,6 @@ func (n *Node) Holds(now Time, id string, piece int, held bool) {
 		b.missing.remove(span)
 		b.lacks--
 		n.announce(now, b, Have, span)
-		if b.download != nil && b.download.reported != nil {
-			n.report(now, b.download, Report, span)
-		}
 	} else {
 		b.missing.add(span)
 		b.lacks++

@@ -34,13 +34,6 @@ const (
 	// from another region. Its Slot is a hash of that region's name. The bytes are negative in a refund.
 	Spent
 
-	// To a tracker: pieces that are held, and pieces that can be had from outside.
-	Report
-	Reach
-	// From a tracker: a hash of the name of the peer to ask, then the piece.
-	Source
-	Assign
-
 	// Ping is answered by a Pong with the same Bits. They measure the round trip, and show that the peer lives.
 	Ping
 	Pong

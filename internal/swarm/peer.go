@@ -114,25 +114,12 @@ func (n *Node) Receive(now Time, p *Peer, note Note) error {
 		}
 	case AskManifest, Ask, AskPlain:
 		return p.owe(note)
-	case Report, Reach:
-		n.track(now, p, note)
-	case Source:
-		n.assignedFrom = note.Slot
-	case Assign:
-		for _, d := range n.downloads {
-			if d.slot == note.Slot {
-				n.obey(now, d, note.Span)
-			}
-		}
 	case Spent:
 		n.hearSpent(now, p, note)
 	case Have, Lost, Claim, Progress:
 		for _, d := range n.downloads {
 			if d.slot == note.Slot {
 				d.hear(now, d.source(p), note)
-				if note.Kind == Have {
-					n.reach(now, d, p, note.Span)
-				}
 			}
 		}
 	}
@@ -150,9 +137,7 @@ func (n *Node) watch(now Time, p *Peer, note Note) error {
 		w.build.watchers = append(w.build.watchers, w)
 		if w.build.described {
 			p.send(now, Note{Kind: Have, Slot: w.slot})
-			if p.tier == far || p.isStore() || n.isStore() {
-				n.announceAll(now, w.build, []*watcher{w}, Have)
-			}
+			n.announceAll(now, w.build, []*watcher{w}, Have)
 		}
 	}
 	w.base, w.standing = note.Subject.Base, note.Bits
@@ -203,9 +188,6 @@ func (p *Peer) owe(note Note) error {
 // with: a write costs far more than the few bytes in it.
 func (n *Node) announce(now Time, b *build, kind Kind, span Span) {
 	for _, w := range b.watchers {
-		if w.peer.tier != far && !w.peer.isStore() && !n.isStore() {
-			continue
-		}
 		w.peer.send(n.pace.announceBy(now, w.peer.flushedAt), Note{Kind: kind, Slot: w.slot, Span: span})
 	}
 }
