@@ -268,6 +268,9 @@ func (c *Copy) verify(ctx context.Context) error {
 		return err
 	}
 	err := c.manifest.EachChunk(c.depot.workers, func(i int, buf []byte) error {
+		if c.surelyIntact(i, buf) {
+			return ctx.Err()
+		}
 		if _, err := c.ReadChunk(i, buf); err != nil && !errors.Is(err, ErrMissing) {
 			return err
 		}
@@ -283,6 +286,19 @@ func (c *Copy) verify(ctx context.Context) error {
 		return fmt.Errorf("%d of its %d bytes are %w", c.manifest.Size()-c.HeldBytes(), c.manifest.Size(), ErrMissing)
 	}
 	return nil
+}
+
+// surelyIntact is a cheaper form of ReadChunk's check, for a chunk that lies in one file. Only a yes is certain.
+func (c *Copy) surelyIntact(i int, buf []byte) (intact bool) {
+	sum, held := c.sum(i)
+	for extent, part := range c.manifest.Extents(buf, c.manifest.ChunkOffset(i)) {
+		if held && len(part) == len(buf) {
+			_ = c.depot.disk.view(c.path(extent.File), extent.Offset, len(part), func(b []byte) {
+				intact = artifact.Sum(b) == sum
+			})
+		}
+	}
+	return intact
 }
 
 // retire ends all writing, before the copy's folder is removed.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"runtime/debug"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -69,6 +70,28 @@ func (d disk) read(path string, p []byte, offset int64) error {
 func (d disk) write(path string, p []byte, offset int64) error {
 	return d.onFile(StepWrite, path, unix.O_WRONLY|unix.O_NOFOLLOW, func(fd int) error {
 		return transferAll(unix.Pwrite, fd, p, offset)
+	})
+}
+
+// view shows part of a file, from an offset that is a multiple of the page size, to look. Unlike a read it copies
+// nothing, and does not tell the kernel that the pages are in demand.
+func (d disk) view(path string, offset int64, n int, look func([]byte)) error {
+	return d.onFile(StepRead, path, unix.O_RDONLY|unix.O_NOFOLLOW, func(fd int) (err error) {
+		mapped, err := unix.Mmap(fd, offset, n, unix.PROT_READ, unix.MAP_SHARED)
+		if err != nil {
+			return err
+		}
+		defer unix.Munmap(mapped)
+		_ = unix.Madvise(mapped, unix.MADV_SEQUENTIAL)
+		// A file that is cut short, or a failing disk, shows as a fault.
+		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+		defer func() {
+			if fault := recover(); fault != nil {
+				err = fmt.Errorf("%w: %v", unix.EIO, fault)
+			}
+		}()
+		look(mapped)
+		return nil
 	})
 }
 

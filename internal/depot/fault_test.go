@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 )
@@ -173,4 +174,17 @@ func TestSyncingOverlapsTheDownload(t *testing.T) {
 	}
 	<-synced
 	mustFetch(t, d, s)
+}
+
+func TestFileCutShortWhileItIsVerified(t *testing.T) {
+	var armed atomic.Bool
+	d := open(t, t.TempDir(), Options{BeforeStep: func(step Step, path string) error {
+		if step == StepRead && filepath.Base(path) == "server" && armed.Load() {
+			return os.Truncate(path, 0)
+		}
+		return nil
+	}})
+	c := mustFetch(t, d, tree(t))
+	armed.Store(true)
+	wantError(t, c.Verify(t.Context()), ErrMissing)
 }
