@@ -29,6 +29,7 @@ func main() {
 		}
 		root.AddCommand(
 			runCommand(),
+			simCommand(),
 			swellCommand(),
 			exploreCommand(),
 			deltaCommand(),

@@ -105,7 +105,7 @@ func TestNameDependsOnlyOnContents(t *testing.T) {
 
 func TestChunkSizeFollowsBuildSize(t *testing.T) {
 	for size, want := range map[int64]int{0: 16 << 10, 20e6: 64 << 10, 200e6: 128 << 10, 10e9: 1 << 20, 200e9: 1 << 20} {
-		if got := chunkBytesFor(size); got != want {
+		if got := ChunkBytesFor(size); got != want {
 			t.Errorf("a build of %d bytes got chunks of %d, want %d", size, got, want)
 		}
 	}

@@ -5,10 +5,10 @@ import (
 	"sort"
 )
 
-// chunkBytesFor picks the chunk size for a build: the least power of two that is 8 times the root of its size, which
+// ChunkBytesFor picks the chunk size for a build: the least power of two that is 8 times the root of its size, which
 // is 128 KiB for 200 MB and 1 MiB for 10 GB. Each hop of a swarm delays a build by one chunk and each chunk costs
 // some messages, and the sum of the two is least near a root.
-func chunkBytesFor(size int64) int {
+func ChunkBytesFor(size int64) int {
 	n := int64(MinChunkBytes)
 	for n < MaxChunkBytes && n*n < 64*size {
 		n *= 2

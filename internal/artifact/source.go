@@ -23,7 +23,7 @@ type Source struct {
 
 // Cut hashes the file or the tree at path, on all cores. A single file keeps its name inside the build's folder.
 func Cut(path string) (*Source, error) {
-	s, err := cut(path, chunkBytesFor)
+	s, err := cut(path, ChunkBytesFor)
 	if err != nil {
 		return nil, fmt.Errorf("cannot make a build of %s: %w", path, err)
 	}

@@ -33,7 +33,7 @@ type Event struct {
 // Begin is the first event.
 type Begin struct {
 	Scenario *scenario.Scenario `json:"scenario"`
-	// Mode is "real" or "simulated".
+	// Mode is "real" or "sim".
 	Mode   string `json:"mode"`
 	Shaped bool   `json:"shaped"`
 	// WallUnixMs is the true time of day at this event, against which the product's stamps can be read.

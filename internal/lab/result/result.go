@@ -31,7 +31,7 @@ func Seconds(d time.Duration) Number { return Of(d.Round(time.Millisecond).Secon
 // A Result is a whole run. docs/LAB.md defines each field.
 type Result struct {
 	Scenario string `json:"scenario"`
-	// Mode is "real" or "simulated".
+	// Mode is "real" or "sim".
 	Mode string `json:"mode"`
 	// System names what moved the bytes, if that was not Fleetwave.
 	System     string   `json:"system,omitempty"`

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/sim"
+)
+
+func simCommand() *cobra.Command {
+	var out string
+	var seed uint64
+	var res sim.Resolution
+	c := &cobra.Command{Use: "sim FILE --out DIR", Short: "Play a scenario on a model of links and disks", Args: cobra.ExactArgs(1)}
+	c.Flags().StringVar(&out, "out", "", "the `DIR` for history.jsonl and result.json")
+	c.Flags().Uint64Var(&seed, "seed", 0, "use this seed in place of the file's")
+	c.Flags().IntVar(&res.RackHosts, "rack-hosts", 0, "simulate at most `N` hosts of each rack (default: all, or 8 in a fleet of over 2,000)")
+	c.Flags().IntVar(&res.Pieces, "pieces", 0, "cut a build into at most `N` pieces (default: as the product does, or 1,536 in a fleet of over 2,000)")
+	c.MarkFlagRequired("out")
+	c.RunE = func(_ *cobra.Command, args []string) error {
+		s, err := scenario.Load(args[0])
+		if err != nil {
+			return err
+		}
+		if c.Flags().Changed("seed") {
+			s.Seed = seed
+		}
+		if err := os.MkdirAll(out, 0o755); err != nil {
+			return err
+		}
+		r, events, err := sim.Run(s, res, progress())
+		if err != nil {
+			return err
+		}
+		recorder, err := history.Create(out)
+		if err != nil {
+			return err
+		}
+		for _, e := range events {
+			recorder.Record(e)
+		}
+		if err := recorder.Close(); err != nil {
+			return err
+		}
+		return report(r, out)
+	}
+	return c
+}

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/lab/network"
+	"github.com/fleetwave/fleetwave/internal/lab/result"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+// traffic reads the counters of every link.
+func (w *world) traffic() network.Traffic {
+	t := network.Traffic{
+		Into: map[string]int64{}, OutOf: map[string]int64{}, IntoRack: map[string]int64{}, IntoRegion: map[string]int64{},
+		OutOfStore: map[string]int64{},
+	}
+	for _, h := range w.hosts {
+		t.Into[h.Name], t.OutOf[h.Name] = h.bytes.Traffic()
+		t.IntoRack[h.node.Rack] = h.bytes.RackTraffic()
+	}
+	for _, s := range w.stores {
+		_, t.OutOfStore[s.Name] = s.bytes.Traffic()
+	}
+	for _, to := range w.Fleet.Regions {
+		for _, from := range w.Fleet.Regions {
+			t.IntoRegion[to.Name] += w.swarm.BytesBetween(from.Name, to.Name)
+		}
+	}
+	return t
+}
+
+// watchStaging stops the meter when the last reachable host holds the build.
+func (st *step) watchStaging() {
+	lacks := func(h *host) bool { return !h.bytes.Holds(st.build.ID) && st.w.reachable(h) }
+	if !slices.ContainsFunc(st.service.hosts, lacks) {
+		st.stopMeter()
+		st.allStaged = slices.Max(append(st.finished(), time.Nanosecond))
+	}
+}
+
+func (st *step) stopMeter() {
+	if st.metering {
+		st.metering, st.stoppedAt, st.traffic = false, st.w.Now(), st.w.traffic().Since(st.traffic)
+	}
+}
+
+// finished is when the first, the second, ... host held the build, from the start of the step.
+func (st *step) finished() (times []time.Duration) {
+	for _, gains := range st.build.gains {
+		for _, at := range *gains {
+			if at <= st.stoppedAt {
+				times = append(times, max(0, at-st.began))
+			}
+		}
+	}
+	slices.Sort(times)
+	return times
+}
+
+func (st *step) transfer(sizeBytes int64) *result.Transfer {
+	t := &result.Transfer{SizeBytes: sizeBytes}
+	t.SetTraffic(st.traffic, &st.w.Fleet, st.w.HostsOf(st.service.Name))
+	return t
+}
+
+func (st *step) measureShip(record *result.Record, out *result.Step) {
+	out.Floor = result.Of(float64(st.w.ShipFloor(st.service.Name, st.build.size)))
+	out.Transfer = st.transfer(st.build.size)
+	finished := st.finished()
+	out.SetFinished(finished, max(len(st.w.HostsOf(st.service.Name)), len(finished)))
+	if st.allStaged > 0 {
+		out.AllStaged = result.Seconds(st.allStaged)
+	}
+	out.Ending, _ = st.endings(record)
+	if r := st.rollout(); r.outcome() != "" {
+		out.Seconds, out.Reason = result.Seconds(r.endedAt-st.began), r.Ending.Reason
+	} else if out.Outcome == unknown {
+		out.Seconds = nil
+	}
+}
+
+func (st *step) measureRollback(record *result.Record, out *result.Step) {
+	r, size := st.rollout(), int64(1)
+	out.Ending = &result.Ending{MissingHosts: []string{}}
+	if r.undoneAt() > 0 {
+		size, out.Seconds = max(size, r.Previous.GetSizeBytes()), result.Seconds(r.undoneAt()-st.began)
+		out.HostsExposed = len(record.Exposed(st.service.Name, r.Release.Build, 0, st.retried(r)))
+		out.Rollback = record.RollbackTime(st.service.Name, r.Release.Build, st.began, st.retried(r))
+	}
+	out.Transfer = st.transfer(size)
+}
+
+func (st *step) measureCommits(record *result.Record, out *result.Step) {
+	out.Floor = result.Of(float64(st.w.CommitsFloor(st.Commits)))
+	out.Commits = &result.Commits{Culprits: []int{}}
+	out.Ending, out.MostExposed = st.endings(record)
+	for _, r := range st.rollouts() {
+		if out.Rollouts++; r.outcome() == scenario.RolledBack {
+			out.RolledBack++
+		}
+	}
+	known, _ := st.w.state.Service(st.service.Name)
+	var sound []time.Duration
+	for i, r := range st.carriers() {
+		c := st.commits[i]
+		if known.CommitByID(c.id).GetCulpritBecause() != "" {
+			out.Culprits = append(out.Culprits, i+1)
+		}
+		if out.Each = append(out.Each, nil); r == nil {
+			continue
+		}
+		if out.Each[i] = result.Seconds(r.endedAt - c.mergedAt); c.build.behaviour.Sound() {
+			sound = append(sound, r.endedAt-c.mergedAt)
+		}
+	}
+	// Percentiles of only those that arrived would flatter.
+	if lost := st.unshipped(); len(lost) > 0 {
+		st.w.violation("P9: step %d: no successful rollout contains the sound commits %v", st.number, lost)
+	} else {
+		out.MergeToHealthy = result.SpreadOf(sound)
+	}
+}
+
+// retried is when the build of a rollout was next rolled out. What happens to it from then on is another story.
+func (st *step) retried(r *shown) time.Duration {
+	for _, later := range st.service.shown {
+		if later.at > r.at && later.Release.Build == r.Release.Build {
+			return later.at
+		}
+	}
+	return result.Forever
+}
+
+// endings sums up what the step's rollouts did to the hosts, and says how many the worst of them exposed.
+func (st *step) endings(record *result.Record) (out *result.Ending, mostExposed int) {
+	out = &result.Ending{Rollback: result.Of(0), MissingHosts: []string{}}
+	var exposed []string
+	for _, r := range st.rollouts() {
+		for _, missing := range r.Ending.GetMissing() {
+			out.MissingHosts = append(out.MissingHosts, missing.Name)
+		}
+		if r.outcome() != scenario.RolledBack || r.Release.Build == r.Previous.GetBuild() {
+			continue
+		}
+		hosts := record.Exposed(st.service.Name, r.Release.Build, st.began, st.retried(r))
+		exposed, mostExposed = append(exposed, hosts...), max(mostExposed, len(hosts))
+		took := record.RollbackTime(st.service.Name, r.Release.Build, fleet.Millis(r.Ending.Decided.GetFleetMs()), st.retried(r))
+		if out.Rollback != nil && (took == nil || *took > *out.Rollback) {
+			out.Rollback = took
+		}
+	}
+	slices.Sort(exposed)
+	slices.Sort(out.MissingHosts)
+	out.HostsExposed, out.MissingHosts = len(slices.Compact(exposed)), slices.Compact(out.MissingHosts)
+	return out, mostExposed
+}

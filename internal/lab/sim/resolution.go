@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+// A Resolution says how much of a large scenario is simulated. Zero picks a default. journal/simulator.md has what each
+// setting does to the figures.
+type Resolution struct {
+	// RackHosts is the most hosts that a rack keeps. Every rack and region stays, so bytes have as many hops to make.
+	RackHosts int
+	// Pieces is the most pieces that a build is cut into.
+	Pieces int
+}
+
+const (
+	// A fleet of up to this many hosts is simulated as it is.
+	exactHosts = 2000
+	// A rack of eight is all doors, and so has the same links to other racks as any larger one.
+	defaultRackHosts = 8
+	defaultPieces    = 1536
+	unlimited        = 1 << 30
+)
+
+func (r Resolution) orDefault(s *scenario.Scenario) Resolution {
+	if len(s.Fleet.Hosts()) <= exactHosts {
+		return Resolution{cmp.Or(r.RackHosts, unlimited), cmp.Or(r.Pieces, unlimited)}
+	}
+	return Resolution{cmp.Or(r.RackHosts, defaultRackHosts), cmp.Or(r.Pieces, defaultPieces)}
+}
+
+// fold returns the scenario with smaller racks. A fault strikes the same share of the hosts as before.
+func (r Resolution) fold(s *scenario.Scenario) *scenario.Scenario {
+	folded := *s
+	folded.Fleet.Regions, folded.Faults = slices.Clone(s.Fleet.Regions), slices.Clone(s.Faults)
+	for i, region := range s.Fleet.Regions {
+		folded.Fleet.Regions[i].HostsPerRack = min(region.HostsPerRack, r.RackHosts)
+	}
+	kept, all := len(folded.Fleet.Hosts()), len(s.Fleet.Hosts())
+	share := func(count int) int { return (count*kept + all - 1) / all }
+	for i, f := range s.Faults {
+		folded.Faults[i].Count = share(f.Count)
+		if f.Target.Role == scenario.Host || f.Target.Role == scenario.Agent {
+			folded.Faults[i].Target.Count = share(f.Target.Count)
+		}
+	}
+	return &folded
+}
+
+func (r Resolution) notes(s *scenario.Scenario) []string {
+	if kept, all := len(r.fold(s).Fleet.Hosts()), len(s.Fleet.Hosts()); kept < all {
+		return []string{fmt.Sprintf("each rack is represented by %d of its hosts: %d of %d are simulated, and counts of hosts are of those",
+			r.RackHosts, kept, all)}
+	}
+	return nil
+}

@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/artifact"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+)
+
+// deltaOverhead is what a delta takes of a chunk in which nothing was rewritten. journal/deltas.md has 0.56% for a
+// relink that rewrites 0.5%.
+const deltaOverhead = 0.0006
+
+// A service is one of the scenario's, with its builds and its branch.
+type service struct {
+	*scenario.Service
+	w     *world
+	hosts []*host
+
+	first   *build
+	payload *payload // the latest
+	branch  []*commit
+	places  map[string]int
+	// shown are the rollouts as people have seen them. They belong to the leader's clock.
+	shown  []*shown
+	orders int
+}
+
+// A payload has no bytes. It knows how many of each piece have been rewritten since the last one that was fresh.
+type payload struct {
+	number, lineage int
+	size            int64
+	chunkBytes      int
+	rewritten       []int
+}
+
+type build struct {
+	*swarmsim.Build
+	*payload
+	service   string
+	behaviour scenario.Behaviour
+	confined  []string
+	// gains has, by region, when its hosts came to hold the build.
+	gains map[string]*moments
+}
+
+type moments []time.Duration
+
+func (m *moments) add(at time.Duration) { *m = append(*m, at) }
+
+type commit struct {
+	id       string
+	build    *build
+	mergedAt time.Duration
+}
+
+type shown struct {
+	*api.Rollout
+	at, endedAt, withdrawnAt time.Duration
+}
+
+func (w *world) service(name string) *service {
+	if i := slices.IndexFunc(w.services, func(s *service) bool { return s.Name == name }); i >= 0 {
+		return w.services[i]
+	}
+	return nil
+}
+
+// next makes the service's next build.
+func (svc *service) next(content scenario.Content, behaviour scenario.Behaviour, step int) (*build, error) {
+	w := svc.w
+	switch content.Kind {
+	case scenario.Fresh:
+		svc.payload = svc.fresh(svc.SizeBytes())
+	case scenario.File:
+		info, err := os.Stat(content.Path)
+		if err != nil {
+			return nil, err
+		}
+		svc.payload = svc.fresh(info.Size())
+		w.note("a file is simulated as that many fresh, random bytes")
+	case scenario.Edit, scenario.Relink:
+		svc.payload = svc.edited(content)
+	}
+
+	p := svc.payload
+	sum := sha256.Sum256(fmt.Append(nil, svc.Name, p.number, behaviour))
+	id := hex.EncodeToString(sum[:])
+	if w.builds[id] != nil {
+		return w.builds[id], nil
+	}
+	b := &build{payload: p, service: svc.Name, behaviour: behaviour, confined: w.Confined(svc.Name, behaviour), gains: map[string]*moments{}}
+	b.Build = &swarmsim.Build{ID: id, Pieces: len(p.rewritten), ChunkBytes: p.chunkBytes, DeltaBytes: func(base string, piece int) int {
+		return p.delta(w.builds[base].payload, piece)
+	}}
+	for _, r := range w.Fleet.Regions {
+		b.gains[r.Name] = &moments{}
+	}
+	w.builds[id] = b
+	w.swarm.Publish(b.Build)
+	w.record(history.Event{Program: &history.Program{ID: id, Service: svc.Name, Step: step, Build: id, Behaviour: behaviour, Hosts: b.confined}})
+	return b, nil
+}
+
+func (svc *service) fresh(size int64) *payload {
+	w, chunk := svc.w, int64(artifact.ChunkBytesFor(size))
+	pieces := max(1, (size+chunk-1)/chunk)
+	if pieces > int64(w.res.Pieces) {
+		w.note("builds of %s are cut into %d pieces in place of %d", svc.Name, w.res.Pieces, pieces)
+		pieces = int64(w.res.Pieces)
+	}
+	number := len(w.builds) + 1
+	p := &payload{number: number, lineage: number, size: size, chunkBytes: int(max(1, size/pieces)), rewritten: make([]int, pieces)}
+	// Small pieces cross a link as several segments, as they do in life. Large ones would take too many events.
+	if p.chunkBytes > artifact.MaxChunkBytes/4 {
+		w.swarm.SegmentBytes = max(w.swarm.SegmentBytes, p.chunkBytes+segmentSlack)
+	}
+	return p
+}
+
+// segmentSlack is room for what goes with a piece.
+const segmentSlack = 64
+
+func (svc *service) edited(c scenario.Content) *payload {
+	p := *svc.payload
+	p.number, p.rewritten = len(svc.w.builds)+1, slices.Clone(p.rewritten)
+	random := svc.w.Rand("edit", svc.Name, p.number)
+	for range c.Spots {
+		left := int(float64(p.size) * c.Percent / 100 / float64(c.Spots))
+		for piece := random.IntN(len(p.rewritten)); left > 0; piece, left = (piece+1)%len(p.rewritten), left-p.chunkBytes {
+			p.rewritten[piece] += min(left, p.chunkBytes)
+		}
+	}
+	return &p
+}
+
+func (p *payload) delta(base *payload, piece int) int {
+	if p.lineage != base.lineage {
+		return p.chunkBytes
+	}
+	differs := p.rewritten[piece] - base.rewritten[piece]
+	return min(p.chunkBytes, max(differs, -differs)+int(deltaOverhead*float64(p.chunkBytes))+1)
+}
+
+// definition is the order that defines the service, as in a real run. The first build goes out in one wave, with no bake.
+func (svc *service) definition(inEarnest bool) *api.Command {
+	millis := func(s scenario.Seconds) int64 { return s.Duration().Milliseconds() }
+	var longestStart scenario.Seconds
+	for _, b := range svc.w.builds {
+		longestStart = max(longestStart, b.behaviour.Start)
+	}
+	spec := &api.Service{
+		Name: svc.Name,
+		Run: &api.Run{
+			Command: []string{"./server"}, DrainMs: millis(min(max(svc.RollbackDeadline/10, 1), 30)),
+			Health: &api.Health{StartTimeoutMs: millis(min(max(svc.Deadline/9, 10), 60) + longestStart)},
+		},
+		Hosts:  &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: svc.Regions}}},
+		Policy: &api.Policy{DeadlineMs: millis(svc.Deadline), RollbackDeadlineMs: millis(svc.RollbackDeadline)},
+	}
+	if inEarnest {
+		spec.Policy.WavesPercent, spec.Policy.BakeMs = svc.WavesPercent, millis(svc.Bake)
+	}
+	if len(svc.branch) > 0 {
+		spec.Source = &api.Source{Repository: "repository", BuildCommand: "make", Output: "server"}
+	}
+	return &api.Command{Service: svc.Name, Kind: &api.Command_ApplyService{ApplyService: spec}}
+}
+
+func (svc *service) key() string {
+	svc.orders++
+	return fmt.Sprint(svc.Name, "-", svc.orders)
+}
+
+// ship does as `fleetwave ship`: it registers the build, and then starts the rollout and the upload at once.
+func (svc *service) ship(b *build, then func(rollout string, refusal error)) {
+	p, start := svc.w.operator, &api.StartRolloutRequest{Service: svc.Name, Build: b.ID}
+	registerKey, startKey := svc.key(), svc.key()
+	p.register(b, registerKey, func(r ledger.Result) {
+		if r.Err != nil {
+			then("", r.Err)
+			return
+		}
+		p.upload(b, func() {})
+		p.order(&api.Command{Key: startKey, Service: svc.Name, Kind: &api.Command_StartRollout{StartRollout: start}},
+			func(r ledger.Result) { then(r.Rollout, r.Err) })
+	})
+}
+
+// show notes what people can now see of the service.
+func (svc *service) show(now time.Duration, record *ledger.Service) {
+	for _, r := range record.Rollouts {
+		s := svc.rollout(r.Id)
+		if s == nil {
+			s = &shown{at: now}
+			svc.shown = append(svc.shown, s)
+		}
+		if s.Rollout = r; s.endedAt == 0 && r.Ending != nil {
+			s.endedAt = now
+		}
+		if s.withdrawnAt == 0 && r.Withdrawal.GetCommitted() != nil {
+			s.withdrawnAt = now
+		}
+	}
+}
+
+func (svc *service) rollout(id string) *shown {
+	for _, s := range slices.Backward(svc.shown) {
+		if s.Id == id {
+			return s
+		}
+	}
+	return nil
+}
+
+// outcome is empty until the rollout has been seen to end.
+func (s *shown) outcome() string {
+	switch {
+	case s == nil || s.endedAt == 0:
+		return ""
+	case s.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED:
+		return scenario.Succeeded
+	}
+	return scenario.RolledBack
+}
+
+// undoneAt is when a rollback was seen, during the rollout or after it, or else zero.
+func (s *shown) undoneAt() time.Duration {
+	switch {
+	case s == nil:
+		return 0
+	case s.outcome() == scenario.RolledBack:
+		return s.endedAt
+	}
+	return s.withdrawnAt
+}
+
+// place is a commit's position on the branch, or -1.
+func (svc *service) place(id string) int { return svc.places[id] - 1 }
+
+func (svc *service) machines() (all []*swarmsim.Machine) {
+	for _, h := range svc.hosts {
+		all = append(all, h.bytes)
+	}
+	return all
+}
+
+// count says of how many of the service's hosts something is true.
+func (svc *service) count(is func(*host) bool) (n int) {
+	for _, h := range svc.hosts {
+		if is(h) {
+			n++
+		}
+	}
+	return n
+}
+
+func (svc *service) serves(h *host, build string) bool {
+	return h.programs.killed == 0 && h.keepers[svc.Name].serving().GetRelease().GetBuild() == build
+}

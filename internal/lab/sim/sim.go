@@ -1,0 +1,122 @@
+// Package sim plays a scenario in virtual time: it is `fleetwave-lab sim`.
+//
+// Everything that decides is the product's own code: ledger, rollout, tally, switchover, swarm, and the order in which a
+// store fetches. Links and disks are package swarmsim's model. Raft, builders, keepers and programs are sketches here.
+// docs/SCALE.md lists what that leaves out.
+//
+// Each region has a clock of its own, and they run side by side. Between two windows of time the director runs alone:
+// it plays the steps, strikes the faults, elects the leader and makes the connections. Only it may touch two regions,
+// so what it changes, any region may read. A run depends on the scenario and the Resolution, and on nothing else.
+package sim
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/result"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+)
+
+const mode = "sim"
+
+// Run plays the scenario. What goes wrong in it is a violation in the result. An error means that it cannot be simulated.
+func Run(s *scenario.Scenario, res Resolution, log *slog.Logger) (*result.Result, []history.Event, error) {
+	if err := checkFaults(s); err != nil {
+		return nil, nil, err
+	}
+	res = res.orDefault(s)
+	w := newWorld(res.fold(s), res, log)
+	w.result = &result.Result{Scenario: s.Name, Mode: mode, Shaped: true, Hosts: len(s.Fleet.Hosts()), Notes: res.notes(s)}
+	if s.Readers.Count > 0 {
+		w.note("readers are not simulated")
+	}
+	w.record(history.Event{At: 1, Begin: &history.Begin{Scenario: w.Scenario, Mode: mode, Shaped: true}})
+	if err := w.prepare(); err != nil {
+		return nil, nil, err
+	}
+
+	w.populate()
+	if w.warmUp() {
+		w.playSteps()
+		w.converge()
+	}
+	w.record(history.Event{Phase: history.Finished})
+
+	events := w.events
+	for _, r := range w.Fleet.Regions {
+		events = append(events, w.regions[r.Name].events...)
+	}
+	slices.SortStableFunc(events, func(a, b history.Event) int { return cmp.Compare(a.At, b.At) })
+	record := result.NewRecord(events)
+	for _, st := range w.steps {
+		if st.began > 0 {
+			w.result.Steps = append(w.result.Steps, st.figures(record))
+		}
+	}
+	record.Judge(w.result)
+	return w.result, events, nil
+}
+
+// warmUp has every service running its first build. The bytes are on the disks already, and there are no bakes.
+func (w *world) warmUp() bool {
+	for _, svc := range w.services {
+		w.apply(svc.definition(false))
+		for _, m := range slices.Concat(w.swarm.Stores, svc.machines()) {
+			m.Put(svc.first.Build, 0, svc.first.Pieces)
+		}
+		svc.ship(svc.first, func(string, error) {})
+	}
+	if !w.await(warmUpLimit, w.onGoal) {
+		w.violation("the first builds were not running after %v", warmUpLimit)
+		return false
+	}
+	for _, svc := range w.services {
+		w.operator.order(svc.definition(true), func(r ledger.Result) { must(r.Err) })
+	}
+	w.await(settleTime, func() bool { return false })
+	w.zero = w.Now()
+	w.record(history.Event{Phase: history.ClockStarted})
+	return true
+}
+
+const (
+	warmUpLimit = 5 * time.Minute
+	// settleTime lets the permits of the warm-up run out, and the leader hear every host.
+	settleTime = 6 * time.Second
+)
+
+// converge undoes the faults, and waits for every host to be on its goal.
+func (w *world) converge() {
+	w.heal()
+	w.record(history.Event{Phase: history.Healed})
+	var limit time.Duration
+	for _, svc := range w.services {
+		limit = max(limit, (svc.Deadline + svc.RollbackDeadline).Duration())
+	}
+	settled := func() bool {
+		return !slices.ContainsFunc(w.steps, func(st *step) bool { return !st.done() }) && w.onGoal()
+	}
+	if !w.await(limit, settled) && !w.onGoal() {
+		w.violation("P6: some hosts were not on their goal %v after the last fault was undone", limit)
+	}
+	for _, st := range w.steps {
+		st.stopMeter()
+	}
+}
+
+func (w *world) onGoal() bool {
+	for _, svc := range w.services {
+		record, err := w.state.Service(svc.Name)
+		if err != nil || record.Stable() == nil || record.Running() != nil || slices.ContainsFunc(svc.hosts, func(h *host) bool {
+			p := h.keepers[svc.Name].serving()
+			return !p.GetHealthy() || p.Release.Id != record.Stable().Id
+		}) {
+			return false
+		}
+	}
+	return true
+}

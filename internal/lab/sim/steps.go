@@ -1,0 +1,286 @@
+package sim
+
+import (
+	"cmp"
+	"crypto/sha1"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/network"
+	"github.com/fleetwave/fleetwave/internal/lab/result"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/ledger"
+)
+
+// These are as in a real run.
+const (
+	// slack is how long past a deadline a step goes on waiting.
+	slack = 15 * time.Second
+	// rolloutsPerWait allows for the rollout that a last commit just missed, its own, and a search for a culprit.
+	rolloutsPerWait = 3
+	// quiet is how long nothing must happen, after a stream that ends on a fault, for the step to be over.
+	quiet = 3 * time.Second
+	// unknown is the outcome of a step whose ending was never seen.
+	unknown = "unknown"
+	forever = 1000 * time.Hour
+)
+
+type step struct {
+	scenario.Step
+	w       *world
+	number  int
+	service *service // nil for a wait
+
+	imminent               bool
+	began, ended, giveUpAt time.Duration
+
+	// Of a ship or a rollback.
+	build     *build
+	rolloutID string
+	refusal   error
+	metering  bool
+	traffic   network.Traffic
+	allStaged time.Duration
+	stoppedAt time.Duration
+
+	commits []*commit
+	busyAt  time.Duration
+}
+
+// prepare makes the services, and every step's builds.
+func (w *world) prepare() (err error) {
+	for i := range w.Services {
+		svc := &service{Service: &w.Services[i], w: w, places: map[string]int{}}
+		w.services = append(w.services, svc)
+		svc.first, _ = svc.next(scenario.Content{Kind: scenario.Fresh}, scenario.Behaviour{Kind: scenario.Healthy}, 0)
+	}
+	for i, spec := range w.Steps {
+		_, name, _ := spec.Head()
+		st := &step{Step: spec, w: w, number: i + 1, service: w.service(name)}
+		w.steps = append(w.steps, st)
+		if svc := st.service; spec.Ship != nil {
+			st.build, err = svc.next(spec.Ship.Content, spec.Ship.Behaviour, st.number)
+		} else if spec.Commits != nil {
+			err = st.prepareCommits()
+		}
+		if err != nil {
+			return fmt.Errorf("step %d: %w", st.number, err)
+		}
+	}
+	return nil
+}
+
+func (st *step) prepareCommits() error {
+	svc := st.service
+	for position := 1; position <= st.Commits.Count; position++ {
+		b, err := svc.next(st.Commits.Content, st.Commits.BehaviourAt(position), st.number)
+		if err != nil {
+			return err
+		}
+		id := sha1.Sum(fmt.Append(nil, st.number, position))
+		c := &commit{id: hex.EncodeToString(id[:]), build: b}
+		st.commits, svc.branch = append(st.commits, c), append(svc.branch, c)
+		svc.places[c.id] = len(svc.branch)
+	}
+	return nil
+}
+
+// playSteps starts the steps in order. One with at_s starts then, and any other when all before it have ended.
+func (w *world) playSteps() {
+	allEnded := func() bool {
+		return !slices.ContainsFunc(w.steps, func(st *step) bool { return st.began > 0 && st.ended == 0 })
+	}
+	for i, st := range w.steps {
+		if _, _, at := st.Head(); at != nil {
+			w.await(forever, func() bool { return w.Now() >= w.zero+at.Duration() })
+		} else {
+			w.await(forever, allEnded)
+		}
+		st.imminent = true
+		w.fireDue()
+		if i > 0 {
+			w.steps[i-1].stopMeter()
+		}
+		st.start()
+	}
+	w.await(forever, allEnded)
+	w.fireDue()
+}
+
+func (st *step) start() {
+	w, svc := st.w, st.service
+	kind, _, _ := st.Head()
+	w.say("step", "number", st.number, "kind", kind)
+	w.record(history.Event{Step: &history.Step{Number: st.number}})
+	st.began, st.giveUpAt = w.Now(), forever
+	if st.metering = st.Ship != nil || st.Rollback != nil; st.metering {
+		st.traffic = w.traffic()
+	}
+	answered := func(rollout string, refusal error) { st.rolloutID, st.refusal = rollout, refusal }
+
+	switch {
+	case st.Ship != nil:
+		st.giveUpAt = st.began + readTime(st.build.size, w.Fleet.DiskMBPerS) + svc.Deadline.Duration() + slack
+		svc.ship(st.build, answered)
+	case st.Rollback != nil:
+		st.giveUpAt = st.began + svc.RollbackDeadline.Duration() + slack
+		order := &api.RollbackRequest{Service: svc.Name, Reason: "the scenario says so"}
+		w.operator.order(&api.Command{Key: svc.key(), Service: svc.Name, Kind: &api.Command_Rollback{Rollback: order}},
+			func(r ledger.Result) { answered(r.Rollout, r.Err) })
+	case st.Commits != nil:
+		for i, after := range w.MergeTimes(st.number) {
+			c := st.commits[i]
+			c.mergedAt, st.giveUpAt = st.began+after, st.began+after+svc.Build.Duration()+rolloutsPerWait*(svc.Deadline.Duration()+slack)
+			w.record(history.Event{At: c.mergedAt, Merge: &history.Merge{
+				Began: c.mergedAt, Service: svc.Name, Step: st.number, Position: i + 1, Commit: c.id, Program: c.build.ID,
+				Sound: c.build.behaviour.Sound(),
+			}})
+		}
+	}
+}
+
+// watch ends the step, and its meter, when their time has come.
+func (st *step) watch() {
+	w := st.w
+	if st.metering && st.Ship != nil {
+		st.watchStaging()
+	}
+	if st.began == 0 || st.ended > 0 || !st.done() && w.Now() < st.giveUpAt {
+		return
+	}
+	st.ended = w.Now()
+	w.record(history.Event{Step: &history.Step{Number: st.number, Ended: true, Outcome: st.outcome()}})
+	w.say("step ended", "number", st.number, "outcome", st.outcome(), "after", (st.ended - st.began).Round(ms))
+	if st.Rollback != nil && st.refusal == nil {
+		w.operator.order(&api.Command{Service: st.service.Name, Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}}, func(ledger.Result) {})
+	}
+	if st.Rollback != nil {
+		st.stopMeter()
+	}
+}
+
+func (st *step) done() bool {
+	switch {
+	case st.Wait != nil:
+		return st.w.Now() >= st.began+st.Wait.S.Duration()
+	case st.Commits != nil:
+		return st.commitsDone()
+	case st.outcome() == unknown:
+		return false
+	case st.Ship != nil || st.refusal != nil || st.ended > 0:
+		return true
+	}
+	// A rollback lasts until the hosts are back: a next step that overtook them would leave nothing to measure.
+	bad := st.rollout().Release.Build
+	return !slices.ContainsFunc(st.service.hosts, func(h *host) bool { return st.service.serves(h, bad) && st.w.reachable(h) })
+}
+
+func (st *step) commitsDone() bool {
+	last, now := st.commits[len(st.commits)-1], st.w.Now()
+	if now < last.mergedAt || len(st.unshipped()) > 0 {
+		st.busyAt = now
+		return false
+	}
+	if last.build.behaviour.Sound() || st.ended > 0 {
+		return true
+	}
+	record, _ := st.w.state.Service(st.service.Name)
+	known := record.CommitByID(last.id)
+	if record.Running() != nil || known.GetBuilt() == nil || known.Build != "" && record.Barred(known.Build) == nil {
+		st.busyAt = now
+	}
+	return now >= st.busyAt+quiet
+}
+
+func (st *step) rollout() *shown { return st.service.rollout(st.rolloutID) }
+
+// rollouts are those that the step has brought about so far.
+func (st *step) rollouts() (all []*shown) {
+	if st.service == nil {
+		return nil
+	}
+	for _, r := range st.service.shown {
+		if r.Id == st.rolloutID || slices.ContainsFunc(st.commits, func(c *commit) bool { return c.id == r.Release.Commit }) {
+			all = append(all, r)
+		}
+	}
+	return all
+}
+
+// builds are what the step is bringing to the hosts.
+func (st *step) builds() (all []string) {
+	if st.Ship != nil {
+		return []string{st.build.ID}
+	}
+	for _, r := range st.rollouts() {
+		if st.Rollback != nil {
+			all = append(all, r.Previous.GetBuild())
+		} else {
+			all = append(all, r.Release.Build)
+		}
+	}
+	return all
+}
+
+func (st *step) outcome() string {
+	switch {
+	case st.Ship == nil && st.Rollback == nil:
+		return ""
+	case st.refusal != nil:
+		return scenario.Refused
+	case st.Ship != nil:
+		return cmp.Or(st.rollout().outcome(), unknown)
+	case st.rollout().undoneAt() > 0:
+		return scenario.RolledBack
+	}
+	return unknown
+}
+
+// carriers returns, by position from 0, the first success that contained each commit.
+func (st *step) carriers() []*shown {
+	svc, carriers, carried := st.service, make([]*shown, len(st.commits)), 0
+	for _, r := range svc.shown {
+		for r.outcome() == scenario.Succeeded && carried < len(carriers) && svc.place(st.commits[carried].id) <= svc.place(r.Release.Commit) {
+			carriers[carried] = r
+			carried++
+		}
+	}
+	return carriers
+}
+
+// unshipped lists the positions of the sound commits that no success contains.
+func (st *step) unshipped() (positions []int) {
+	for i, r := range st.carriers() {
+		if r == nil && st.commits[i].build.behaviour.Sound() {
+			positions = append(positions, i+1)
+		}
+	}
+	return positions
+}
+
+func (st *step) figures(record *result.Record) *result.Step {
+	out := &result.Step{Outcome: st.outcome(), Seconds: result.Seconds(st.ended - st.began), Rollout: st.rolloutID}
+	out.Kind, out.Service, _ = st.Head()
+	if st.refusal != nil {
+		out.Reason = st.refusal.Error()
+	}
+	expect := ""
+	switch {
+	case st.Ship != nil:
+		expect = st.Ship.Expect
+		st.measureShip(record, out)
+	case st.Rollback != nil:
+		expect = st.Rollback.Expect
+		st.measureRollback(record, out)
+	case st.Commits != nil:
+		st.measureCommits(record, out)
+	}
+	if !scenario.Meets(out.Outcome, expect) {
+		st.w.violation("step %d: expected %s, but got %s: %s", st.number, expect, out.Outcome, out.Reason)
+	}
+	return out
+}
