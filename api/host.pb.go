@@ -719,7 +719,9 @@ type HostMemory struct {
 	Good    []*Release `protobuf:"bytes,2,rep,name=good,proto3" json:"good,omitempty"`
 	Records []*Record  `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	// The failed programs that the records already account for.
-	Judged        []uint64 `protobuf:"varint,4,rep,packed,name=judged,proto3" json:"judged,omitempty"`
+	Judged []uint64 `protobuf:"varint,4,rep,packed,name=judged,proto3" json:"judged,omitempty"`
+	// The host has started a program for this service, and so has once had a permit.
+	HasStarted    bool `protobuf:"varint,5,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +782,13 @@ func (x *HostMemory) GetJudged() []uint64 {
 		return x.Judged
 	}
 	return nil
+}
+
+func (x *HostMemory) GetHasStarted() bool {
+	if x != nil {
+		return x.HasStarted
+	}
+	return false
 }
 
 // How one rollout's release has fared on a host.
@@ -950,13 +959,15 @@ const file_host_proto_rawDesc = "" +
 	"\x11FAULT_NEVER_READY\x10\x02\x12\x13\n" +
 	"\x0fFAULT_UNHEALTHY\x10\x03\x12\x0e\n" +
 	"\n" +
-	"FAULT_HOST\x10\x04\"\xa9\x01\n" +
+	"FAULT_HOST\x10\x04\"\xca\x01\n" +
 	"\n" +
 	"HostMemory\x12(\n" +
 	"\x04goal\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04goal\x12)\n" +
 	"\x04good\x18\x02 \x03(\v2\x15.fleetwave.v1.ReleaseR\x04good\x12.\n" +
 	"\arecords\x18\x03 \x03(\v2\x14.fleetwave.v1.RecordR\arecords\x12\x16\n" +
-	"\x06judged\x18\x04 \x03(\x04R\x06judged\"\xe4\x01\n" +
+	"\x06judged\x18\x04 \x03(\x04R\x06judged\x12\x1f\n" +
+	"\vhas_started\x18\x05 \x01(\bR\n" +
+	"hasStarted\"\xe4\x01\n" +
 	"\x06Record\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x1a\n" +

@@ -71,7 +71,12 @@ func (m *Machine) rememberGood() {
 
 // lastGood is what a host that is cut off may start: the newest good build that it holds, unless it has given up on
 // that one and another has failed less.
+//
+// A host that has never had a permit has none. Its goal may be any that was ever signed, replayed by a relay.
 func (m *Machine) lastGood() (best *api.Release) {
+	if !m.memory.HasStarted {
+		return nil
+	}
 	for _, r := range m.good() {
 		switch held := m.Holding(r.Build); {
 		case held.Counting:

@@ -7,7 +7,7 @@
 //  1. A goal is on disk before a program is started or switched for it, and a lower epoch is never taken.
 //  2. A program is started only just after its build was verified, once for each start.
 //  3. A start or a switch carries the end of a permit for this very goal. The one exception is the last good build, on a
-//     host that has nothing healthy and whose asks go unanswered.
+//     host that has had a permit before, has nothing healthy, and whose asks go unanswered.
 //  4. Only a failure of verified bytes counts against a release.
 package switchover
 

@@ -134,7 +134,8 @@ func (m *Machine) damagedAt(build string, failure time.Duration) (damaged, known
 
 func (m *Machine) strike(r *api.Release, p *api.Program) {
 	record := m.edit(r)
-	record.Started, record.Faltered, record.LastFailure, record.StartupMs, record.RanMs = true, true, p.Why, 0, 0
+	m.noteStarted(r)
+	record.Faltered, record.LastFailure, record.StartupMs, record.RanMs = true, p.Why, 0, 0
 	if p.ReadyNs != 0 {
 		record.StartupMs = max(time.Duration(p.ReadyNs-p.StartedNs).Milliseconds(), 1)
 		record.RanMs = time.Duration(p.FaultNs - p.ReadyNs).Milliseconds()
@@ -157,8 +158,8 @@ func (m *Machine) noteSnag(r *api.Release, why string) {
 }
 
 func (m *Machine) noteStarted(r *api.Release) {
-	if !m.record(r).GetStarted() {
-		m.edit(r).Started = true
+	if !m.record(r).GetStarted() || !m.memory.HasStarted {
+		m.edit(r).Started, m.memory.HasStarted = true, true
 	}
 }
 
