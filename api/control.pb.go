@@ -3224,7 +3224,9 @@ type EnrolRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	TokenSecret []byte                 `protobuf:"bytes,1,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`
 	// Name, region, rack, address, labels and public key. The token decides the role.
-	Node          *Node `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Node *Node `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// By the node's own key, over "fleetwave enrolment", a zero byte and the token's secret.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3269,6 +3271,13 @@ func (x *EnrolRequest) GetTokenSecret() []byte {
 func (x *EnrolRequest) GetNode() *Node {
 	if x != nil {
 		return x.Node
+	}
+	return nil
+}
+
+func (x *EnrolRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
@@ -4007,10 +4016,11 @@ const file_control_proto_rawDesc = "" +
 	"\fregion_bytes\x18\x05 \x01(\x03R\vregionBytes\x12\x1b\n" +
 	"\twan_bytes\x18\x06 \x01(\x03R\bwanBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\a \x01(\x03R\n" +
-	"storeBytes\"Y\n" +
+	"storeBytes\"w\n" +
 	"\fEnrolRequest\x12!\n" +
 	"\ftoken_secret\x18\x01 \x01(\fR\vtokenSecret\x12&\n" +
-	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"(\n" +
+	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"(\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"z\n" +
 	"\vCredentials\x12 \n" +

@@ -499,11 +499,13 @@ type Roster struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Controllers, relays and stores.
-	Servers       []*Node  `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
-	RevokedKeys   [][]byte `protobuf:"bytes,3,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
-	Limits        *Limits  `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Servers     []*Node  `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
+	RevokedKeys [][]byte `protobuf:"bytes,3,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
+	Limits      *Limits  `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
+	// No host has a higher number. It rises in steps, and tells a restored log which numbers may be in certificates.
+	HostNumberLimit uint32 `protobuf:"varint,5,opt,name=host_number_limit,json=hostNumberLimit,proto3" json:"host_number_limit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -562,6 +564,13 @@ func (x *Roster) GetLimits() *Limits {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *Roster) GetHostNumberLimit() uint32 {
+	if x != nil {
+		return x.HostNumberLimit
+	}
+	return 0
 }
 
 // The operator's caps on the swarm's traffic. Zero means no cap.
@@ -2418,12 +2427,13 @@ const file_fleet_proto_rawDesc = "" +
 	"\aretired\x18\v \x01(\bR\aretired\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa1\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcd\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
 	"\aservers\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\aservers\x12!\n" +
 	"\frevoked_keys\x18\x03 \x03(\fR\vrevokedKeys\x12,\n" +
-	"\x06limits\x18\x04 \x01(\v2\x14.fleetwave.v1.LimitsR\x06limits\"}\n" +
+	"\x06limits\x18\x04 \x01(\v2\x14.fleetwave.v1.LimitsR\x06limits\x12*\n" +
+	"\x11host_number_limit\x18\x05 \x01(\rR\x0fhostNumberLimit\"}\n" +
 	"\x06Limits\x12\x1b\n" +
 	"\thost_mbit\x18\x01 \x01(\x01R\bhostMbit\x12\x19\n" +
 	"\bwan_mbit\x18\x02 \x01(\x01R\awanMbit\x12;\n" +

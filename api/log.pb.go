@@ -730,12 +730,14 @@ func (x *Enrolment) GetNode() *Node {
 }
 
 type Token struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Role          Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=fleetwave.v1.Role" json:"role,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	TtlMs         int64                  `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	Created       *Stamp                 `protobuf:"bytes,5,opt,name=created,proto3" json:"created,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Hash    []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Role    Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=fleetwave.v1.Role" json:"role,omitempty"`
+	Name    string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	TtlMs   int64                  `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Created *Stamp                 `protobuf:"bytes,5,opt,name=created,proto3" json:"created,omitempty"`
+	// A token for one name is good for the first key that uses it, and no other.
+	UsedBy        []byte `protobuf:"bytes,6,opt,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +803,13 @@ func (x *Token) GetTtlMs() int64 {
 func (x *Token) GetCreated() *Stamp {
 	if x != nil {
 		return x.Created
+	}
+	return nil
+}
+
+func (x *Token) GetUsedBy() []byte {
+	if x != nil {
+		return x.UsedBy
 	}
 	return nil
 }
@@ -1181,15 +1190,17 @@ type Ledger struct {
 	// Rises with every change. Epochs and versions are drawn from it.
 	Serial uint64 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The serial after the last jump. Copies of the directory from before then may hold entries that were lost.
-	JumpedTo      uint64           `protobuf:"varint,6,opt,name=jumped_to,json=jumpedTo,proto3" json:"jumped_to,omitempty"`
-	Nodes         []*Node          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Tokens        []*Token         `protobuf:"bytes,8,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	Roster        *Roster          `protobuf:"bytes,9,opt,name=roster,proto3" json:"roster,omitempty"`
-	Services      []*ServiceRecord `protobuf:"bytes,10,rep,name=services,proto3" json:"services,omitempty"`
-	Receipts      []*OrderReceipt  `protobuf:"bytes,11,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	Audit         []*AuditRecord   `protobuf:"bytes,12,rep,name=audit,proto3" json:"audit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JumpedTo uint64           `protobuf:"varint,6,opt,name=jumped_to,json=jumpedTo,proto3" json:"jumped_to,omitempty"`
+	Nodes    []*Node          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Tokens   []*Token         `protobuf:"bytes,8,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Roster   *Roster          `protobuf:"bytes,9,opt,name=roster,proto3" json:"roster,omitempty"`
+	Services []*ServiceRecord `protobuf:"bytes,10,rep,name=services,proto3" json:"services,omitempty"`
+	Receipts []*OrderReceipt  `protobuf:"bytes,11,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Audit    []*AuditRecord   `protobuf:"bytes,12,rep,name=audit,proto3" json:"audit,omitempty"`
+	// Numbers up to this one may have been given to hosts that the log has lost.
+	SpentHostNumbers uint32 `protobuf:"varint,13,opt,name=spent_host_numbers,json=spentHostNumbers,proto3" json:"spent_host_numbers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -1304,6 +1315,13 @@ func (x *Ledger) GetAudit() []*AuditRecord {
 		return x.Audit
 	}
 	return nil
+}
+
+func (x *Ledger) GetSpentHostNumbers() uint32 {
+	if x != nil {
+		return x.SpentHostNumbers
+	}
+	return 0
 }
 
 type ServiceRecord struct {
@@ -1761,13 +1779,14 @@ const file_log_proto_rawDesc = "" +
 	"\tEnrolment\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12&\n" +
-	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\x9d\x01\n" +
+	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\xb6\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\x03R\x05ttlMs\x12-\n" +
-	"\acreated\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\acreated\";\n" +
+	"\acreated\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\acreated\x12\x17\n" +
+	"\aused_by\x18\x06 \x01(\fR\x06usedBy\";\n" +
 	"\vBuildStored\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores\"W\n" +
@@ -1794,7 +1813,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04Fail\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xde\x03\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x8c\x04\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
@@ -1808,7 +1827,8 @@ const file_log_proto_rawDesc = "" +
 	"\bservices\x18\n" +
 	" \x03(\v2\x1b.fleetwave.v1.ServiceRecordR\bservices\x126\n" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
-	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\"\x93\x05\n" +
+	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12,\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\x93\x05\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +

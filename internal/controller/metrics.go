@@ -51,7 +51,7 @@ func (n *totals) catchUp(svc *ledger.Service) {
 			n.lastEnded = r.Id
 		}
 	}
-	for ; n.shippedSeq < svc.ShippedSeq; n.shippedSeq++ {
+	for n.shippedSeq = min(n.shippedSeq, svc.ShippedSeq); n.shippedSeq < svc.ShippedSeq; n.shippedSeq++ {
 		if c := svc.Commit(n.shippedSeq + 1); c.GetShipped() != nil {
 			n.mergeToLive.Observe(float64(c.Shipped.FleetMs-c.Seen.GetFleetMs()) / 1000)
 		}

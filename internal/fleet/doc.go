@@ -3,7 +3,11 @@
 // they cannot disagree. Nothing here touches a socket, a disk or a clock.
 package fleet
 
-import "time"
+import (
+	"strings"
+	"time"
+	"unicode"
+)
 
 // How often the standing connections speak, and how long silence may last.
 const (
@@ -36,4 +40,19 @@ const MaxBuildLogBytes = 4 << 20
 func Millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
 
 // Short abbreviates a hash for people.
-func Short(id string) string { return id[:min(len(id), 12)] }
+func Short(id string) string { return Clip(id, 12) }
+
+// Clip shortens text without leaving half a character, which no message could carry.
+func Clip(text string, maxBytes int) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxBytes)], "")
+}
+
+// Line is Clip for words from outside that will be shown in a terminal, which control characters could give orders to.
+func Line(text string, maxBytes int) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) {
+			return ' '
+		}
+		return r
+	}, Clip(text, maxBytes))
+}

@@ -91,21 +91,35 @@ func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
 	if b == nil {
 		return reject(NotFound, "build %s is no longer kept", fleet.Short(stored.Build))
 	}
-	b.Stores = stored.Stores
+	s.setStores(b, stored.Stores)
+	return nil
+}
+
+// forgetStore takes back all that a store has said it holds.
+func (s *State) forgetStore(name string) {
+	for _, svc := range s.Services() {
+		for _, b := range svc.Builds {
+			s.setStores(b, slices.DeleteFunc(slices.Clone(b.Stores), func(store string) bool { return store == name }))
+		}
+		s.settle(svc)
+	}
+}
+
+func (s *State) setStores(b *api.Build, stores []string) {
+	b.Stores = stores
 	switch ready := len(s.StoreRegions(b.Stores)) >= ReadyRegions; {
 	case !ready:
 		b.Ready = nil
 	case b.Ready == nil:
 		b.Ready = s.data.Now
 	}
-	return nil
 }
 
 // StoreRegions returns the regions that the named stores are in.
 func (s *State) StoreRegions(stores []string) []string {
 	var regions []string
 	for _, name := range stores {
-		if n := s.byName[name]; n.GetRole() == api.Role_ROLE_STORE && !n.Retired {
+		if n := s.byName[name]; n.GetRole() == api.Role_ROLE_STORE && !n.Retired && !s.Revoked(n.PublicKey) {
 			regions = append(regions, n.Region)
 		}
 	}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -98,7 +97,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 		seq++
 		svc.Commits = append(svc.Commits, &api.Commit{
 			Id: c.Id, Seq: seq, Seen: s.data.Now, Merged: c.Merged[:min(len(c.Merged), maxMergedCommits)],
-			Subject: clip(c.Subject, maxSubjectBytes), Author: clip(c.Author, maxSubjectBytes),
+			Subject: fleet.Line(c.Subject, maxSubjectBytes), Author: fleet.Line(c.Author, maxSubjectBytes),
 		})
 		svc.Head = c.Id
 	}
@@ -118,7 +117,7 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 		// Another builder was first. Only a success overrules a failure.
 		return nil
 	}
-	c.Build, c.BuildFailure, c.CulpritBecause = done.Build, clip(done.Failure, maxFailureBytes), ""
+	c.Build, c.BuildFailure, c.CulpritBecause = done.Build, fleet.Clip(done.Failure, maxFailureBytes), ""
 	c.Builder, c.BuildTookMs, c.Built = builder, done.TookMs, s.data.Now
 
 	// Builds finish in any order, so this may settle the question for the next commit too.
@@ -133,8 +132,8 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 	return nil
 }
 
-// MayBuild reports whether a commit has not been built, or is the branch's head and its build, not yet being safe in
-// two regions, may have been lost.
+// MayBuild reports whether a commit has not been built, or is the newest that could ship and its build, not yet being
+// safe in two regions, may have been lost.
 func (svc *Service) MayBuild(c *api.Commit) bool {
 	if c.Dropped {
 		return false
@@ -142,7 +141,20 @@ func (svc *Service) MayBuild(c *api.Commit) bool {
 	if c.Built == nil {
 		return true
 	}
-	return c.Id == svc.Head && c.Seq > svc.ShippedSeq && c.Build != "" && svc.Build(c.Build).GetReady() == nil
+	if c.Seq <= svc.ShippedSeq || svc.hopeless(c) {
+		return false
+	}
+	for later := svc.neighbour(c, 1); later != nil; later = svc.neighbour(later, 1) {
+		if !svc.hopeless(later) {
+			return false
+		}
+	}
+	return svc.Build(c.Build).GetReady() == nil
+}
+
+// hopeless reports whether a commit can ship only as part of a later one.
+func (svc *Service) hopeless(c *api.Commit) bool {
+	return c.BuildFailure != "" || c.Build != "" && svc.bars[barKey{build: c.Build}] != nil
 }
 
 // nameCulprit blames a commit whose build failed its verdict, once the commit just before it has shipped.
@@ -203,6 +215,13 @@ func (svc *Service) markShipped(r *api.Rollout) {
 	svc.ShippedSeq = max(svc.ShippedSeq, r.ToSeq)
 }
 
-func clip(text string, maxBytes int) string {
-	return strings.ToValidUTF8(text[:min(len(text), maxBytes)], "")
+// markWithdrawn puts back in the queue the commits that went out with a release which has been taken back.
+func (svc *Service) markWithdrawn(release *api.Release) {
+	brought := map[string]bool{}
+	for _, r := range svc.Rollouts {
+		brought[r.Id] = r.Release.Id == release.Id
+	}
+	for c := svc.Commit(svc.ShippedSeq); c != nil && (c.ShippedIn == "" || brought[c.ShippedIn]); c = svc.Commit(c.Seq - 1) {
+		c.ShippedIn, c.Shipped, svc.ShippedSeq = "", nil, c.Seq-1
+	}
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -11,7 +12,7 @@ import (
 
 // changeController keeps the roster. Votes are Raft's business: they are given after this, and taken away before.
 func (s *State) changeController(by string, change *api.ChangeControllerRequest) error {
-	asked := change.GetController()
+	asked := cmp.Or(change.GetController(), &api.Node{})
 	n := proto.CloneOf(s.byName[asked.GetName()])
 	if change.Action == api.ChangeControllerRequest_ACTION_ADD {
 		switch err := checkNode(asked); {
@@ -36,7 +37,7 @@ func (s *State) changeController(by string, change *api.ChangeControllerRequest)
 		s.record(by, "gave controller %s a vote", n.Name)
 	case change.Action == api.ChangeControllerRequest_ACTION_REMOVE:
 		n.Retired = true
-		s.revoke(n.PublicKey)
+		s.revoke(n)
 		s.putNode(n)
 		s.record(by, "removed controller %s", n.Name)
 	default:

@@ -32,6 +32,8 @@ const (
 
 	keptReceipts     = 10_000
 	keptAuditRecords = 10_000
+	// maxSentenceBytes bounds each of those, since both quote what an operator sent.
+	maxSentenceBytes = 2000
 
 	// serialJump is more than the changes that a bare majority can make and then lose.
 	serialJump = 1 << 24
@@ -245,7 +247,8 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	s.data.Serial = max(s.data.Serial+serialJump, begin.GetMinSerial())
 	s.data.JumpedTo = s.data.Serial
 	s.recoverRoster(begin.GetRoster())
-	s.reissueRoster(func(*api.Roster) {})
+	s.data.SpentHostNumbers = max(s.data.Roster.HostNumberLimit, begin.GetRoster().GetHostNumberLimit())
+	s.reissueRoster(func(r *api.Roster) { r.HostNumberLimit = s.data.SpentHostNumbers })
 	for _, svc := range s.Services() {
 		if r := svc.Running(); r != nil {
 			byWall := fleet.Millis(s.data.Now.WallUnixMs - r.Accepted.WallUnixMs)
@@ -255,6 +258,9 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 				s.rollBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE,
 					"the deadline may have passed while too few controllers were up to keep time")
 			}
+		}
+		for _, b := range svc.Builds {
+			s.setStores(b, b.Stores) // The recovered roster may have shut some out.
 		}
 		svc.Goal = nil
 		s.settle(svc)
@@ -292,7 +298,7 @@ func (s *State) keepReceipt(cmd *api.Command, result Result) {
 }
 
 func (s *State) record(by, format string, args ...any) {
-	entry := &api.AuditRecord{At: s.data.Now, By: by, What: fmt.Sprintf(format, args...)}
+	entry := &api.AuditRecord{At: s.data.Now, By: by, What: fleet.Line(fmt.Sprintf(format, args...), maxSentenceBytes)}
 	s.data.Audit = newest(append(s.data.Audit, entry), keptAuditRecords)
 }
 

@@ -23,6 +23,10 @@ const (
 	// longer than any clock is expected to be wrong.
 	tokenWallGrace = 24 * time.Hour
 
+	// The roster's limit on host numbers rises by an eighth, within these bounds. A step is news for every node, and
+	// what is left of one is skipped after a restore.
+	minNumberStep, maxNumberStep = 64, 4096
+
 	maxLabels = 32
 	// firstAdmin is the operator that a fleet is created with. The log hears of it only when it first gives an order.
 	firstAdmin = "admin"
@@ -83,6 +87,9 @@ func (s *State) enrolAll(enrolments []*api.Enrolment) []Enrolled {
 	for i, e := range enrolments {
 		if results[i].Node, results[i].Err = s.CheckEnrolment(e); results[i].Err == nil {
 			results[i].Node = s.enrol(results[i].Node)
+			if token, _ := s.Token(e.TokenHash); token.Name != "" {
+				token.UsedBy = results[i].Node.PublicKey
+			}
 		}
 	}
 	return results
@@ -112,11 +119,13 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 		return nil, reject(Denied, "this key has been revoked: empty the identity folder and enrol again")
 	case token.Name != "" && token.Name != n.Name:
 		return nil, reject(Denied, "the token is for %s, not for %s", token.Name, n.Name)
+	case token.UsedBy != nil && !bytes.Equal(token.UsedBy, n.PublicKey):
+		return nil, reject(Denied, "the token has been used: make another with `fleetwave token create --name %s`", n.Name)
 	case old != nil && old.Role != n.Role:
 		return nil, reject(Conflict, "the name %s belongs to a %s: choose another", n.Name, RoleName(old.Role))
 	case (old != nil || n.Name == firstAdmin) && token.Name == "" && !bytes.Equal(old.GetPublicKey(), n.PublicKey):
 		return nil, reject(Conflict, "the name %[1]s is taken: to replace its key, use a token from `fleetwave token create --name %[1]s`", n.Name)
-	case len(s.byNumber) > fleet.MaxHostNumber:
+	case s.nextNumber() > fleet.MaxHostNumber:
 		return nil, reject(Conflict, "the fleet has used all %d host numbers", fleet.MaxHostNumber)
 	}
 	return n, nil
@@ -128,17 +137,22 @@ func (s *State) enrol(n *api.Node) *api.Node {
 	case old != nil && bytes.Equal(old.PublicKey, n.PublicKey):
 		return old
 	case old != nil:
-		s.revoke(old.PublicKey)
+		s.revoke(old)
 		n.Number, n.ExcludedBecause = old.Number, old.ExcludedBecause
 		s.record(n.Name, "enrolled again with a new key")
 	case n.Role == api.Role_ROLE_HOST:
-		n.Number = uint32(len(s.byNumber))
+		if n.Number = s.nextNumber(); n.Number > s.data.Roster.HostNumberLimit {
+			s.data.Serial++
+			s.reissueRoster(func(r *api.Roster) { r.HostNumberLimit = n.Number + min(max(n.Number/8, minNumberStep), maxNumberStep) })
+		}
 	default:
 		s.record(n.Name, "enrolled as %s", RoleName(n.Role))
 	}
 	s.putNode(n)
 	return n
 }
+
+func (s *State) nextNumber() uint32 { return max(uint32(len(s.byNumber)), s.data.SpentHostNumbers+1) }
 
 func checkNode(n *api.Node) error {
 	problems := []error{fleet.CheckName("the name", n.Name)}
@@ -215,10 +229,10 @@ func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
 		did, n.ExcludedBecause = "included", ""
 	case api.ChangeNodeRequest_ACTION_RETIRE:
 		did, n.Retired = "retired", true
-		s.revoke(n.PublicKey)
+		s.revoke(n)
 	case api.ChangeNodeRequest_ACTION_REVOKE:
 		did = "revoked the key of"
-		s.revoke(n.PublicKey)
+		s.revoke(n)
 	default:
 		return reject(Invalid, "say what to do with %s: exclude, include, retire or revoke", n.Name)
 	}
@@ -276,9 +290,12 @@ func (s *State) Revoked(key []byte) bool {
 	return slices.ContainsFunc(s.data.Roster.RevokedKeys, func(k []byte) bool { return bytes.Equal(k, key) })
 }
 
-func (s *State) revoke(key []byte) {
-	if !s.Revoked(key) {
-		s.reissueRoster(func(r *api.Roster) { r.RevokedKeys = append(r.RevokedKeys, key) })
+func (s *State) revoke(n *api.Node) {
+	if !s.Revoked(n.PublicKey) {
+		s.reissueRoster(func(r *api.Roster) { r.RevokedKeys = append(r.RevokedKeys, n.PublicKey) })
+	}
+	if n.Role == api.Role_ROLE_STORE {
+		s.forgetStore(n.Name)
 	}
 }
 

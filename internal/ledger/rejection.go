@@ -3,6 +3,8 @@ package ledger
 import (
 	"fmt"
 	"strings"
+
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // A RejectionKind says whose mistake a rejection was. The values are stored in the log.
@@ -28,7 +30,7 @@ type Rejection struct {
 func (r *Rejection) Error() string { return r.Message }
 
 func reject(kind RejectionKind, format string, args ...any) error {
-	return &Rejection{Kind: kind, Message: fmt.Sprintf(format, args...)}
+	return &Rejection{Kind: kind, Message: fleet.Clip(fmt.Sprintf(format, args...), maxSentenceBytes)}
 }
 
 // minPrefix is the shortest abbreviation of an id that is accepted.

@@ -22,7 +22,8 @@ const (
 	keptSpareBuilds = 10
 	// keptQueuedBuilds are those of the newest commits that have not shipped.
 	keptQueuedBuilds = 200
-	// keptUploads are the newest builds that no store has yet. Each is kept for as long as a rollout could wait for it.
+	// keptUploads are the newest builds that no store has yet, or whose builders have not said which commit they are of.
+	// Each is kept for as long as a rollout could wait for it.
 	keptUploads = 100
 
 	// maxQueuedCommits makes builders hold on to further commits, which are safe in git, until some have shipped.
@@ -60,7 +61,7 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 	uploads := 0
 	for i, b := range slices.Backward(svc.Builds) {
 		young := fleet.Millis(s.data.Now.FleetMs-b.Registered.FleetMs) < fleet.MaxDeadline
-		if len(b.Stores) == 0 && young && uploads < keptUploads {
+		if young && uploads < keptUploads && !needed[b.Id] && (len(b.Stores) == 0 || s.awaitsCommit(svc, b)) {
 			needed[b.Id] = true
 			uploads++
 		}
@@ -69,4 +70,17 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 		}
 	}
 	return needed
+}
+
+// awaitsCommit reports whether a build's builder has yet to finish. The stores can report the build before it does.
+func (s *State) awaitsCommit(svc *Service, b *api.Build) bool {
+	if s.Node(b.RegisteredBy).GetRole() != api.Role_ROLE_BUILDER {
+		return false
+	}
+	for _, c := range slices.Backward(svc.Commits) {
+		if c.Build == b.Id {
+			return false
+		}
+	}
+	return true
 }

@@ -325,6 +325,7 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 		}
 		svc.Good, svc.Next = svc.Good[1:], nil
 		svc.bar(r.Release, api.Cause_CAUSE_OPERATOR, reason)
+		svc.markWithdrawn(r.Release)
 		svc.notify(r, "rollout.withdrawn")
 	}
 	svc.stopTrain(r, reason)

@@ -228,7 +228,7 @@ func (svc *Service) takenByRollBack() []*api.Release {
 	return []*api.Release{svc.Goal.Candidate}
 }
 
-// Named returns the releases that a goal assigns to some host, as its goal or as its fallback.
+// Named returns the releases that a goal names.
 func Named(goal *api.Goal) []*api.Release {
 	named := []*api.Release{goal.GetCandidate(), goal.GetStable(), goal.GetFallback()}
 	return slices.DeleteFunc(named, func(r *api.Release) bool { return r == nil })

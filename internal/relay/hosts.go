@@ -27,6 +27,11 @@ const (
 func (r *relay) serveHost(ctx context.Context, conn *wire.Conn) {
 	defer conn.Close()
 
+	var refused error
+	if r.update(func(time.Duration) { refused = r.core.Admit(conn.Peer()) }); refused != nil {
+		r.log.Warn("turning a host away", "host", conn.Peer().Name, "reason", refused)
+		return
+	}
 	var h *tally.Host
 	r.update(func(time.Duration) {
 		var replaced *tally.Host

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -19,8 +20,8 @@ const (
 	// absenceWindow is how long a host must be silent, at least, before the swarm is laid out without it.
 	absenceWindow = 5 * time.Second
 
-	maxFactsPerTally = 1024
-	maxFlowsPerTally = 1024
+	// maxTallyEntries bounds each of a tally's facts, flows and troubles.
+	maxTallyEntries = 1024
 )
 
 // A census merges what the relays say about the hosts. Relays are not trusted: a lie here can delay a rollout or end
@@ -106,10 +107,13 @@ func (l *Leader) Summary(relay string, s *api.Summary) error {
 
 // parseTally keeps the sets that have not changed, which in a large fleet is most of the work.
 func parseTally(t *api.Tally, old *tally) (*tally, error) {
-	if len(t.Facts) > maxFactsPerTally || len(t.Flows) > maxFlowsPerTally {
+	if max(len(t.Facts), len(t.Flows), len(t.Troubles)) > maxTallyEntries {
 		return nil, errors.New("it has too many entries")
 	}
-	parsed := &tally{facts: map[fact]*claimed{}, troubles: t.Troubles, flows: t.Flows}
+	parsed := &tally{facts: map[fact]*claimed{}, troubles: map[uint32]string{}, flows: t.Flows}
+	for host, trouble := range t.Troubles {
+		parsed.troubles[host] = strings.Clone(fleet.Line(trouble, fleet.MaxTroubleBytes))
+	}
 	for _, set := range t.Facts {
 		f := fact{set.Fact.GetKind(), set.Fact.GetSubject()}
 		if same := old.facts[f]; same != nil && bytes.Equal(same.encoded, set.Hosts) {
@@ -187,7 +191,7 @@ func (v *relayView) says(service string, f fact) *roaring.Bitmap {
 func (c *census) trouble(service string, host uint32) string {
 	for _, view := range c.relays {
 		if t := view.tallies[service]; t != nil && t.troubles[host] != "" {
-			return t.troubles[host][:min(len(t.troubles[host]), fleet.MaxTroubleBytes)]
+			return t.troubles[host]
 		}
 	}
 	return ""

@@ -65,7 +65,7 @@ func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 			continue
 		}
 		lane := l.lane(want.Service)
-		if lane.shown == svc.Goal && names(svc.Goal, want.Release) && !slices.Contains(lane.held, want.Release) &&
+		if lane.shown == svc.Goal && assigns(svc.Goal, want.Release) && !slices.Contains(lane.held, want.Release) &&
 			!fleet.Allows(grant, svc.Goal, want.Release) {
 			lane.granted[want.Release] = l.time()
 			grant.Allowed = append(grant.Allowed, &api.Activation{Service: want.Service, Release: want.Release, Epoch: svc.Goal.Epoch})
@@ -76,6 +76,12 @@ func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 
 func names(goal *api.Goal, release string) bool {
 	return slices.ContainsFunc(ledger.Named(goal), func(r *api.Release) bool { return r.Id == release })
+}
+
+// assigns reports whether some host may activate the release. In the last wave the fallback is nobody's, and a permit
+// for it would only let whoever asks hold up the success.
+func assigns(goal *api.Goal, release string) bool {
+	return names(goal, release) && (!goal.LastWave || release == goal.Candidate.Id || release == goal.Stable.GetId())
 }
 
 // A decision is a command, or else the reason why there is none yet.

@@ -13,6 +13,7 @@
 package rollout
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -152,7 +153,7 @@ func (l *Leader) stepService(out *Effects, svc *ledger.Service, lane *lane) {
 
 	var p *Proposal
 	switch {
-	case next.command.GetFail().GetCause() == api.Cause_CAUSE_DEADLINE:
+	case next.command.GetFail() != nil && l.time() >= ledger.GiveUpAt(svc.Running()):
 		p = &Proposal{Command: next.command}
 	case len(lane.orders) > 0:
 		p = lane.orders[0]
@@ -212,8 +213,13 @@ func (l *Leader) Order(at *api.Stamp, cmd *api.Command) (p *Proposal, now bool, 
 	}
 	cmd.At, cmd.Decided = at, at
 	p = &Proposal{Command: cmd}
-	if _, err := l.state.Service(cmd.Service); err != nil || !mayRevoke(cmd) {
+	svc, err := l.state.Service(cmd.Service)
+	if err != nil || !mayRevoke(cmd) {
 		return p, true, nil
+	}
+	// If the rollout were to end while the order waits, the order would otherwise take back the success before it.
+	if rollback := cmd.GetRollback(); rollback != nil {
+		rollback.Rollout = cmp.Or(rollback.Rollout, svc.Running().GetId())
 	}
 	lane := l.lane(cmd.Service)
 	if len(lane.orders) >= maxQueuedOrders {

@@ -41,6 +41,7 @@ type rig struct {
 type host struct {
 	*api.Node
 	dead, slow bool
+	mute       bool // to challenges
 	serving    *api.Release
 	since      time.Duration
 	started    map[string]bool
@@ -185,6 +186,9 @@ func (r *rig) report() {
 func (r *rig) answer(c *api.Challenge) {
 	batch := &api.ProofBatch{Nonce: c.Nonce}
 	for _, h := range r.hosts {
+		if h.mute {
+			continue
+		}
 		prover := h
 		if h.dead || h.serving.GetId() != c.Release {
 			prover = r.hosts[0]

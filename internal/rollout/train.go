@@ -51,11 +51,16 @@ func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
 // Then two things are wanted. The commits before the fault should ship and the culprit be named, which halving the
 // suspects does. And the fix should go out as soon as it merges, though nothing marks it out from any other new commit.
 // The two take turns, halving first, because once a later commit has shipped the suspects can never be told apart.
+//
+// There is no halving after an operator's rollback. Health checks may not see that fault, and would let it through.
 func choose(svc *ledger.Service, waiting []*api.Commit) *api.Pick {
 	firstBad, lastBad := badRange(svc, waiting)
 	unready := func(c *api.Commit) bool { return !svc.Shippable(c) }
 	suspects := slices.DeleteFunc(slices.Clone(waiting[:max(firstBad, 0)]), unready)
 	later := slices.DeleteFunc(slices.Clone(waiting[lastBad+1:]), unready)
+	if slices.ContainsFunc(waiting, func(c *api.Commit) bool { return svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_OPERATOR }) {
+		suspects = nil
+	}
 
 	justHalved := firstBad >= 0 && svc.Latest().GetToSeq() != 0 && svc.Latest().ToSeq < waiting[lastBad].Seq
 	switch {

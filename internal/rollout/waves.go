@@ -27,7 +27,7 @@ type progress struct {
 	started, faltered, gaveUp *roaring.Bitmap
 	silentSince               time.Duration
 
-	// failure, once set, stands.
+	// failure is how the rollout is to end, once the permits have run out.
 	failure *api.Command
 
 	staged       bool
@@ -93,6 +93,10 @@ func (l *Leader) advance(svc *ledger.Service, r *api.Rollout, lane *lane) decisi
 		lane.noteStaging(l.time() - fleet.Millis(r.Accepted.FleetMs))
 	}
 
+	// A verdict stands. A lost build may turn up, and the ledger would then refuse to end the rollout for that.
+	if v.failure.GetFail().GetCause() == api.Cause_CAUSE_OVERTAKEN && !svc.Stranded(r) {
+		v.failure = nil
+	}
 	if l.time() >= ledger.GiveUpAt(r) && (v.failure == nil || !l.mayDecide()) {
 		return l.fail(v, api.Cause_CAUSE_DEADLINE, fmt.Sprintf("out of time after %v, while waiting for %s",
 			fleet.TimeAllowed(r.Policy), cmp.Or(lane.waiting.what, "a majority of controllers")))

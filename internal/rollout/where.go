@@ -44,10 +44,8 @@ func (l *Leader) hostsRunning(svc *ledger.Service, c *api.Commit) *roaring.Bitma
 
 func (l *Leader) stageOf(svc *ledger.Service, c *api.Commit, carrier *api.Rollout) (stage, explanation string) {
 	waiting := l.lane(svc.Name()).waiting.what
-	culprit, claim := culpritBefore(svc, c), l.claimOn(svc, c)
+	culprit, claim, undone := culpritBefore(svc, c), l.claimOn(svc, c), svc.Latest()
 	switch {
-	case carrier.GetWithdrawal() != nil && svc.CommitByID(svc.Stable().GetCommit()).GetSeq() < c.Seq:
-		return "held", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit", carrier.Id, carrier.Withdrawal.OrderedBy)
 	case c.ShippedIn != "":
 		return "live", "it shipped in rollout " + c.ShippedIn
 	case c.Dropped:
@@ -55,6 +53,8 @@ func (l *Leader) stageOf(svc *ledger.Service, c *api.Commit, carrier *api.Rollou
 	case carrier != nil:
 		return "rolling_out", fmt.Sprintf("rollout %s has opened %d of %d waves, and is waiting for %s",
 			carrier.Id, len(carrier.Waves), len(carrier.Policy.WavesPercent), cmp.Or(waiting, "its next step"))
+	case undone.GetWithdrawal() != nil && undone.ToSeq >= c.Seq:
+		return "held", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit", undone.Id, undone.Withdrawal.OrderedBy)
 	case culprit == c:
 		return "failed", "it is the culprit, and ships with its fix: " + c.CulpritBecause + suffix(c.BuildFailure)
 	case culprit != nil && !l.fixedBetween(svc, culprit, c):

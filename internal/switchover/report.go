@@ -2,7 +2,6 @@ package switchover
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -36,8 +35,7 @@ func (m *Machine) Report() *api.ServiceReport {
 		say(r.Faltered, api.Fact_KIND_FALTERED, r.Rollout)
 		say(r.GaveUp, api.Fact_KIND_GAVE_UP, r.Rollout)
 	}
-	trouble := m.trouble()
-	report.Trouble = strings.ToValidUTF8(trouble[:min(len(trouble), fleet.MaxTroubleBytes)], "")
+	report.Trouble = fleet.Clip(m.trouble(), fleet.MaxTroubleBytes)
 	return report
 }
 

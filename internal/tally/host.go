@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -65,6 +66,17 @@ func (r *Relay) enlist(h *Host, s *service) {
 	}
 }
 
+// Admit turns away a host whose number the directory gives to another, as it may after a restore. The two would push
+// each other out, and each be counted as the other.
+func (r *Relay) Admit(node *api.Node) error {
+	if int(node.Number) < len(r.fleet.hosts) {
+		if owner := r.fleet.hosts[node.Number]; owner != nil && owner.Name != node.Name {
+			return fmt.Errorf("its number belongs to %s: empty its identity folder and enrol it again", owner.Name)
+		}
+	}
+	return nil
+}
+
 // Join adds a connection from the host that the certificate names. If that host had one already, it has left, and is
 // returned for the driver to close.
 func (r *Relay) Join(node *api.Node) (h, replaced *Host) {
@@ -97,6 +109,9 @@ func (r *Relay) Leave(h *Host) {
 func (r *Relay) FromHost(now time.Duration, h *Host, m *api.HostToRelay) error {
 	if h.gone {
 		return nil
+	}
+	if err := r.Admit(h.node); err != nil {
+		return err
 	}
 	if report := m.Report; report != nil {
 		if err := tidy(report); err != nil {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -53,10 +52,7 @@ func tidy(report *api.Report) error {
 				return fmt.Errorf("its report on %.128q has an impossible flow", s.Service)
 			}
 		}
-		if len(s.Trouble) > fleet.MaxTroubleBytes {
-			// Half a character would make the whole summary unsendable.
-			s.Trouble = strings.ToValidUTF8(s.Trouble[:fleet.MaxTroubleBytes], "")
-		}
+		s.Trouble = fleet.Clip(s.Trouble, fleet.MaxTroubleBytes)
 	}
 	return nil
 }

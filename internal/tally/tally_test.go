@@ -452,3 +452,18 @@ func BenchmarkPlan(b *testing.B) {
 		r.Place(r.planner.Plan(r.Survey()))
 	}
 }
+
+func TestTwoHostsCannotShareANumber(t *testing.T) {
+	b := newBench(t)
+	l := b.lead(1, goal("web", 1))
+	forgotten := node(7, "eu")
+	forgotten.Name = "from-before-the-restore"
+	early, _ := b.Join(forgotten)
+	b.report(early)
+
+	b.must(b.FromLeader(b.now, l, &api.FromLeader{Term: 1, Directory: []*api.Node{node(7, "eu")}}))
+	b.must(b.Admit(node(7, "eu")))
+	if b.Admit(forgotten) == nil || b.FromHost(b.now, early, &api.HostToRelay{Report: &api.Report{Number: 9}}) == nil {
+		t.Error("a host was heard under another's number")
+	}
+}
