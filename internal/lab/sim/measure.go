@@ -59,6 +59,17 @@ func (st *step) finished() (times []time.Duration) {
 	return times
 }
 
+// sayRegions shows where a slow push was slow.
+func (st *step) sayRegions() {
+	for _, r := range st.w.Fleet.Regions {
+		if gains := *st.build.gains[r.Name]; len(gains) > 0 {
+			by := func(percent int) time.Duration { return (gains[(len(gains)-1)*percent/100] - st.began).Round(10 * ms) }
+			st.w.log.Info("staged", "step", st.number, "region", r.Name, "first", by(0), "half", by(50), "p99", by(99),
+				"wan_copies", *result.Of(float64(st.traffic.IntoRegion[r.Name]) / float64(st.build.size)))
+		}
+	}
+}
+
 func (st *step) transfer(sizeBytes int64) *result.Transfer {
 	t := &result.Transfer{SizeBytes: sizeBytes}
 	t.SetTraffic(st.traffic, &st.w.Fleet, st.w.HostsOf(st.service.Name))
@@ -69,6 +80,7 @@ func (st *step) measureShip(record *result.Record, out *result.Step) {
 	out.Floor = result.Of(float64(st.w.ShipFloor(st.service.Name, st.build.size)))
 	out.Transfer = st.transfer(st.build.size)
 	finished := st.finished()
+	st.sayRegions()
 	out.SetFinished(finished, max(len(st.w.HostsOf(st.service.Name)), len(finished)))
 	if st.allStaged > 0 {
 		out.AllStaged = result.Seconds(st.allStaged)
