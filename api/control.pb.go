@@ -2445,6 +2445,50 @@ func (x *ChangeControllerRequest) GetController() *Node {
 	return nil
 }
 
+type KeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeysRequest) Reset() {
+	*x = KeysRequest{}
+	mi := &file_control_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeysRequest) ProtoMessage() {}
+
+func (x *KeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
+func (*KeysRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *KeysRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2453,7 +2497,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2509,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2522,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 type BackupPart struct {
@@ -2492,7 +2536,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2548,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2561,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -2544,7 +2588,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2600,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2613,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -2590,7 +2634,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2646,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2659,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -2650,7 +2694,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2706,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2719,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -2705,7 +2749,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2761,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2774,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -2780,7 +2824,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2836,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2849,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -2928,7 +2972,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +2984,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +2997,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -3017,7 +3061,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3073,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3086,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -3083,7 +3127,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3139,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3152,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -3143,7 +3187,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3199,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3212,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Flow) GetBuild() string {
@@ -3233,7 +3277,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3289,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3302,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -3292,7 +3336,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3348,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3361,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -3340,7 +3384,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3352,7 +3396,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3365,7 +3409,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -3397,7 +3441,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3453,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3466,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 type ObserveCommitsRequest struct {
@@ -3440,7 +3484,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +3496,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +3509,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -3511,7 +3555,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3567,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3580,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 type ClaimCommitResponse struct {
@@ -3550,7 +3594,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3606,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3619,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -3602,7 +3646,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3658,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3671,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -3654,7 +3698,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3666,7 +3710,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3679,7 +3723,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -3703,7 +3747,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3759,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +3772,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -3951,7 +3995,9 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"ACTION_ADD\x10\x01\x12\x12\n" +
 	"\x0eACTION_PROMOTE\x10\x02\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x03\"\x0f\n" +
+	"\rACTION_REMOVE\x10\x03\"\x1f\n" +
+	"\vKeysRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\x0f\n" +
 	"\rBackupRequest\"8\n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
@@ -4048,7 +4094,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x17\n" +
-	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs2\xed\x0e\n" +
+	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs2\xe7\x0f\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -4074,7 +4120,11 @@ const file_control_proto_rawDesc = "" +
 	"\tSetLimits\x12\x1e.fleetwave.v1.SetLimitsRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12M\n" +
 	"\x10ChangeController\x12%.fleetwave.v1.ChangeControllerRequest\x1a\x12.fleetwave.v1.Done\x12A\n" +
-	"\x06Backup\x12\x1b.fleetwave.v1.BackupRequest\x1a\x18.fleetwave.v1.BackupPart0\x01\x12I\n" +
+	"\x06Backup\x12\x1b.fleetwave.v1.BackupRequest\x1a\x18.fleetwave.v1.BackupPart0\x01\x12;\n" +
+	"\n" +
+	"RotateKeys\x12\x19.fleetwave.v1.KeysRequest\x1a\x12.fleetwave.v1.Done\x12;\n" +
+	"\n" +
+	"RetireKeys\x12\x19.fleetwave.v1.KeysRequest\x1a\x12.fleetwave.v1.Done\x12I\n" +
 	"\bDescribe\x12\x1d.fleetwave.v1.DescribeRequest\x1a\x1e.fleetwave.v1.DescribeResponse\x12=\n" +
 	"\bOverrule\x12\x1d.fleetwave.v1.OverruleRequest\x1a\x12.fleetwave.v1.Done\x12D\n" +
 	"\aRestore\x12\x18.fleetwave.v1.BackupPart\x1a\x1d.fleetwave.v1.RestoreResponse(\x01\x129\n" +
@@ -4106,7 +4156,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -4148,77 +4198,78 @@ var file_control_proto_goTypes = []any{
 	(*DescribeResponse)(nil),            // 37: fleetwave.v1.DescribeResponse
 	(*OverruleRequest)(nil),             // 38: fleetwave.v1.OverruleRequest
 	(*ChangeControllerRequest)(nil),     // 39: fleetwave.v1.ChangeControllerRequest
-	(*BackupRequest)(nil),               // 40: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 41: fleetwave.v1.BackupPart
-	(*RestoreResponse)(nil),             // 42: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 43: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 44: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 45: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 46: fleetwave.v1.ServiceStatus
-	(*Counts)(nil),                      // 47: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 48: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 49: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 50: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 51: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 52: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 53: fleetwave.v1.Credentials
-	(*GetRosterRequest)(nil),            // 54: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 55: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 56: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 57: fleetwave.v1.ClaimCommitResponse
-	(*ExtendClaimRequest)(nil),          // 58: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 59: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 60: fleetwave.v1.FinishCommitRequest
-	(*Service)(nil),                     // 61: fleetwave.v1.Service
-	(*Goal)(nil),                        // 62: fleetwave.v1.Goal
-	(*Signed)(nil),                      // 63: fleetwave.v1.Signed
-	(*Node)(nil),                        // 64: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 65: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 66: fleetwave.v1.Commit
-	(*Selector)(nil),                    // 67: fleetwave.v1.Selector
-	(Role)(0),                           // 68: fleetwave.v1.Role
-	(*Limits)(nil),                      // 69: fleetwave.v1.Limits
-	(*Stamp)(nil),                       // 70: fleetwave.v1.Stamp
-	(*Build)(nil),                       // 71: fleetwave.v1.Build
+	(*KeysRequest)(nil),                 // 40: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 41: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 42: fleetwave.v1.BackupPart
+	(*RestoreResponse)(nil),             // 43: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 44: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 45: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 46: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 47: fleetwave.v1.ServiceStatus
+	(*Counts)(nil),                      // 48: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 49: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 50: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 51: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 52: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 53: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 54: fleetwave.v1.Credentials
+	(*GetRosterRequest)(nil),            // 55: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 56: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 57: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 58: fleetwave.v1.ClaimCommitResponse
+	(*ExtendClaimRequest)(nil),          // 59: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 60: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 61: fleetwave.v1.FinishCommitRequest
+	(*Service)(nil),                     // 62: fleetwave.v1.Service
+	(*Goal)(nil),                        // 63: fleetwave.v1.Goal
+	(*Signed)(nil),                      // 64: fleetwave.v1.Signed
+	(*Node)(nil),                        // 65: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 66: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 67: fleetwave.v1.Commit
+	(*Selector)(nil),                    // 68: fleetwave.v1.Selector
+	(Role)(0),                           // 69: fleetwave.v1.Role
+	(*Limits)(nil),                      // 70: fleetwave.v1.Limits
+	(*Stamp)(nil),                       // 71: fleetwave.v1.Stamp
+	(*Build)(nil),                       // 72: fleetwave.v1.Build
 }
 var file_control_proto_depIdxs = []int32{
-	61, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	61, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	62, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
+	62, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	62, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	63, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
 	8,  // 3: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	63, // 4: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
-	64, // 5: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	65, // 6: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	64, // 4: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
+	65, // 5: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	66, // 6: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,  // 7: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	66, // 8: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	66, // 9: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	67, // 10: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	67, // 8: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	67, // 9: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	68, // 10: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	27, // 11: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	64, // 12: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	65, // 12: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	28, // 13: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,  // 14: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	68, // 15: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	69, // 16: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	69, // 15: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	70, // 16: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	35, // 17: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	70, // 18: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	64, // 19: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	71, // 18: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	65, // 19: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
 	2,  // 20: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	64, // 21: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	46, // 22: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	70, // 23: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	65, // 24: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	47, // 25: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	48, // 26: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	50, // 27: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	47, // 28: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	50, // 29: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	49, // 30: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	47, // 31: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	64, // 32: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	63, // 33: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
-	66, // 34: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	61, // 35: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	66, // 36: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	65, // 21: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	47, // 22: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	71, // 23: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	66, // 24: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	48, // 25: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	49, // 26: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	51, // 27: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	48, // 28: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	51, // 29: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	50, // 30: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	48, // 31: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	65, // 32: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	64, // 33: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
+	67, // 34: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	62, // 35: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	67, // 36: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	4,  // 37: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
 	6,  // 38: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
 	7,  // 39: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
@@ -4240,57 +4291,61 @@ var file_control_proto_depIdxs = []int32{
 	32, // 55: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
 	33, // 56: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
 	39, // 57: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	40, // 58: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	36, // 59: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	38, // 60: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	41, // 61: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	43, // 62: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	44, // 63: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	44, // 64: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	51, // 65: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	52, // 66: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	54, // 67: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	55, // 68: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	56, // 69: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	58, // 70: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	60, // 71: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	5,  // 72: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,  // 73: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	8,  // 74: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	10, // 75: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,  // 76: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,  // 77: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	12, // 78: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	71, // 79: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	65, // 80: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	65, // 81: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	18, // 82: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	65, // 83: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	65, // 84: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	22, // 85: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	24, // 86: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	26, // 87: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	64, // 88: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	31, // 89: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,  // 90: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	34, // 91: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,  // 92: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	41, // 93: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	37, // 94: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,  // 95: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	42, // 96: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,  // 97: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	45, // 98: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	45, // 99: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	53, // 100: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	53, // 101: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	63, // 102: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	3,  // 103: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	57, // 104: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	59, // 105: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,  // 106: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	72, // [72:107] is the sub-list for method output_type
-	37, // [37:72] is the sub-list for method input_type
+	41, // 58: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	40, // 59: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	40, // 60: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	36, // 61: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	38, // 62: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	42, // 63: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	44, // 64: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	45, // 65: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	45, // 66: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	52, // 67: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	53, // 68: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	55, // 69: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	56, // 70: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	57, // 71: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	59, // 72: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	61, // 73: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	5,  // 74: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,  // 75: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	8,  // 76: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	10, // 77: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,  // 78: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,  // 79: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	12, // 80: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	72, // 81: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	66, // 82: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	66, // 83: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	18, // 84: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	66, // 85: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	66, // 86: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	22, // 87: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	24, // 88: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	26, // 89: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	65, // 90: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	31, // 91: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,  // 92: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	34, // 93: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,  // 94: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	42, // 95: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,  // 96: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,  // 97: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	37, // 98: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,  // 99: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	43, // 100: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,  // 101: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	46, // 102: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	46, // 103: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	54, // 104: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	54, // 105: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	64, // 106: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	3,  // 107: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	58, // 108: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	60, // 109: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,  // 110: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	74, // [74:111] is the sub-list for method output_type
+	37, // [37:74] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -4308,7 +4363,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

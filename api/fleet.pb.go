@@ -256,14 +256,16 @@ func (x Run_Front) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Front.Descriptor instead.
 func (Run_Front) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{8, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
 type Signed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Body          []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Body      []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The fleet's roots, newest first, once it has several. Goals and grants go without: a roster has come before them.
+	Roots         [][]byte `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *Signed) GetBody() []byte {
 func (x *Signed) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *Signed) GetRoots() [][]byte {
+	if x != nil {
+		return x.Roots
 	}
 	return nil
 }
@@ -383,8 +392,10 @@ type Node struct {
 	// Set while an operator keeps the host out of the count.
 	ExcludedBecause string `protobuf:"bytes,10,opt,name=excluded_because,json=excludedBecause,proto3" json:"excluded_because,omitempty"`
 	Retired         bool   `protobuf:"varint,11,opt,name=retired,proto3" json:"retired,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In what a certificate says: the generation of the fleet's keys that issued it.
+	Generation    uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -494,6 +505,13 @@ func (x *Node) GetRetired() bool {
 	return false
 }
 
+func (x *Node) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // What every node needs to know about the rest. It travels signed, and a node keeps the highest version.
 type Roster struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -504,8 +522,10 @@ type Roster struct {
 	Limits      *Limits  `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
 	// No host has a higher number. It rises in steps, and tells a restored log which numbers may be in certificates.
 	HostNumberLimit uint32 `protobuf:"varint,5,opt,name=host_number_limit,json=hostNumberLimit,proto3" json:"host_number_limit,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent until the first rotation.
+	Keys          *Keys `protobuf:"bytes,20,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -573,6 +593,144 @@ func (x *Roster) GetHostNumberLimit() uint32 {
 	return 0
 }
 
+func (x *Roster) GetKeys() *Keys {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// Where the rotation of the fleet's keys stands. The keys that it was created with are generation 0.
+type Keys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The generation that signs, and its root in DER.
+	Generation    uint32      `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Root          []byte      `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	OldestTrusted uint32      `protobuf:"varint,3,opt,name=oldest_trusted,json=oldestTrusted,proto3" json:"oldest_trusted,omitempty"`
+	Rotated       *Stamp      `protobuf:"bytes,4,opt,name=rotated,proto3" json:"rotated,omitempty"`
+	Envelopes     []*Envelope `protobuf:"bytes,5,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keys) Reset() {
+	*x = Keys{}
+	mi := &file_fleet_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keys) ProtoMessage() {}
+
+func (x *Keys) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keys.ProtoReflect.Descriptor instead.
+func (*Keys) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Keys) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Keys) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Keys) GetOldestTrusted() uint32 {
+	if x != nil {
+		return x.OldestTrusted
+	}
+	return 0
+}
+
+func (x *Keys) GetRotated() *Stamp {
+	if x != nil {
+		return x.Rotated
+	}
+	return nil
+}
+
+func (x *Keys) GetEnvelopes() []*Envelope {
+	if x != nil {
+		return x.Envelopes
+	}
+	return nil
+}
+
+// The fleet's private keys, encrypted to one controller's own key.
+type Envelope struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Sealed        []byte                 `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Envelope) Reset() {
+	*x = Envelope{}
+	mi := &file_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Envelope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Envelope) ProtoMessage() {}
+
+func (x *Envelope) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
+func (*Envelope) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Envelope) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *Envelope) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
 // The operator's caps on the swarm's traffic. Zero means no cap.
 type Limits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -585,7 +743,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_fleet_proto_msgTypes[4]
+	mi := &file_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +755,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[4]
+	mi := &file_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +768,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{4}
+	return file_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Limits) GetHostMbit() float64 {
@@ -645,7 +803,7 @@ type WanLimit struct {
 
 func (x *WanLimit) Reset() {
 	*x = WanLimit{}
-	mi := &file_fleet_proto_msgTypes[5]
+	mi := &file_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +815,7 @@ func (x *WanLimit) String() string {
 func (*WanLimit) ProtoMessage() {}
 
 func (x *WanLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[5]
+	mi := &file_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +828,7 @@ func (x *WanLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WanLimit.ProtoReflect.Descriptor instead.
 func (*WanLimit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{5}
+	return file_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WanLimit) GetRegionA() string {
@@ -711,7 +869,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +881,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +894,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{6}
+	return file_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Service) GetName() string {
@@ -797,7 +955,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_fleet_proto_msgTypes[7]
+	mi := &file_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +967,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[7]
+	mi := &file_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +980,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{7}
+	return file_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Source) GetRepository() string {
@@ -887,7 +1045,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_fleet_proto_msgTypes[8]
+	mi := &file_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1057,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[8]
+	mi := &file_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1070,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{8}
+	return file_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Run) GetCommand() []string {
@@ -987,7 +1145,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_fleet_proto_msgTypes[9]
+	mi := &file_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1157,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[9]
+	mi := &file_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1170,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{9}
+	return file_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Health) GetHttpPath() string {
@@ -1067,7 +1225,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_fleet_proto_msgTypes[10]
+	mi := &file_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1237,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[10]
+	mi := &file_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1250,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{10}
+	return file_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Selector) GetLabels() map[string]*Values {
@@ -1111,7 +1269,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1281,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1294,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{11}
+	return file_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Values) GetAnyOf() []string {
@@ -1161,7 +1319,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1331,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1344,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{12}
+	return file_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Policy) GetWavesPercent() []float64 {
@@ -1246,7 +1404,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1416,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1429,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{13}
+	return file_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Comparison) GetName() string {
@@ -1353,7 +1511,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1523,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1536,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14}
+	return file_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Build) GetId() string {
@@ -1447,7 +1605,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1617,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1630,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15}
+	return file_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Release) GetId() string {
@@ -1530,7 +1688,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1700,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1713,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16}
+	return file_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Stage) GetBuild() string {
@@ -1605,7 +1763,7 @@ type Goal struct {
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1775,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1788,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Goal) GetService() string {
@@ -1741,7 +1899,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1911,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1924,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rollout) GetId() string {
@@ -1905,7 +2063,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2075,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2088,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -1985,7 +2143,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2155,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2168,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -2074,7 +2232,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2244,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2257,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Notification) GetType() string {
@@ -2126,7 +2284,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2296,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2309,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MissingHost) GetName() string {
@@ -2180,7 +2338,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2350,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2363,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -2266,7 +2424,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2436,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2449,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Commit) GetId() string {
@@ -2403,14 +2561,15 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\ffleetwave.v1\":\n" +
+	"\vfleet.proto\x12\ffleetwave.v1\"P\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"D\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
+	"\x05roots\x18\x03 \x03(\fR\x05roots\"D\n" +
 	"\x05Stamp\x12\x19\n" +
 	"\bfleet_ms\x18\x01 \x01(\x03R\afleetMs\x12 \n" +
 	"\fwall_unix_ms\x18\x02 \x01(\x03R\n" +
-	"wallUnixMs\"\x91\x03\n" +
+	"wallUnixMs\"\xb1\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x16\n" +
@@ -2424,16 +2583,32 @@ const file_fleet_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12)\n" +
 	"\x10excluded_because\x18\n" +
 	" \x01(\tR\x0fexcludedBecause\x12\x18\n" +
-	"\aretired\x18\v \x01(\bR\aretired\x1a9\n" +
+	"\aretired\x18\v \x01(\bR\aretired\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x14 \x01(\rR\n" +
+	"generation\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcd\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf5\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
 	"\aservers\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\aservers\x12!\n" +
 	"\frevoked_keys\x18\x03 \x03(\fR\vrevokedKeys\x12,\n" +
 	"\x06limits\x18\x04 \x01(\v2\x14.fleetwave.v1.LimitsR\x06limits\x12*\n" +
-	"\x11host_number_limit\x18\x05 \x01(\rR\x0fhostNumberLimit\"}\n" +
+	"\x11host_number_limit\x18\x05 \x01(\rR\x0fhostNumberLimit\x12&\n" +
+	"\x04keys\x18\x14 \x01(\v2\x12.fleetwave.v1.KeysR\x04keys\"\xc6\x01\n" +
+	"\x04Keys\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\x12%\n" +
+	"\x0eoldest_trusted\x18\x03 \x01(\rR\roldestTrusted\x12-\n" +
+	"\arotated\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\arotated\x124\n" +
+	"\tenvelopes\x18\x05 \x03(\v2\x16.fleetwave.v1.EnvelopeR\tenvelopes\"A\n" +
+	"\bEnvelope\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x16\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"}\n" +
 	"\x06Limits\x12\x1b\n" +
 	"\thost_mbit\x18\x01 \x01(\x01R\bhostMbit\x12\x19\n" +
 	"\bwan_mbit\x18\x02 \x01(\x01R\awanMbit\x12;\n" +
@@ -2664,7 +2839,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),            // 0: fleetwave.v1.Role
 	(Outcome)(0),         // 1: fleetwave.v1.Outcome
@@ -2674,80 +2849,85 @@ var file_fleet_proto_goTypes = []any{
 	(*Stamp)(nil),        // 5: fleetwave.v1.Stamp
 	(*Node)(nil),         // 6: fleetwave.v1.Node
 	(*Roster)(nil),       // 7: fleetwave.v1.Roster
-	(*Limits)(nil),       // 8: fleetwave.v1.Limits
-	(*WanLimit)(nil),     // 9: fleetwave.v1.WanLimit
-	(*Service)(nil),      // 10: fleetwave.v1.Service
-	(*Source)(nil),       // 11: fleetwave.v1.Source
-	(*Run)(nil),          // 12: fleetwave.v1.Run
-	(*Health)(nil),       // 13: fleetwave.v1.Health
-	(*Selector)(nil),     // 14: fleetwave.v1.Selector
-	(*Values)(nil),       // 15: fleetwave.v1.Values
-	(*Policy)(nil),       // 16: fleetwave.v1.Policy
-	(*Comparison)(nil),   // 17: fleetwave.v1.Comparison
-	(*Build)(nil),        // 18: fleetwave.v1.Build
-	(*Release)(nil),      // 19: fleetwave.v1.Release
-	(*Stage)(nil),        // 20: fleetwave.v1.Stage
-	(*Goal)(nil),         // 21: fleetwave.v1.Goal
-	(*Rollout)(nil),      // 22: fleetwave.v1.Rollout
-	(*Wave)(nil),         // 23: fleetwave.v1.Wave
-	(*Ending)(nil),       // 24: fleetwave.v1.Ending
-	(*Notification)(nil), // 25: fleetwave.v1.Notification
-	(*MissingHost)(nil),  // 26: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),   // 27: fleetwave.v1.Withdrawal
-	(*Commit)(nil),       // 28: fleetwave.v1.Commit
-	nil,                  // 29: fleetwave.v1.Node.LabelsEntry
-	nil,                  // 30: fleetwave.v1.Run.EnvEntry
-	nil,                  // 31: fleetwave.v1.Selector.LabelsEntry
+	(*Keys)(nil),         // 8: fleetwave.v1.Keys
+	(*Envelope)(nil),     // 9: fleetwave.v1.Envelope
+	(*Limits)(nil),       // 10: fleetwave.v1.Limits
+	(*WanLimit)(nil),     // 11: fleetwave.v1.WanLimit
+	(*Service)(nil),      // 12: fleetwave.v1.Service
+	(*Source)(nil),       // 13: fleetwave.v1.Source
+	(*Run)(nil),          // 14: fleetwave.v1.Run
+	(*Health)(nil),       // 15: fleetwave.v1.Health
+	(*Selector)(nil),     // 16: fleetwave.v1.Selector
+	(*Values)(nil),       // 17: fleetwave.v1.Values
+	(*Policy)(nil),       // 18: fleetwave.v1.Policy
+	(*Comparison)(nil),   // 19: fleetwave.v1.Comparison
+	(*Build)(nil),        // 20: fleetwave.v1.Build
+	(*Release)(nil),      // 21: fleetwave.v1.Release
+	(*Stage)(nil),        // 22: fleetwave.v1.Stage
+	(*Goal)(nil),         // 23: fleetwave.v1.Goal
+	(*Rollout)(nil),      // 24: fleetwave.v1.Rollout
+	(*Wave)(nil),         // 25: fleetwave.v1.Wave
+	(*Ending)(nil),       // 26: fleetwave.v1.Ending
+	(*Notification)(nil), // 27: fleetwave.v1.Notification
+	(*MissingHost)(nil),  // 28: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),   // 29: fleetwave.v1.Withdrawal
+	(*Commit)(nil),       // 30: fleetwave.v1.Commit
+	nil,                  // 31: fleetwave.v1.Node.LabelsEntry
+	nil,                  // 32: fleetwave.v1.Run.EnvEntry
+	nil,                  // 33: fleetwave.v1.Selector.LabelsEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	29, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	31, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	6,  // 2: fleetwave.v1.Roster.servers:type_name -> fleetwave.v1.Node
-	8,  // 3: fleetwave.v1.Roster.limits:type_name -> fleetwave.v1.Limits
-	9,  // 4: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	11, // 5: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	12, // 6: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	14, // 7: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	16, // 8: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	30, // 9: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	3,  // 10: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	13, // 11: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	31, // 12: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	17, // 13: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	5,  // 14: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	5,  // 15: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	12, // 16: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	14, // 17: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	19, // 18: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	19, // 19: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	19, // 20: fleetwave.v1.Goal.candidate:type_name -> fleetwave.v1.Release
-	20, // 21: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	19, // 22: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	19, // 23: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	16, // 24: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	5,  // 25: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	23, // 26: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	24, // 27: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	27, // 28: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	5,  // 29: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	5,  // 30: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 31: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 32: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	5,  // 33: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	5,  // 34: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	26, // 35: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	22, // 36: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	5,  // 37: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	5,  // 38: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	5,  // 39: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	5,  // 40: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	5,  // 41: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	15, // 42: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	10, // 3: fleetwave.v1.Roster.limits:type_name -> fleetwave.v1.Limits
+	8,  // 4: fleetwave.v1.Roster.keys:type_name -> fleetwave.v1.Keys
+	5,  // 5: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	9,  // 6: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	11, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	13, // 8: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	14, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	16, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	18, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	32, // 12: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	3,  // 13: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	15, // 14: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	33, // 15: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	19, // 16: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	5,  // 17: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	5,  // 18: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	14, // 19: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	16, // 20: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	21, // 21: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	21, // 22: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	21, // 23: fleetwave.v1.Goal.candidate:type_name -> fleetwave.v1.Release
+	22, // 24: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	21, // 25: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	21, // 26: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	18, // 27: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	5,  // 28: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	25, // 29: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	26, // 30: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	29, // 31: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	5,  // 32: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	5,  // 33: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 34: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 35: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	5,  // 36: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	5,  // 37: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	28, // 38: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	24, // 39: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	5,  // 40: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	5,  // 41: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	5,  // 42: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	5,  // 43: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	5,  // 44: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	17, // 45: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -2755,14 +2935,14 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
-	file_fleet_proto_msgTypes[13].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

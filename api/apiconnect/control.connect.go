@@ -90,6 +90,10 @@ const (
 	ControlChangeControllerProcedure = "/fleetwave.v1.Control/ChangeController"
 	// ControlBackupProcedure is the fully-qualified name of the Control's Backup RPC.
 	ControlBackupProcedure = "/fleetwave.v1.Control/Backup"
+	// ControlRotateKeysProcedure is the fully-qualified name of the Control's RotateKeys RPC.
+	ControlRotateKeysProcedure = "/fleetwave.v1.Control/RotateKeys"
+	// ControlRetireKeysProcedure is the fully-qualified name of the Control's RetireKeys RPC.
+	ControlRetireKeysProcedure = "/fleetwave.v1.Control/RetireKeys"
 	// ControlDescribeProcedure is the fully-qualified name of the Control's Describe RPC.
 	ControlDescribeProcedure = "/fleetwave.v1.Control/Describe"
 	// ControlOverruleProcedure is the fully-qualified name of the Control's Overrule RPC.
@@ -145,8 +149,12 @@ type ControlClient interface {
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
 	// Puts a controller in the roster, gives it a vote, or takes both away.
 	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
-	// Everything that was confirmed before the call. It holds none of the fleet's keys.
+	// Everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
 	Backup(context.Context, *api.BackupRequest) (*connect.ServerStreamForClient[api.BackupPart], error)
+	// Puts a new root and a new secret in use. The former ones stay trusted.
+	RotateKeys(context.Context, *api.KeysRequest) (*api.Done, error)
+	// Distrusts the former keys. Refused until every controller, relay and store has a certificate under the new ones.
+	RetireKeys(context.Context, *api.KeysRequest) (*api.Done, error)
 	// Answered by the controller that is asked, with or without a majority.
 	Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error)
 	// Lets the controller that is asked vote without having been vouched for. It can lose confirmed decisions.
@@ -301,6 +309,18 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
+		rotateKeys: connect.NewClient[api.KeysRequest, api.Done](
+			httpClient,
+			baseURL+ControlRotateKeysProcedure,
+			connect.WithSchema(controlMethods.ByName("RotateKeys")),
+			connect.WithClientOptions(opts...),
+		),
+		retireKeys: connect.NewClient[api.KeysRequest, api.Done](
+			httpClient,
+			baseURL+ControlRetireKeysProcedure,
+			connect.WithSchema(controlMethods.ByName("RetireKeys")),
+			connect.WithClientOptions(opts...),
+		),
 		describe: connect.NewClient[api.DescribeRequest, api.DescribeResponse](
 			httpClient,
 			baseURL+ControlDescribeProcedure,
@@ -352,6 +372,8 @@ type controlClient struct {
 	listAudit        *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
 	changeController *connect.Client[api.ChangeControllerRequest, api.Done]
 	backup           *connect.Client[api.BackupRequest, api.BackupPart]
+	rotateKeys       *connect.Client[api.KeysRequest, api.Done]
+	retireKeys       *connect.Client[api.KeysRequest, api.Done]
 	describe         *connect.Client[api.DescribeRequest, api.DescribeResponse]
 	overrule         *connect.Client[api.OverruleRequest, api.Done]
 	restore          *connect.Client[api.BackupPart, api.RestoreResponse]
@@ -552,6 +574,24 @@ func (c *controlClient) Backup(ctx context.Context, req *api.BackupRequest) (*co
 	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// RotateKeys calls fleetwave.v1.Control.RotateKeys.
+func (c *controlClient) RotateKeys(ctx context.Context, req *api.KeysRequest) (*api.Done, error) {
+	response, err := c.rotateKeys.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RetireKeys calls fleetwave.v1.Control.RetireKeys.
+func (c *controlClient) RetireKeys(ctx context.Context, req *api.KeysRequest) (*api.Done, error) {
+	response, err := c.retireKeys.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Describe calls fleetwave.v1.Control.Describe.
 func (c *controlClient) Describe(ctx context.Context, req *api.DescribeRequest) (*api.DescribeResponse, error) {
 	response, err := c.describe.CallUnary(ctx, connect.NewRequest(req))
@@ -611,8 +651,12 @@ type ControlHandler interface {
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
 	// Puts a controller in the roster, gives it a vote, or takes both away.
 	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
-	// Everything that was confirmed before the call. It holds none of the fleet's keys.
+	// Everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
 	Backup(context.Context, *api.BackupRequest, *connect.ServerStream[api.BackupPart]) error
+	// Puts a new root and a new secret in use. The former ones stay trusted.
+	RotateKeys(context.Context, *api.KeysRequest) (*api.Done, error)
+	// Distrusts the former keys. Refused until every controller, relay and store has a certificate under the new ones.
+	RetireKeys(context.Context, *api.KeysRequest) (*api.Done, error)
 	// Answered by the controller that is asked, with or without a majority.
 	Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error)
 	// Lets the controller that is asked vote without having been vouched for. It can lose confirmed decisions.
@@ -763,6 +807,18 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlRotateKeysHandler := connect.NewUnaryHandlerSimple(
+		ControlRotateKeysProcedure,
+		svc.RotateKeys,
+		connect.WithSchema(controlMethods.ByName("RotateKeys")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlRetireKeysHandler := connect.NewUnaryHandlerSimple(
+		ControlRetireKeysProcedure,
+		svc.RetireKeys,
+		connect.WithSchema(controlMethods.ByName("RetireKeys")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlDescribeHandler := connect.NewUnaryHandlerSimple(
 		ControlDescribeProcedure,
 		svc.Describe,
@@ -833,6 +889,10 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlChangeControllerHandler.ServeHTTP(w, r)
 		case ControlBackupProcedure:
 			controlBackupHandler.ServeHTTP(w, r)
+		case ControlRotateKeysProcedure:
+			controlRotateKeysHandler.ServeHTTP(w, r)
+		case ControlRetireKeysProcedure:
+			controlRetireKeysHandler.ServeHTTP(w, r)
 		case ControlDescribeProcedure:
 			controlDescribeHandler.ServeHTTP(w, r)
 		case ControlOverruleProcedure:
@@ -936,6 +996,14 @@ func (UnimplementedControlHandler) ChangeController(context.Context, *api.Change
 
 func (UnimplementedControlHandler) Backup(context.Context, *api.BackupRequest, *connect.ServerStream[api.BackupPart]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Backup is not implemented"))
+}
+
+func (UnimplementedControlHandler) RotateKeys(context.Context, *api.KeysRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.RotateKeys is not implemented"))
+}
+
+func (UnimplementedControlHandler) RetireKeys(context.Context, *api.KeysRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.RetireKeys is not implemented"))
 }
 
 func (UnimplementedControlHandler) Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error) {

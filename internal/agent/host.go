@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -126,7 +128,7 @@ func (c *control) recall() error {
 		return fmt.Errorf("reading what this host was running: %w", err)
 	}
 	for _, memory := range memories {
-		goal, err := c.openGoal(memory.Goal)
+		goal, err := openGoal(memory.Goal, c.Identity.Recall)
 		if err != nil {
 			c.Log.Warn("ignoring a saved goal, and waiting for a relay to bring the present one", "error", err)
 			continue
@@ -136,9 +138,9 @@ func (c *control) recall() error {
 	return nil
 }
 
-func (c *control) openGoal(signed *api.Signed) (*api.Goal, error) {
+func openGoal(signed *api.Signed, open func(*api.Signed, proto.Message) error) (*api.Goal, error) {
 	goal := new(api.Goal)
-	if err := c.Identity.Open(signed, goal); err != nil {
+	if err := open(signed, goal); err != nil {
 		return nil, fmt.Errorf("goal: %w", err)
 	}
 	return goal, fleet.CheckName("service", goal.Service)
@@ -157,7 +159,7 @@ func (c *control) hear(m *api.RelayToHost) error {
 		}
 	}
 	for _, signed := range m.Goals {
-		goal, err := c.openGoal(signed)
+		goal, err := openGoal(signed, c.Identity.Open)
 		if err != nil {
 			return err
 		}
@@ -192,6 +194,7 @@ func (c *control) hear(m *api.RelayToHost) error {
 	}
 	if m.Challenge != nil {
 		if s := c.service(m.Challenge.Service); s != nil {
+			s.machine.ProofKey = c.Identity.ProofKey() // A rotation changes it.
 			s.machine.Challenge(m.Challenge)
 		} else {
 			c.send(&api.HostToRelay{Proof: &api.Proof{Nonce: m.Challenge.Nonce}})

@@ -11,7 +11,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -110,8 +109,9 @@ func (a *app) root() *cobra.Command {
 	group("Step in:", slices.Concat([]*cobra.Command{a.rollbackCommand()}, a.steerCommands(),
 		[]*cobra.Command{a.freezeCommand(), a.thawCommand(), a.deleteCommand()})...)
 	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.loginCommand(), a.contextCommand(),
-		a.limitsCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand())
+		a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand())
 	group("Be a node:", a.roleCommands()...)
+	root.AddCommand(a.versionCommand())
 	return root
 }
 
@@ -158,10 +158,10 @@ func (a *app) connected(run action) action {
 
 // keepCurrent does, beside each command, what a node does in the background. If it fails, a later command will do it.
 func (a *app) keepCurrent(ctx context.Context) error {
-	if client.RenewalDue(a.id) {
-		return a.client.RenewNow(ctx, "")
+	if err := a.client.RefreshRoster(ctx); err != nil || !client.RenewalDue(a.id) {
+		return err
 	}
-	return a.client.RefreshRoster(ctx)
+	return a.client.RenewNow(ctx, "")
 }
 
 func (a *app) connect() error {
@@ -207,11 +207,4 @@ func (a *app) order(use, short string, give func(ctx context.Context, key string
 	}))
 	c.Flags().StringVar(&key, "key", "", "an order with the same `key` as an earlier one is not carried out again")
 	return c
-}
-
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "unknown"
 }

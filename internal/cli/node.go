@@ -32,13 +32,16 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		asked                        = &api.Node{Role: role}
 		token                        string
 		metricsAddress, debugAddress string
-		verbose                      bool
+		verbose, enrolOnly           bool
 	)
 	c := command(name, short, func(ctx context.Context, _ []string) (err error) {
 		slog.SetDefault(a.newLogger(verbose))
 		token = cmp.Or(token, os.Getenv(tokenEnv))
 		os.Unsetenv(tokenEnv) // Programs and build commands must not inherit it.
 
+		if err := checkFormat(n.dataDir); err != nil {
+			return err
+		}
 		n.metrics = new(metrics.Registry)
 		if metricsAddress != "" {
 			if err := servePlain("--metrics-listen", metricsAddress, n.metrics); err != nil {
@@ -56,6 +59,9 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 			}
 			return err
 		}
+		if enrolOnly {
+			return nil
+		}
 		n.log = slog.Default().With("node", n.id.Node().Name)
 		n.metrics.Add(measureNode(n.id))
 		go client.KeepRenewed(ctx, n.id)
@@ -72,6 +78,7 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 	flags.StringVar(&metricsAddress, "metrics-listen", "",
 		"an `address` at which to serve /metrics and /healthz, to anybody, without TLS")
 	flags.StringVar(&debugAddress, "debug-listen", "", "a loopback `address` at which to serve those and /debug/pprof/")
+	flags.BoolVar(&enrolOnly, "enrol-only", false, "exit once --identity has this node's credentials")
 	flags.BoolVarP(&verbose, "verbose", "v", false, "log more")
 	if role != api.Role_ROLE_CONTROLLER {
 		flags.StringVar(&token, "token", "", "the `token` to enrol with, if --identity is empty (or $"+tokenEnv+")")

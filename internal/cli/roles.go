@@ -63,5 +63,12 @@ func (a *app) roleCommands() []*cobra.Command {
 	agentCommand.Flags().StringVar(&bind, "bind", "",
 		"the `IP` for services that listen on \":PORT\" (default: every interface)")
 
-	return []*cobra.Command{controllerCommand, relayCommand, storeCommand, builderCommand, agentCommand}
+	var dataDir string
+	drainCommand := command("drain", "Stop the programs that a stopped agent has left serving",
+		func(context.Context, []string) error { return agent.StopPrograms(dataDir) })
+	drainCommand.Flags().StringVar(&dataDir, "data", "", "the agent's data `folder`")
+
+	return []*cobra.Command{
+		controllerCommand, relayCommand, storeCommand, builderCommand, agentCommand, required(drainCommand, "data"),
+	}
 }

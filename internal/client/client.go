@@ -163,6 +163,11 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 					return nil, telling.verdict(inDoubt)
 				}
 			}
+			if round == 0 && c.id != nil && !c.pinned && c.id.Superseded() &&
+				request.Spec().Procedure != apiconnect.MembershipRenewProcedure {
+				_ = c.RenewNow(ctx, "") // The certificate's root may have been retired. The next round shows.
+				c.Close()
+			}
 			patience := c.Patience
 			if inDoubt && isOrder {
 				patience *= doubtFactor

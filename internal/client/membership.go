@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
@@ -25,6 +27,10 @@ const (
 	checkExpiryEvery = 10 * time.Minute
 	// rosterEvery is for builders, which have no standing connection to bring them the roster.
 	rosterEvery = 5 * time.Second
+	// After a rotation a failed renewal is repeated sooner. The pause doubles from the first of these to the second.
+	firstRenewalPause, maxRenewalPause = time.Second, time.Minute
+	// rosterLag lets a new root be followed by the roster that brought it.
+	rosterLag = 100 * time.Millisecond
 )
 
 // Enrol joins the fleet that made the token, and keeps the credentials in dir, or in memory only if dir is empty. It
@@ -47,13 +53,13 @@ func Enrol(ctx context.Context, dir, token string, node *api.Node) (*identity.Id
 	node.PublicKey = key.Public().(ed25519.PublicKey)
 
 	var (
-		root        atomic.Pointer[x509.Certificate]
+		roots       atomic.Pointer[[]*x509.Certificate]
 		controllers []*api.Node
 	)
 	for _, address := range t.Controllers {
 		controllers = append(controllers, &api.Node{Address: address})
 	}
-	c := newClient(wire.EnrolmentClient(t, root.Store), func() []*api.Node { return controllers })
+	c := newClient(wire.EnrolmentClient(t, roots.Store), func() []*api.Node { return controllers })
 	c.Patience = DefaultPatience
 	defer c.Close()
 
@@ -61,12 +67,12 @@ func Enrol(ctx context.Context, dir, token string, node *api.Node) (*identity.Id
 		credentials, err := c.Enrol(ctx, &api.EnrolRequest{TokenSecret: t.Secret, Node: node})
 		switch {
 		case err == nil:
-			id, err := identity.New(key, []*x509.Certificate{root.Load()}, credentials)
+			id, err := identity.New(key, *roots.Load(), credentials)
 			if err == nil && dir != "" {
 				err = id.SaveTo(dir)
 			}
 			return id, err
-		case errors.Is(err, identity.ErrStranger) && root.Load() == nil:
+		case errors.Is(err, identity.ErrStranger) && roots.Load() == nil:
 			return nil, fmt.Errorf(
 				"the controllers at %v are not of the fleet that made this token: create a new token", t.Controllers)
 		case connect.CodeOf(err) != connect.CodeUnavailable || ctx.Err() != nil:
@@ -98,9 +104,9 @@ func (c *Client) RenewNow(ctx context.Context, address string) error {
 	return c.id.AdoptCredentials(credentials)
 }
 
-// RenewalDue reports whether enough of a certificate's life has passed.
+// RenewalDue reports whether enough of a certificate's life has passed, or the fleet has newer keys.
 func RenewalDue(id *identity.Identity) bool {
-	return id.Expires().Sub(clock.Wall()) < identity.RenewBefore
+	return id.Superseded() || id.Expires().Sub(clock.Wall()) < identity.RenewBefore
 }
 
 // KeepRenewed renews the certificate whenever that is due, until the context ends. It also keeps a builder's roster
@@ -112,23 +118,45 @@ func KeepRenewed(ctx context.Context, id *identity.Identity) {
 	if isBuilder {
 		every = rosterEvery
 	}
-	for running := true; running; running = pause(ctx, every) {
+	for retry := firstRenewalPause; ctx.Err() == nil; {
 		if isBuilder {
 			c.RefreshRoster(ctx) // The builder's own calls report an outage.
 		}
-		if !RenewalDue(id) {
-			continue
+		if RenewalDue(id) {
+			if err := c.renew(ctx); err != nil && ctx.Err() == nil {
+				slog.Warn("could not renew the certificate", "expires", id.Expires(), "error", err)
+			}
+			c.Close()
 		}
-		if err := c.renew(ctx); err != nil && ctx.Err() == nil {
-			slog.Warn("could not renew the certificate", "expires", id.Expires(), "error", err)
+		wait := every
+		if id.Superseded() {
+			wait, retry = retry/2+rand.N(retry), min(2*retry, maxRenewalPause)
 		}
-		c.Close()
+		select {
+		case <-ctx.Done():
+		case <-time.After(wait):
+		case <-id.Learnt():
+			retry = firstRenewalPause
+			awaitTurn(ctx, id)
+		}
+	}
+}
+
+// awaitTurn spreads the renewals that follow a rotation. A host that has heard of it only in a handshake has been
+// away, and may be shut out until it renews, so it does not wait.
+func awaitTurn(ctx context.Context, id *identity.Identity) {
+	pause(ctx, rosterLag)
+	if id.Roster().GetKeys().GetGeneration() == id.Generation() {
+		select {
+		case <-ctx.Done():
+		case <-time.After(fleet.RenewalDelay(id.Node().Number)):
+		}
 	}
 }
 
 func (c *Client) renew(ctx context.Context) error {
 	authority := c.id.Authority()
-	if authority == nil {
+	if authority == nil || authority.Generation() < c.id.Generation() {
 		return c.RenewNow(ctx, "")
 	}
 	credentials, err := authority.Credentials(c.id.Node(), nil)

@@ -41,7 +41,7 @@ func (t *Term) Backup(ctx context.Context) ([]byte, error) {
 	}
 	defer state.Close()
 	var backup bytes.Buffer
-	fleet := [sha256.Size]byte(t.r.id.Authority().Fingerprint())
+	fleet := [sha256.Size]byte(t.r.id.FleetFingerprint())
 	_ = binary.Write(&backup, binary.BigEndian, backupHeader{backupMagic, fleet, meta.Term, meta.Index})
 	if _, err := io.Copy(&backup, state); err != nil {
 		return nil, fmt.Errorf("reading the snapshot: %w", err)
@@ -78,7 +78,7 @@ func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err er
 	var from position
 	var state []byte
 	if backup != nil {
-		if from, state, err = parseBackup(backup, n.id.Authority().Fingerprint()); err != nil {
+		if from, state, err = parseBackup(backup, n.id.FleetFingerprint()); err != nil {
 			return nil, err
 		}
 	}

@@ -55,13 +55,13 @@ func examine(id *identity.Identity, t *api.Testimony) (testimony, error) {
 	}
 	says, fence := testimony{nonce: t.Nonce}, new(api.Mark)
 	if t.Fence != nil {
-		if err := id.Open(t.Fence, fence); err != nil {
+		if err := id.Recall(t.Fence, fence); err != nil {
 			return testimony{}, err
 		}
 	}
 	if t.Mark != nil {
 		says.mark = new(api.Mark)
-		if err := id.Open(t.Mark, says.mark); err != nil {
+		if err := id.Recall(t.Mark, says.mark); err != nil {
 			return testimony{}, err
 		}
 		if says.mark.Index == 0 {

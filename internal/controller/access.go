@@ -26,7 +26,7 @@ var (
 	builders    = []api.Role{api.Role_ROLE_BUILDER}
 	controllers = []api.Role{api.Role_ROLE_CONTROLLER}
 	members     = slices.Concat(viewers, builders, controllers, []api.Role{api.Role_ROLE_RELAY, api.Role_ROLE_STORE, api.Role_ROLE_HOST})
-	// A caller with no certificate has no role.
+	// A caller with no certificate, or with one of a retired root, has no role.
 	anybody = slices.Concat(members, []api.Role{api.Role_ROLE_UNSPECIFIED})
 )
 
@@ -62,11 +62,13 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlRecordProcedure:        controllers,
 
 	apiconnect.ControlChangeControllerProcedure: admins,
+	apiconnect.ControlRotateKeysProcedure:       admins,
+	apiconnect.ControlRetireKeysProcedure:       admins,
 	apiconnect.ControlBackupProcedure:           admins,
 	apiconnect.ControlRestoreProcedure:          admins,
 
 	apiconnect.MembershipEnrolProcedure:     anybody,
-	apiconnect.MembershipRenewProcedure:     members,
+	apiconnect.MembershipRenewProcedure:     anybody,
 	apiconnect.MembershipGetRosterProcedure: members,
 
 	apiconnect.BuildingObserveCommitsProcedure: builders,

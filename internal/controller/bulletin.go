@@ -30,9 +30,9 @@ const (
 // A bulletin is the latest of all that the leader has to tell. Each item bears the edition in which it last changed,
 // and each link remembers the edition that it has reached. So nothing queues up for a slow link: it skips.
 type bulletin struct {
-	authority *identity.Authority
-	board     *statusboard.Board
-	edition   uint64
+	id      *identity.Identity
+	board   *statusboard.Board
+	edition uint64
 
 	goals     map[string]item[*api.Signed]
 	statuses  map[string]*status
@@ -58,9 +58,9 @@ type status struct {
 	relayAt  time.Time
 }
 
-func newBulletin(authority *identity.Authority) *bulletin {
+func newBulletin(id *identity.Identity) *bulletin {
 	return &bulletin{
-		authority: authority, board: statusboard.New(),
+		id: id, board: statusboard.New(),
 		goals: map[string]item[*api.Signed]{}, statuses: map[string]*status{},
 	}
 }
@@ -69,7 +69,7 @@ func newBulletin(authority *identity.Authority) *bulletin {
 func (b *bulletin) update(state *ledger.State, leader *rollout.Leader, goals []*api.Goal) bool {
 	next, news := b.edition+1, len(goals) > 0
 	for _, goal := range goals {
-		b.goals[goal.Service] = item[*api.Signed]{b.authority.Sign(goal), next}
+		b.goals[goal.Service] = item[*api.Signed]{b.id.Authority().Sign(goal), next}
 	}
 
 	if state.Serial() != b.serial {

@@ -46,6 +46,9 @@ func (m *machine) Apply(entry *raft.Log) any {
 		// Going on without the entry would let this controller disagree with the others.
 		panic(fmt.Sprintf("entry %d of the log is damaged (%v): empty this controller's data folder, and it will catch up", entry.Index, err))
 	}
+	if err := ledger.CheckKnown(cmd); err != nil {
+		panic(fmt.Sprintf("entry %d of the log was written by a newer controller (%v): upgrade this one", entry.Index, err))
+	}
 	m.Lock()
 	defer m.Unlock()
 	result := m.state.Apply(entry.Index, cmd)

@@ -98,7 +98,10 @@ func (t *term) keepEnrolling() {
 // Renew certifies what the log says of the caller, and only for the key that the log has.
 func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Credentials, error) {
 	t, who := termOf(ctx), caller(ctx)
-	if req.Address != "" && req.Address != who.Address {
+	if who == nil {
+		return nil, refusal(&ledger.Rejection{Kind: ledger.Denied, Message: "only a node that has enrolled can renew"})
+	}
+	if req.Address != "" && req.Address != who.Address && who.Role != api.Role_ROLE_UNSPECIFIED {
 		moved := &api.Node{Name: who.Name, Address: req.Address}
 		if _, err := t.order(ctx, &api.Command{Kind: &api.Command_MoveNode{MoveNode: moved}}); err != nil {
 			return nil, err
@@ -106,7 +109,7 @@ func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Creden
 	}
 	n, err := read(ctx, func(t *term) (*api.Node, uint64, error) {
 		switch n := t.state.Node(who.Name); {
-		case n == nil && who.Role == api.Role_ROLE_ADMIN:
+		case n == nil && who.Role == api.Role_ROLE_ADMIN && t.state.Roster().Keys == nil:
 			return who, 0, nil
 		case n == nil || !bytes.Equal(n.PublicKey, who.PublicKey) || t.state.Revoked(n.PublicKey):
 			return nil, 0, &ledger.Rejection{Kind: ledger.Denied, Message: "the fleet does not know this key as " + who.Name + "'s: enrol again"}

@@ -56,6 +56,9 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 	if len(cmd.Key) > maxKeyBytes || proto.Size(cmd) > maxCommandBytes {
 		return &ledger.Rejection{Kind: ledger.Invalid, Message: "the request, or its key, is too large"}
 	}
+	if err := ledger.CheckKnown(cmd); err != nil {
+		return &ledger.Rejection{Kind: ledger.Invalid, Message: err.Error() + ": upgrade the controllers first"}
+	}
 	var backed, known bool
 	who := caller(ctx)
 	err := t.awaitSecured(ctx, func() bool {

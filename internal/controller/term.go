@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -80,7 +81,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	return &term{
 		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.state, leader: leader,
 		step: make(chan struct{}, 1), secure: make(chan struct{}, 1), enrolments: make(chan *enrolment),
-		orders: map[*rollout.Proposal]chan<- outcome{}, bulletin: newBulletin(c.Identity.Authority()),
+		orders: map[*rollout.Proposal]chan<- outcome{}, bulletin: newBulletin(c.Identity),
 		links: map[string]*link{}, moved: make(chan struct{}), totals: startTotals(c.machine.state),
 	}
 }
@@ -153,7 +154,8 @@ func (t *term) commit(p *rollout.Proposal) outcome {
 	var out outcome
 	proposedAt := time.Now()
 	data, err := proto.Marshal(p.Command)
-	if err != nil {
+	// An entry that this version cannot read would stop every controller.
+	if err = cmp.Or(err, ledger.CheckKnown(p.Command)); err != nil {
 		out.err = errors.Join(consensus.ErrNotProposed, err)
 	} else {
 		var result any
@@ -193,13 +195,14 @@ func (t *term) keepSecuring() {
 			continue
 		}
 		if roster.Version > t.Identity.Roster().GetVersion() {
-			if err := t.Identity.AdoptRoster(t.Identity.Authority().Sign(roster)); err != nil {
+			if err := t.Identity.IssueRoster(roster); err != nil {
 				t.Log.Error("cannot save the roster", "err", err)
 			}
 		}
 
 		t.machine.Lock()
 		t.secured = index
+		t.leader.SetSecrets(t.secrets())
 		t.leader.Secured(t.machine.now(), index)
 		close(t.moved)
 		t.moved = make(chan struct{})

@@ -99,7 +99,11 @@ func (t *term) post(notice *api.Notice, body []byte) error {
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Webhook-Id", notice.Id)
 	request.Header.Set("Webhook-Timestamp", strconv.FormatInt(now, 10))
-	request.Header.Set("Webhook-Signature", t.Identity.Authority().SignWebhook(notice.Id, now, body))
+	signatures := t.Identity.Authority().SignWebhook(notice.Id, now, body)
+	if former := t.Identity.Former(); former != nil {
+		signatures += " " + former.SignWebhook(notice.Id, now, body)
+	}
+	request.Header.Set("Webhook-Signature", signatures)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -34,12 +35,15 @@ const (
 // proof keys derive. Only controllers hold it.
 type Authority struct {
 	key    ed25519.PrivateKey
-	root   *x509.Certificate
 	secret []byte
+	roots  lineage    // ending in its own
+	former *Authority // the one before, or nil
 }
 
 // NewAuthority founds a fleet, in memory.
-func NewAuthority() *Authority {
+func NewAuthority() *Authority { return newAuthority(nil) }
+
+func newAuthority(former *Authority) *Authority {
 	a := &Authority{key: NewKey(), secret: make([]byte, secretBytes)}
 	rand.Read(a.secret)
 	now := clock.Wall()
@@ -53,10 +57,19 @@ func NewAuthority() *Authority {
 		IsCA:                  true,
 		MaxPathLenZero:        true,
 	}
-	a.root = must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, template, template, a.key.Public(),
-		a.key))))
+	if former != nil {
+		a.roots, a.former = slices.Clip(former.roots), former
+		template.URIs = []*url.URL{former.endorse(a.key.Public().(ed25519.PublicKey))}
+		// The dates do not depend on whether the clock of this day's leader is right.
+		template.NotBefore, template.NotAfter = a.roots[0].NotBefore, a.roots.newest().NotAfter.Add(CertificateLife)
+	}
+	der := must(x509.CreateCertificate(rand.Reader, template, template, a.key.Public(), a.key))
+	a.roots = append(a.roots, must(x509.ParseCertificate(der)))
 	return a
 }
+
+// Generation counts the rotations before this authority.
+func (a *Authority) Generation() uint32 { return a.roots.generation() }
 
 // NewKey makes a node's private key.
 func NewKey() ed25519.PrivateKey {
@@ -68,7 +81,7 @@ func NewKey() ed25519.PrivateKey {
 func (a *Authority) Secret() []byte { return a.secret }
 
 // Fingerprint names the fleet in its tokens.
-func (a *Authority) Fingerprint() []byte { return Fingerprint(a.root) }
+func (a *Authority) Fingerprint() []byte { return Fingerprint(a.roots.newest()) }
 
 // Fingerprint is the SHA-256 of a root certificate.
 func Fingerprint(root *x509.Certificate) []byte {
@@ -94,7 +107,7 @@ func (a *Authority) IssueAt(n *api.Node, now time.Time) ([]byte, error) {
 		Subject: pkix.Name{CommonName: n.Name, OrganizationalUnit: []string{RoleName(n.Role)}},
 		URIs:    []*url.URL{describe(n)},
 		// A later start would protect nothing, and an issuer whose clock ran ahead would lock the node out until then.
-		NotBefore:   a.root.NotBefore,
+		NotBefore:   a.roots[0].NotBefore,
 		NotAfter:    now.Add(CertificateLife),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
@@ -108,7 +121,7 @@ func (a *Authority) IssueAt(n *api.Node, now time.Time) ([]byte, error) {
 			template.DNSNames = []string{host}
 		}
 	}
-	return x509.CreateCertificate(rand.Reader, template, a.root, ed25519.PublicKey(n.PublicKey), a.key)
+	return x509.CreateCertificate(rand.Reader, template, a.roots.newest(), ed25519.PublicKey(n.PublicKey), a.key)
 }
 
 // Credentials is the answer to a node that enrols or renews.
@@ -133,9 +146,9 @@ func (a *Authority) NewIdentity(n *api.Node, roster *api.Signed) (*Identity, err
 	if err != nil {
 		return nil, err
 	}
-	id, err := New(key, []*x509.Certificate{a.root}, credentials)
+	id, err := New(key, a.roots, credentials)
 	if err == nil && n.Role == api.Role_ROLE_CONTROLLER {
-		id.authority = a
+		id.authority.CompareAndSwap(nil, a)
 	}
 	return id, err
 }
@@ -143,7 +156,15 @@ func (a *Authority) NewIdentity(n *api.Node, roster *api.Signed) (*Identity, err
 // Sign puts the fleet's signature on a message.
 func (a *Authority) Sign(m proto.Message) *api.Signed {
 	body := must(proto.MarshalOptions{Deterministic: true}.Marshal(m))
-	return &api.Signed{Body: body, Signature: ed25519.Sign(a.key, signedText(m, body))}
+	signed := &api.Signed{Body: body, Signature: ed25519.Sign(a.key, signedText(m, body))}
+	switch m.(type) {
+	case *api.Goal, *api.Grant: // Every host gets these often, and behind the roster.
+	default:
+		if a.Generation() > 0 {
+			signed.Roots = a.roots.newestFirst()
+		}
+	}
+	return signed
 }
 
 // SignWebhook returns the webhook-signature header of the Standard Webhooks convention. The text that it signs starts
@@ -158,13 +179,26 @@ var ErrForged = errors.New("not signed by this fleet")
 
 // Open checks the fleet's signature on a message of into's type, and parses it.
 func (id *Identity) Open(s *api.Signed, into proto.Message) error {
+	_, err := id.open(s, into, id.oldestTrusted())
+	return err
+}
+
+// Recall is Open under retired keys too. It is for what was signed long ago and cannot bring about an activation: a goal
+// on the host's own disk, the seal of a build that a goal names, a store's mark.
+func (id *Identity) Recall(s *api.Signed, into proto.Message) error {
+	_, err := id.open(s, into, 0)
+	return err
+}
+
+func (id *Identity) open(s *api.Signed, into proto.Message, oldest uint32) (generation uint32, err error) {
+	id.learnEncoded(s.GetRoots()...)
 	text := signedText(into, s.GetBody())
-	for _, root := range id.roots {
-		if key, ok := root.PublicKey.(ed25519.PublicKey); ok && ed25519.Verify(key, text, s.GetSignature()) {
-			return proto.Unmarshal(s.GetBody(), into)
+	for i, root := range slices.Backward(*id.roots.Load()) {
+		if key := publicKey(root); uint32(i) >= oldest && key != nil && ed25519.Verify(key, text, s.GetSignature()) {
+			return uint32(i), proto.Unmarshal(s.GetBody(), into)
 		}
 	}
-	return fmt.Errorf("%s: %w", proto.MessageName(into).Name(), ErrForged)
+	return 0, fmt.Errorf("%s: %w", proto.MessageName(into).Name(), ErrForged)
 }
 
 // signedText starts with the type's name, so that a signature on one kind of message is none on another, nor on a

@@ -24,7 +24,7 @@ const (
 	RootsFile       = "ca.pem"
 	CertificateFile = "cert.pem" // with a host's proof key, which changes with it
 	rosterFile      = "roster.pem"
-	authorityFile   = "authority.pem" // controllers only
+	authorityFile   = "authority.pem" // controllers only; later keys come sealed in the roster
 )
 
 // The types of their PEM blocks.
@@ -33,6 +33,8 @@ const (
 	certificateBlock = "CERTIFICATE"
 	proofKeyBlock    = "FLEETWAVE PROOF KEY"
 	rosterBlock      = "FLEETWAVE ROSTER"
+	retiredBlock     = "FLEETWAVE RETIRED ROOT" // which curl passes over
+	formerBlock      = "FLEETWAVE FORMER KEYS"
 	secretBlock      = "FLEETWAVE SECRET"
 )
 
@@ -68,21 +70,20 @@ func load(dir string) (*Identity, error) {
 		return nil, err
 	}
 	id.dir = dir
-	if id.Node().Role != api.Role_ROLE_CONTROLLER {
+	if id.Node().Role != api.Role_ROLE_CONTROLLER || id.Authority() != nil {
 		return id, nil
 	}
 
-	a := &Authority{key: r.key(authorityFile), secret: r.block(authorityFile, secretBlock)}
+	fleetKey, secret := r.key(authorityFile), r.block(authorityFile, secretBlock)
 	if r.err != nil {
 		return nil, r.err
 	}
-	for _, root := range roots {
-		if a.key.Public().(ed25519.PublicKey).Equal(root.PublicKey) {
-			a.root, id.authority = root, a
-			return id, nil
-		}
+	a, err := unpack(slices.Concat(fleetKey.Seed(), secret, slices.Concat(r.blocks(authorityFile, formerBlock)...)), roots)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", authorityFile, err)
 	}
-	return nil, fmt.Errorf("%s is not the key of any root in %s", authorityFile, RootsFile)
+	id.authority.Store(a)
+	return id, nil
 }
 
 // KeepKey returns the key in a folder, having made both if need be. A node keeps its key before it asks to enrol, so
@@ -105,14 +106,13 @@ func (id *Identity) SaveTo(dir string) error {
 		return err
 	}
 	id.dir = dir
-	var roots []*pem.Block
-	for _, root := range id.roots {
-		roots = append(roots, &pem.Block{Type: certificateBlock, Bytes: root.Raw})
-	}
-	err := errors.Join(
-		writePEM(dir, KeyFile, encodeKey(id.key)), writePEM(dir, RootsFile, roots...), id.saveRoster(id.SignedRoster()))
-	if a := id.authority; a != nil && err == nil {
-		err = writePEM(dir, authorityFile, encodeKey(a.key), &pem.Block{Type: secretBlock, Bytes: a.secret})
+	err := errors.Join(writePEM(dir, KeyFile, encodeKey(id.key)), id.saveRoots(), id.saveRoster(id.SignedRoster()))
+	if a := id.Authority(); a != nil && err == nil {
+		blocks := []*pem.Block{encodeKey(a.key), {Type: secretBlock, Bytes: a.secret}}
+		if former := id.Former(); former != nil {
+			blocks = append(blocks, &pem.Block{Type: formerBlock, Bytes: former.pack()})
+		}
+		err = writePEM(dir, authorityFile, blocks...)
 	}
 	if err != nil {
 		return err
@@ -120,9 +120,30 @@ func (id *Identity) SaveTo(dir string) error {
 	return id.saveHolder(id.holder.Load())
 }
 
+func (id *Identity) saveRoots() error {
+	if id.dir == "" {
+		return nil
+	}
+	var blocks []*pem.Block
+	for generation, root := range slices.Backward(*id.roots.Load()) {
+		block := &pem.Block{Type: certificateBlock, Bytes: root.Raw}
+		if uint32(generation) < id.oldestTrusted() {
+			block.Type = retiredBlock
+		}
+		blocks = append(blocks, block)
+	}
+	return writePEM(id.dir, RootsFile, blocks...)
+}
+
 func (id *Identity) saveHolder(h *holder) error {
 	if id.dir == "" {
 		return nil
+	}
+	if h.node.Generation > 0 {
+		// A certificate on disk without its root would keep the node from starting.
+		if err := id.saveRoots(); err != nil {
+			return err
+		}
 	}
 	blocks := []*pem.Block{{Type: certificateBlock, Bytes: h.chain.Certificate[0]}}
 	if len(h.proofKey) > 0 {
@@ -199,12 +220,8 @@ func (r *folderReader) key(name string) ed25519.PrivateKey {
 	return key
 }
 
-func (r *folderReader) roots() (roots []*x509.Certificate) {
-	r.block(RootsFile, certificateBlock) // There must be one at least.
-	for _, der := range r.blocks(RootsFile, certificateBlock) {
-		root, err := x509.ParseCertificate(der)
-		r.note(RootsFile, err)
-		roots = append(roots, root)
-	}
+func (r *folderReader) roots() lineage {
+	roots, err := parseLineage(append(r.blocks(RootsFile, certificateBlock), r.blocks(RootsFile, retiredBlock)...))
+	r.note(RootsFile, err)
 	return roots
 }

@@ -11,7 +11,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"slices"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,13 +23,14 @@ import (
 // An Identity is one node's credentials. It is safe for concurrent use. The messages that it returns are shared, and
 // must not be changed.
 type Identity struct {
-	dir       string // empty if it lives in memory only
-	key       ed25519.PrivateKey
-	roots     []*x509.Certificate
-	authority *Authority
+	dir string // empty if it lives in memory only
+	key ed25519.PrivateKey
 
-	holder atomic.Pointer[holder]
-	roster atomic.Pointer[roster]
+	roots     atomic.Pointer[lineage]
+	learnt    chan struct{}
+	authority atomic.Pointer[Authority]
+	holder    atomic.Pointer[holder]
+	roster    atomic.Pointer[roster]
 
 	saving sync.Mutex // orders the changes to holder and roster, and their files
 
@@ -45,9 +46,10 @@ type holder struct {
 	proofKey []byte
 }
 
-// New returns an identity that lives in memory only.
+// New returns an identity that lives in memory only. The roots are oldest first.
 func New(key ed25519.PrivateKey, roots []*x509.Certificate, c *api.Credentials) (*Identity, error) {
-	id := &Identity{key: key, roots: roots}
+	id := &Identity{key: key, learnt: make(chan struct{}, 1)}
+	id.roots.Store(new(lineage(roots)))
 	id.roster.Store(&roster{Roster: &api.Roster{}, replaced: make(chan struct{})})
 	return id, id.AdoptCredentials(c)
 }
@@ -64,20 +66,28 @@ func (id *Identity) Certificate() *tls.Certificate { return id.holder.Load().cha
 // Expires is when the certificate does.
 func (id *Identity) Expires() time.Time { return id.holder.Load().expires }
 
-// Authority is nil unless this is a controller.
-func (id *Identity) Authority() *Authority { return id.authority }
+// Authority is nil unless this is a controller. A rotation replaces it.
+func (id *Identity) Authority() *Authority { return id.authority.Load() }
 
 // Dir is the folder in which the credentials are kept, if any.
 func (id *Identity) Dir() string { return id.dir }
 
-// AdoptCredentials takes a new certificate for the same key. Later handshakes use it.
+// AdoptCredentials takes a new certificate for the same key. Later handshakes use it, even if it cannot be saved.
 func (id *Identity) AdoptCredentials(c *api.Credentials) error {
 	cert, err := x509.ParseCertificate(c.GetCertificate())
 	if err != nil {
 		return fmt.Errorf("reading the certificate: %w", err)
 	}
+	var unsaved error
+	if c.Roster != nil {
+		unsaved = id.AdoptRoster(c.Roster)
+		if _, ok := errors.AsType[*fs.PathError](unsaved); unsaved != nil && !ok {
+			return unsaved
+		}
+	}
 	// Its dates are for peers to judge: a node with a wrong clock must still start, and be told what is wrong.
-	node, root, err := issuedBy(id.roots, cert)
+	roots := *id.roots.Load()
+	node, err := issuedBy(roots, cert)
 	if err != nil {
 		return err
 	}
@@ -86,28 +96,23 @@ func (id *Identity) AdoptCredentials(c *api.Credentials) error {
 	}
 	h := &holder{node: node, expires: cert.NotAfter, proofKey: c.ProofKey}
 	h.chain = &tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: id.key, Leaf: cert}
-	if node.Role == api.Role_ROLE_CONTROLLER {
-		// A node that enrols knows the root only by its fingerprint.
-		h.chain.Certificate = append(h.chain.Certificate, root.Raw)
-	}
-	if c.Roster != nil {
-		if err := id.AdoptRoster(c.Roster); err != nil {
-			return err
-		}
+	// A node that enrols knows the root only by its fingerprint, and one that has been away may not know the newest.
+	if node.Role == api.Role_ROLE_CONTROLLER ||
+		len(roots) > 1 && (node.Role == api.Role_ROLE_RELAY || node.Role == api.Role_ROLE_STORE) {
+		h.chain.Certificate = append(h.chain.Certificate, roots.newestFirst()...)
 	}
 
 	id.saving.Lock()
 	defer id.saving.Unlock()
-	if err := id.saveHolder(h); err != nil {
-		return err
-	}
+	unsaved = errors.Join(unsaved, id.saveHolder(h))
 	id.holder.Store(h)
-	return nil
+	return unsaved
 }
 
-// Verify returns the holder of a certificate that this fleet issued, that is in date and that is not revoked.
+// Verify returns the holder of a certificate that this fleet issued, under a root that it still trusts, that
+// is in date and that is not revoked.
 func (id *Identity) Verify(cert *x509.Certificate) (*api.Node, error) {
-	node, _, err := issuedBy(id.roots, cert)
+	node, err := issuedBy(*id.roots.Load(), cert)
 	if err == nil {
 		err = id.StillGood(cert)
 	}
@@ -122,7 +127,11 @@ func (id *Identity) StillGood(cert *x509.Certificate) error {
 	if key, _ := cert.PublicKey.(ed25519.PublicKey); id.Revoked(key) {
 		return fmt.Errorf("the key of %s is %w: it must enrol again, with a new token", cert.Subject.CommonName, ErrRevoked)
 	}
-	return inDate(cert)
+	if err := inDate(cert); err != nil || id.roots.Load().issuerOf(cert) >= int(id.oldestTrusted()) {
+		return err
+	}
+	return fmt.Errorf("the certificate of %s was %w: a node renews it by itself, and an operator with `fleetwave keys`",
+		cert.Subject.CommonName, ErrRetired)
 }
 
 func inDate(cert *x509.Certificate) error {
@@ -134,15 +143,15 @@ func inDate(cert *x509.Certificate) error {
 	return nil
 }
 
-// ErrStranger means that a certificate was not issued by this fleet.
-var ErrStranger = errors.New("the certificate is another fleet's")
-
 // issuedBy needs no path building: roots sign every certificate themselves.
-func issuedBy(roots []*x509.Certificate, cert *x509.Certificate) (*api.Node, *x509.Certificate, error) {
-	i := slices.IndexFunc(roots, func(root *x509.Certificate) bool { return cert.CheckSignatureFrom(root) == nil })
-	if i < 0 {
-		return nil, nil, ErrStranger
+func issuedBy(roots lineage, cert *x509.Certificate) (*api.Node, error) {
+	i := roots.issuerOf(cert)
+	if i < 0 || cert.CheckSignatureFrom(roots[i]) != nil {
+		return nil, ErrStranger
 	}
 	node, err := PeerOf(cert)
-	return node, roots[i], err
+	if err == nil {
+		node.Generation = uint32(i)
+	}
+	return node, err
 }

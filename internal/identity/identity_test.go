@@ -134,8 +134,8 @@ func TestRosterOnlyMovesForwardAndSurvivesARestart(t *testing.T) {
 	dir := createFleet(t)
 	authority, id := check(identity.Load(dir+"/c1"))(t).Authority(), check(identity.Load(dir+"/admin"))(t)
 	changed, revoked := id.RosterChanged(), make(chan bool)
-	id.AfterRevoked([]byte("stolen"), func() { close(revoked) })
-	id.AfterRevoked([]byte("stolen"), func() { t.Error("called after stop") })()
+	id.AfterRevoked(&api.Node{PublicKey: []byte("stolen")}, func() { close(revoked) })
+	id.AfterRevoked(&api.Node{PublicKey: []byte("stolen")}, func() { t.Error("called after stop") })()
 
 	id.AdoptRoster(authority.Sign(&api.Roster{Version: 5, RevokedKeys: [][]byte{[]byte("stolen")}}))
 	<-changed
@@ -159,20 +159,6 @@ func TestRevocationTakesEffectWhenTheDiskFails(t *testing.T) {
 	if err == nil || !id.Revoked([]byte{1}) {
 		t.Errorf("revoked: %v, error: %v", id.Revoked([]byte{1}), err)
 	}
-}
-
-func TestSeveralRootsCanBeTrusted(t *testing.T) {
-	old, next := createFleet(t), createFleet(t)
-	stranger := check(identity.Load(next + "/c1"))(t)
-	if _, err := check(identity.Load(old + "/c1"))(t).Verify(stranger.Certificate().Leaf); !errors.Is(err,
-		identity.ErrStranger) {
-		t.Fatal(err)
-	}
-	roots := append(check(os.ReadFile(next+"/c1/ca.pem"))(t), check(os.ReadFile(old+"/c1/ca.pem"))(t)...)
-	os.WriteFile(old+"/c1/ca.pem", roots, 0o600)
-	id := check(identity.Load(old + "/c1"))(t)
-	check(id.Verify(stranger.Certificate().Leaf))(t)
-	check(0, id.Open(stranger.Authority().Sign(&api.Goal{}), &api.Goal{}))(t)
 }
 
 func TestDamagedFolderNamesTheFile(t *testing.T) {

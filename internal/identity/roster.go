@@ -1,7 +1,9 @@
 package identity
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -17,7 +19,7 @@ type roster struct {
 }
 
 type watch struct {
-	key     string
+	peer    *api.Node
 	revoked func()
 }
 
@@ -48,8 +50,12 @@ func (id *Identity) Revoked(key []byte) bool { return id.roster.Load().revoked[s
 // It takes effect even if it cannot be saved, because a full disk must not keep a stolen key alive.
 func (id *Identity) AdoptRoster(signed *api.Signed) error {
 	next := &roster{Roster: &api.Roster{}, signed: signed, revoked: map[string]bool{}, replaced: make(chan struct{})}
-	if err := id.Open(signed, next.Roster); err != nil {
+	generation, err := id.open(signed, next.Roster, id.oldestTrusted())
+	if err != nil {
 		return err
+	}
+	if generation != next.Keys.GetGeneration() {
+		return fmt.Errorf("the roster is of generation %d, and %w as that", next.Keys.GetGeneration(), ErrForged)
 	}
 	for _, key := range next.RevokedKeys {
 		next.revoked[string(key)] = true
@@ -58,36 +64,50 @@ func (id *Identity) AdoptRoster(signed *api.Signed) error {
 	id.saving.Lock()
 	defer id.saving.Unlock()
 	last := id.roster.Load()
-	if last.signed != nil && next.Version <= last.Version {
+	// Newer keys outrank any version, so that whoever has the old ones cannot keep a node from hearing of their end.
+	if last.signed != nil &&
+		cmp.Or(cmp.Compare(generation, last.Keys.GetGeneration()), cmp.Compare(next.Version, last.Version)) <= 0 {
 		return nil
 	}
+	authority, err := id.authorityUnder(next.Keys)
+	if err != nil {
+		return err
+	}
 	id.roster.Store(next)
+	id.authority.Store(authority) // after the roster, which must reach a relay before anything that this signs
 	close(last.replaced)
 
 	id.mu.Lock()
 	for w := range id.watches {
-		if next.revoked[w.key] {
+		if next.shutsOut(w.peer) {
 			delete(id.watches, w)
 			go w.revoked()
 		}
 	}
 	id.mu.Unlock()
-	return id.saveRoster(signed)
+	if next.Keys.GetOldestTrusted() != last.Keys.GetOldestTrusted() {
+		err = id.saveRoots()
+	}
+	return errors.Join(err, id.saveRoster(signed))
 }
 
-// AfterRevoked calls f in a goroutine of its own once the key is revoked, or at once if it already is, unless stop is
-// called first.
-func (id *Identity) AfterRevoked(key []byte, f func()) (stop func()) {
+func (r *roster) shutsOut(peer *api.Node) bool {
+	return r.revoked[string(peer.PublicKey)] || peer.Generation < r.Keys.GetOldestTrusted()
+}
+
+// AfterRevoked calls f in a goroutine of its own once the peer's key is revoked or its root retired, or at once if it
+// already is, unless stop is called first.
+func (id *Identity) AfterRevoked(peer *api.Node, f func()) (stop func()) {
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	if id.Revoked(key) {
+	if id.roster.Load().shutsOut(peer) {
 		go f()
 		return func() {}
 	}
 	if id.watches == nil {
 		id.watches = map[*watch]struct{}{}
 	}
-	w := &watch{key: string(key), revoked: f}
+	w := &watch{peer: peer, revoked: f}
 	id.watches[w] = struct{}{}
 	return func() {
 		id.mu.Lock()

@@ -6,9 +6,11 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // A Token is all that a node needs to join: where the controllers are, how to know them, and what to tell them.
@@ -51,17 +53,27 @@ func ParseToken(text string) (Token, error) {
 		"the token is cut short or mistyped: copy the whole line that `fleetwave token create` printed")
 }
 
-// VerifyController checks that a chain is that of a controller of the token's fleet, and returns the fleet's root.
-func (t Token) VerifyController(chain []*x509.Certificate) (root *x509.Certificate, err error) {
-	if len(chain) != 2 || !bytes.Equal(Fingerprint(chain[1]), t.Fingerprint) {
+// VerifyController checks that a chain is that of a controller of the token's fleet, under the token's root or a later
+// one. It returns the fleet's roots, oldest first.
+func (t Token) VerifyController(chain []*x509.Certificate) ([]*x509.Certificate, error) {
+	if len(chain) < 2 || len(chain) > 1+fleet.MaxRoots {
 		return nil, ErrStranger
 	}
-	node, root, err := issuedBy(chain[1:], chain[0])
+	var ders [][]byte
+	for _, root := range chain[1:] {
+		ders = append(ders, root.Raw)
+	}
+	roots, _ := parseLineage(ders)
+	pinned := slices.IndexFunc(roots, func(root *x509.Certificate) bool { return bytes.Equal(Fingerprint(root), t.Fingerprint) })
+	if pinned < 0 {
+		return nil, ErrStranger
+	}
+	node, err := issuedBy(roots[pinned:], chain[0])
 	if err != nil {
 		return nil, err
 	}
 	if node.Role != api.Role_ROLE_CONTROLLER {
 		return nil, errors.New(node.Name + " is not a controller")
 	}
-	return root, inDate(chain[0])
+	return roots, inDate(chain[0])
 }

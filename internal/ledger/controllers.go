@@ -22,6 +22,8 @@ func (s *State) changeController(by string, change *api.ChangeControllerRequest)
 			return reject(Invalid, "%v", err)
 		case n != nil && !n.Retired && bytes.Equal(n.PublicKey, asked.PublicKey):
 			return nil
+		case asked.Generation != s.data.Roster.Keys.GetGeneration():
+			return reject(Conflict, "the credentials of %s are from before a rotation: make them again, from a running controller's folder", asked.Name)
 		case n != nil || asked.Name == firstAdmin:
 			return reject(Conflict, "the name %s is taken, or once was: choose another", asked.Name)
 		}
@@ -64,5 +66,5 @@ func (s *State) recoverRoster(newer *api.Roster) {
 	for _, n := range newer.Servers {
 		s.putNode(proto.CloneOf(n))
 	}
-	s.reissueRoster(func(r *api.Roster) { r.RevokedKeys, r.Limits = newer.RevokedKeys, newer.Limits })
+	s.reissueRoster(func(r *api.Roster) { r.RevokedKeys, r.Limits, r.Keys = newer.RevokedKeys, newer.Limits, newer.Keys })
 }

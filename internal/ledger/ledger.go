@@ -77,6 +77,9 @@ func Restore(snapshot []byte) (*State, error) {
 	if data.Format != format {
 		return nil, fmt.Errorf("the snapshot has format %d and this program reads format %d: run the version that wrote it", data.Format, format)
 	}
+	if err := CheckKnown(data); err != nil {
+		return nil, fmt.Errorf("the snapshot was written by a newer controller (%w): upgrade this one", err)
+	}
 	return index(data), nil
 }
 
@@ -158,6 +161,10 @@ func (s *State) carryOut(cmd *api.Command) Result {
 		err = s.createToken(cmd.By, kind.CreateToken)
 	case *api.Command_SetLimits:
 		err = s.setLimits(cmd.By, kind.SetLimits)
+	case *api.Command_RotateKeys:
+		err = s.rotateKeys(cmd.By, kind.RotateKeys)
+	case *api.Command_RetireKeys:
+		err = s.retireKeys(cmd.By, kind.RetireKeys)
 	case *api.Command_Note:
 		s.record(cmd.By, "%s", kind.Note)
 	default:

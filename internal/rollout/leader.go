@@ -69,6 +69,8 @@ type Config struct {
 	Begin *api.BeginTerm
 	// Secret is the fleet's, from which the hosts' proof keys derive.
 	Secret []byte
+	// FormerSecret counts too while hosts are renewing after a rotation. It is nil at other times.
+	FormerSecret []byte
 	// Entropy supplies the nonces of challenges.
 	Entropy io.Reader
 }

@@ -72,16 +72,22 @@ func (l *Leader) Proofs(batch *api.ProofBatch) {
 	}
 	for i, number := range batch.Hosts {
 		host := l.state.Host(number)
+		proves := func(secret []byte) bool {
+			return hmac.Equal(batch.Macs[i], fleet.Prove(fleet.ProofKey(secret, host), call.challenge))
+		}
 		switch {
 		case host == nil || call.proven.Contains(number):
 		case len(batch.Macs[i]) == 0:
 			call.answered.Add(number)
-		case !l.state.Revoked(host.PublicKey) && hmac.Equal(batch.Macs[i], fleet.Prove(fleet.ProofKey(l.cfg.Secret, host), call.challenge)):
+		case !l.state.Revoked(host.PublicKey) && (proves(l.cfg.Secret) || l.cfg.FormerSecret != nil && proves(l.cfg.FormerSecret)):
 			call.answered.Add(number)
 			call.proven.Add(number)
 		}
 	}
 }
+
+// SetSecrets follows a rotation of the fleet's keys.
+func (l *Leader) SetSecrets(secret, former []byte) { l.cfg.Secret, l.cfg.FormerSecret = secret, former }
 
 func (l *Leader) rollCallOf(nonce []byte) *rollCall {
 	for _, lane := range l.lanes {

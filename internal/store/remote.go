@@ -155,7 +155,7 @@ func (s *store) restore(ctx context.Context, build string) error {
 	if proto.Unmarshal(data, offer) != nil {
 		return nil
 	}
-	if m, err := s.unseal(offer); err == nil && m.ID() == build {
+	if m, err := unseal(offer, s.id.Recall); err == nil && m.ID() == build {
 		_, err = s.begin(m, offer)
 		return err
 	}

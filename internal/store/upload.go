@@ -113,7 +113,7 @@ func (s *store) take(ctx context.Context, u *upload) error {
 	if err := u.receive(offer, artifact.MaxManifestBytes+envelopeBytes); err != nil {
 		return err
 	}
-	m, err := s.unseal(offer)
+	m, err := unseal(offer, s.id.Open)
 	if err != nil {
 		return rejection{err}
 	}
@@ -153,9 +153,9 @@ func (s *store) take(ctx context.Context, u *upload) error {
 }
 
 // unseal returns the manifest of an offer, if the fleet has sealed it.
-func (s *store) unseal(offer *api.Offer) (*artifact.Manifest, error) {
+func unseal(offer *api.Offer, open func(*api.Signed, proto.Message) error) (*artifact.Manifest, error) {
 	seal := new(api.Seal)
-	if err := s.id.Open(offer.Seal, seal); err != nil {
+	if err := open(offer.Seal, seal); err != nil {
 		return nil, fmt.Errorf("the build has no seal of this fleet; register it first: %w", err)
 	}
 	m, err := artifact.ParseManifest(offer.Manifest)

@@ -200,7 +200,7 @@ func (n *Node) checkManifest(id string, answer []byte) (*artifact.Manifest, *api
 		return nil, nil, err
 	}
 	var seal api.Seal
-	if err := n.Identity.Open(sealed.Seal, &seal); err != nil {
+	if err := n.Identity.Recall(sealed.Seal, &seal); err != nil {
 		return nil, nil, fmt.Errorf("the manifest's seal: %w", err)
 	}
 	manifest, err := artifact.ParseManifest(sealed.Manifest)

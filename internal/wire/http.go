@@ -45,10 +45,17 @@ func Refusal(code connect.Code, err error) *connect.Error {
 	return refusal
 }
 
-type connKey struct{}
+type (
+	connKey   struct{}
+	lapsedKey struct{}
+)
 
-// Caller is who made an HTTP request. It is nil only on the paths that need no certificate.
+// Caller is who made an HTTP request. It is nil only on the paths that need no certificate. Somebody who renews a
+// certificate of a retired root has a name and a key, but no role.
 func Caller(ctx context.Context) *api.Node {
+	if lapsed, ok := ctx.Value(lapsedKey{}).(*api.Node); ok {
+		return lapsed
+	}
 	if conn, ok := ctx.Value(connKey{}).(*tls.Conn); ok {
 		return socketOf(conn).peer
 	}
@@ -93,23 +100,39 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case len(chain) > 0:
 		if _, err = g.id.Verify(chain[0]); err == nil {
 			err = errors.New("the certificate was not good when this connection was made: connect again")
+		} else if errors.Is(err, identity.ErrRetired) && r.URL.Path == apiconnect.MembershipRenewProcedure {
+			// The handshake has proved the key, and the log says whose it is. The certificate counts for nothing.
+			var claimed *api.Node
+			if claimed, err = identity.PeerOf(chain[0]); err == nil {
+				r = r.WithContext(context.WithValue(r.Context(), lapsedKey{},
+					&api.Node{Name: claimed.Name, PublicKey: claimed.PublicKey}))
+				limitBody(w, r)
+			}
 		}
 	case slices.Contains(g.public, r.URL.Path):
-		r.Body = http.MaxBytesReader(w, r.Body, maxAnonymousBodyBytes)
-		// A small body must not unpack into a large one.
-		for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
-			r.Header.Del(header)
-		}
+		limitBody(w, r)
 	default:
 		err = errors.New("this call needs a client certificate: cert.pem and key.pem, from an identity's folder")
 	}
 	if err != nil {
+		code := connect.CodeUnauthenticated
+		if errors.Is(err, identity.ErrRetired) {
+			code = connect.CodeUnavailable // which the client tries again, having renewed
+		}
 		w.Header().Set("Connection", "close")
 		w.Header().Set(FateHeader, FateRefused)
-		connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, err))
+		connect.NewErrorWriter().Write(w, r, connect.NewError(code, err))
 		return
 	}
 	g.next.ServeHTTP(w, r)
+}
+
+func limitBody(w http.ResponseWriter, r *http.Request) {
+	r.Body = http.MaxBytesReader(w, r.Body, maxAnonymousBodyBytes)
+	// A small body must not unpack into a large one.
+	for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
+		r.Header.Del(header)
+	}
 }
 
 // HTTPClient calls https://ADDRESS of nodes that have one of these roles. It sets no limit on how long a call takes,
@@ -120,14 +143,14 @@ func HTTPClient(id *identity.Identity, roles ...api.Role) *http.Client {
 	})
 }
 
-// EnrolmentClient has no certificate, and speaks only to controllers of the token's fleet. It passes the fleet's root
+// EnrolmentClient has no certificate, and speaks only to controllers of the token's fleet. It passes the fleet's roots
 // to found, before any request is sent.
-func EnrolmentClient(token identity.Token, found func(root *x509.Certificate)) *http.Client {
+func EnrolmentClient(token identity.Token, found func(roots *[]*x509.Certificate)) *http.Client {
 	config := newConfig(httpProtocols)
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		root, err := token.VerifyController(state.PeerCertificates)
+		roots, err := token.VerifyController(state.PeerCertificates)
 		if err == nil {
-			found(root)
+			found(&roots)
 		}
 		return err
 	}

@@ -160,6 +160,7 @@ func (s *Server) greet(ctx context.Context, sock *socket) error {
 		case len(state.PeerCertificates) == 0:
 			err = errors.New("no certificate")
 		default:
+			s.id.Learn(state.PeerCertificates[1:])
 			peer, err = s.id.Verify(state.PeerCertificates[0])
 		}
 		if l.http {

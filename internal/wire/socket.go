@@ -48,7 +48,7 @@ func socketOf(conn *tls.Conn) *socket { return conn.NetConn().(*socket) }
 // admit records who the handshake proved the peer to be, and ties the socket's life to that peer's key.
 func (s *socket) admit(id *identity.Identity, peer *api.Node) {
 	s.peer = peer
-	s.onClose(id.AfterRevoked(peer.PublicKey, func() { s.Close() }))
+	s.onClose(id.AfterRevoked(peer, func() { s.Close() }))
 }
 
 func (s *socket) onClose(f func()) {

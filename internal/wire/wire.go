@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -53,6 +54,7 @@ func dial(ctx context.Context, id *identity.Identity, address string, protocols 
 			nil
 	}
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		id.Learn(state.PeerCertificates[1:])
 		if peer, err = id.Verify(state.PeerCertificates[0]); err != nil {
 			return err
 		}
@@ -75,8 +77,10 @@ func handshake(ctx context.Context, address string, config *tls.Config) (*tls.Co
 	}
 	conn := tls.Client(newSocket(tcp), config)
 	err = conn.HandshakeContext(ctx)
-	if err == nil && conn.ConnectionState().NegotiatedProtocol == "" {
-		err = fmt.Errorf("it does not speak %s", config.NextProtos[0])
+	if err == nil && conn.ConnectionState().NegotiatedProtocol == "" ||
+		err != nil && strings.Contains(err.Error(), "no application protocol") {
+		err = fmt.Errorf("it does not speak %s: unless it is just starting, compare `fleetwave version` at both ends",
+			config.NextProtos[0])
 	}
 	if err != nil {
 		tcp.Close()

@@ -24,6 +24,8 @@ func measureNode(id *identity.Identity) func(*metrics.Page) {
 			"node", n.Name, "role", identity.RoleName(n.Role), "region", n.Region, "version", version())
 		p.Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
 			float64(id.Expires().Unix()))
+		p.Gauge("certificate_generation", "How many rotations of the fleet's keys came before the certificate.",
+			float64(n.Generation))
 		if err := id.StillGood(id.Certificate().Leaf); err != nil {
 			p.Unwell("%v", err)
 		}

@@ -1,0 +1,72 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wire"
+)
+
+const probeTimeout = 3 * time.Second
+
+func (c control) RotateKeys(ctx context.Context, req *api.KeysRequest) (*api.Done, error) {
+	authority := c.Identity.Authority()
+	if authority.Generation() < c.Identity.Generation() {
+		// Two different roots would follow the same one, and split the fleet.
+		return nil, wire.Refusal(connect.CodeUnavailable, errors.New("the fleet has newer keys than its leader has"))
+	}
+	keys, err := authority.Rotate(c.Identity.Servers(api.Role_ROLE_CONTROLLER))
+	if err != nil {
+		return nil, wire.Refusal(connect.CodeFailedPrecondition, err)
+	}
+	return done(ctx, &api.Command{Key: req.Key, Kind: &api.Command_RotateKeys{RotateKeys: keys}})
+}
+
+// RetireKeys waits for servers, and not for hosts. A node that is late needs a leader to renew it, and the election of
+// that leader may need the late controller's vote or the late store's mark.
+func (c control) RetireKeys(ctx context.Context, req *api.KeysRequest) (*api.Done, error) {
+	roster := c.Identity.Roster()
+	generation := roster.GetKeys().GetGeneration()
+	if roster.GetKeys().GetOldestTrusted() < generation {
+		late := make([]error, len(roster.Servers))
+		var probes sync.WaitGroup
+		for i, n := range roster.Servers {
+			probes.Go(func() { late[i] = c.checkRenewed(ctx, n, generation) })
+		}
+		probes.Wait()
+		if err := errors.Join(late...); err != nil {
+			return nil, wire.Refusal(connect.CodeFailedPrecondition,
+				fmt.Errorf("every server must have the new keys first; start or remove these:\n%w", err))
+		}
+	}
+	return done(ctx, &api.Command{Key: req.Key, Kind: &api.Command_RetireKeys{RetireKeys: generation}})
+}
+
+func (c control) checkRenewed(ctx context.Context, server *api.Node, generation uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	conn, err := wire.Dial(ctx, c.Identity, server, "http/1.1")
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if conn.Peer().Generation < generation {
+		return fmt.Errorf("%s %s has not renewed its certificate yet", identity.RoleName(server.Role), server.Name)
+	}
+	return nil
+}
+
+// secrets are those under which a host's proof of health counts.
+func (c *controller) secrets() (present, former []byte) {
+	if a := c.Identity.Former(); a != nil {
+		former = a.Secret()
+	}
+	return c.Identity.Authority().Secret(), former
+}
