@@ -1,9 +1,12 @@
 export CGO_ENABLED ?= 0
 
-.PHONY: build demo test race lint generate clean
+.PHONY: build deb demo test race lint generate clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
+
+deb:
+	deploy/debian/build out
 
 demo: build
 	bin/fleetwave dev -- examples/hello/demo.sh
