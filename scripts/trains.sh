@@ -1,0 +1,40 @@
+#!/usr/bin/env bash
+# Compares train policies in the simulator. Run it on each commit that journal/trains.md names.
+#
+#   scripts/trains.sh staging|faults [LAB]
+#
+# For each variant of a scenario it prints the medians of five seeds, and the worst p99.
+set -euo pipefail
+lab=${2:-bin/fleetwave-lab}
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+# variant NAME FILE SED-SCRIPT FLAGS...
+variant() {
+	sed -E "$3" "scenarios/$2.yaml" >"$work/s.yaml"
+	for seed in 1 2 3 4 5; do
+		"$lab" sim "$work/s.yaml" --seed $seed --out "$work/out" "${@:4}" >/dev/null 2>&1 || echo "$1: seed $seed is not ok" >&2
+		cat "$work/out/result.json"
+	done | jq -rs --arg name "$1" 'def median(f): map(f) | sort | .[length / 2 | floor];
+		map(.steps[-1]) | "\($name): p50 \(median(.merge_to_healthy_s.p50)) p99 \(median(.merge_to_healthy_s.p99))"
+		+ " worst \(map(.merge_to_healthy_s.p99) | max) rolled back \(median(.rolled_back)) culprits \(map(.culprits))"'
+}
+
+small=(--rack-hosts 2 --pieces 128)
+fresh='s/\{kind: relink.*\}/{kind: fresh}/'
+stream='s/gaps_s: .*/mean_gap_s: 3/; s/count: 40/count: 80/; s/25: \{kind: build_fails\}/45: {kind: crash_after, s: 2}/'
+case $1 in
+staging)
+	variant peak-commits peak-commits ''
+	variant "4 s to fetch" peak-commits "$fresh" "${small[@]}"
+	variant "10 s to fetch" peak-commits "$fresh; s/host_mbit: 100/host_mbit: 40/" "${small[@]}"
+	variant "20 s to fetch" peak-commits "$fresh; s/host_mbit: 100/host_mbit: 20/" "${small[@]}"
+	variant "corvane's commits" corvane '/- ship/d; /^faults/,$d; s/racks: ([0-9])[0-9]+/racks: \1/' --rack-hosts 4 --pieces 256
+	;;
+faults)
+	variant bad-commits bad-commits ''
+	for after in 2 6 20; do
+		variant "fixed after $after" bad-commits "$stream; s/fixed_after: 6/fixed_after: $after/" "${small[@]}"
+	done
+	;;
+esac
