@@ -30,6 +30,8 @@ func main() {
 		root.AddCommand(
 			runCommand(),
 			simCommand(),
+			checkCommand(),
+			chaosCommand(),
 			swellCommand(),
 			exploreCommand(),
 			deltaCommand(),

@@ -27,6 +27,8 @@ type Event struct {
 	Fault   *Fault         `json:"fault,omitempty"`
 	Process *Process       `json:"process,omitempty"`
 	Probe   *Probe         `json:"probe,omitempty"`
+	Last    *Probe         `json:"last,omitempty"` // A host's answer when all is over.
+	Copies  *Copies        `json:"copies,omitempty"`
 	Exit    *Exit          `json:"exit,omitempty"`
 }
 
@@ -107,6 +109,21 @@ type Call struct {
 	Response json.RawMessage `json:"response,omitempty"`
 	Fate     Fate            `json:"fate"`
 	Error    string          `json:"error,omitempty"`
+}
+
+const (
+	// WriterPrefix begins the names of the clients that sit on the controller that they ask.
+	WriterPrefix = "writer-"
+	// MarkEnv is the variable in which they write a new value each time that they apply a service.
+	MarkEnv = "LAB_MARK"
+)
+
+// Copies is a look at the stores' disks, just after a build was shown as ready or, if Final, when all is over.
+type Copies struct {
+	Build string `json:"build"`
+	// Whole are the stores that have every byte of its payload right.
+	Whole []string `json:"whole"`
+	Final bool     `json:"final,omitempty"`
 }
 
 // A Reading is what a watcher of the Status API saw of one service. It is recorded when anything but Invoked and AgeMs

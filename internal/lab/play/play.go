@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/lab/check"
 	"github.com/fleetwave/fleetwave/internal/lab/fault"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
@@ -85,7 +86,7 @@ func Run(ctx context.Context, c testbed.Config) (*result.Result, error) {
 			r.result.Steps = append(r.result.Steps, st.figures(record))
 		}
 	}
-	record.Judge(r.result)
+	check.Judge(events, r.result)
 	return r.result, nil
 }
 
@@ -102,6 +103,7 @@ func (r *run) play(ctx context.Context) {
 	var background sync.WaitGroup
 	background.Go(func() { r.read(during) })
 	background.Go(func() { r.takeFootprints(during) })
+	background.Go(func() { r.Write(during, r.Scenario.Writers) })
 	for _, t := range r.triggers {
 		background.Go(func() { t.run(during) })
 	}
@@ -122,7 +124,7 @@ func (r *run) play(ctx context.Context) {
 	}
 	meters.Wait()
 	for _, s := range r.Scenario.Services {
-		r.Service(s.Name).CheckPayloads(ctx)
+		r.Service(s.Name).Survey(ctx, s.Deadline.Duration())
 	}
 }
 
@@ -165,7 +167,7 @@ func (r *run) converge(ctx context.Context) {
 			}
 			err := service.Converge(ctx, (s.Deadline + s.RollbackDeadline).Duration())
 			if err = errors.Join(err, service.Sweep(ctx)); err != nil && ctx.Err() == nil {
-				r.violation("%v", err)
+				r.note("%v", err) // The checker judges it.
 			}
 		})
 	}

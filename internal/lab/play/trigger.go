@@ -114,8 +114,8 @@ func (t *trigger) fireFirst(ctx context.Context) {
 func (t *trigger) fire(ctx context.Context, firing int) {
 	r := t.r
 	nodes, foreseen := fault.Foreseen(r.Scenario, t.index, firing)
-	var err error
-	if !foreseen {
+	spec, err := r.faults.Place(ctx, t.spec)
+	if err == nil && !foreseen {
 		nodes, err = r.faults.Draw(ctx, t.spec, r.Scenario.Rand("fault", t.index, firing))
 	}
 	if err != nil && ctx.Err() != nil {
@@ -123,7 +123,7 @@ func (t *trigger) fire(ctx context.Context, firing int) {
 	}
 	var active *fault.Active
 	if err == nil {
-		active, err = r.faults.Strike(t.spec, nodes)
+		active, err = r.faults.Strike(spec, nodes)
 	}
 	if err != nil {
 		r.abort(fmt.Errorf("fault %d cannot be applied: %w", t.index+1, err))

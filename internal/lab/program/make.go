@@ -154,6 +154,21 @@ func (c *card) check(file *os.File, whole bool) error {
 	return err
 }
 
+// Check reads every byte of the payload of the build in dir.
+func Check(dir string) error {
+	var c card
+	text, err := os.ReadFile(filepath.Join(dir, cardFile))
+	if err = errors.Join(err, json.Unmarshal(text, &c)); err != nil {
+		return err
+	}
+	payload, err := os.Open(filepath.Join(dir, PayloadFile))
+	if err != nil {
+		return err
+	}
+	defer payload.Close()
+	return c.check(payload, true)
+}
+
 // A Source is the one file of a service's repository.
 type Source struct {
 	Recipe Recipe `json:"recipe"`

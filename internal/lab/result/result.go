@@ -53,6 +53,8 @@ type Result struct {
 	// the computer and not the network.
 	CPUBusyPercent Number `json:"cpu_busy_percent,omitempty"`
 
+	Checked *Checked `json:"checked,omitempty"`
+
 	Steps []*Step `json:"steps"`
 	// Footprints are taken once a minute, to show whether anything grows.
 	Footprints []Footprint `json:"footprints,omitempty"`
@@ -63,6 +65,16 @@ type Footprint struct {
 	At     Number             `json:"at_s"`
 	RSSMB  map[string]float64 `json:"rss_mb"`
 	DiskMB map[string]float64 `json:"disk_mb"`
+}
+
+// Checked is how much the checker had to judge.
+type Checked struct {
+	Rollouts int `json:"rollouts"`
+	Faults   int `json:"faults"`
+	Commits  int `json:"commits"`
+	Calls    int `json:"calls"`
+	Readings int `json:"readings"`
+	Starts   int `json:"starts"`
 }
 
 // Readers is how the people who watched were served.

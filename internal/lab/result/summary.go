@@ -37,6 +37,17 @@ func (r *Result) Summary() string {
 	}
 	line("faults_applied=%d probe_requests=%d probe_failures=%d (and %d excused) agent_peak_rss_mb=%.0f cpu_busy_percent=%s",
 		r.FaultsApplied, r.ProbeRequests, r.ProbeFailures, r.ProbeFailuresExcused, r.AgentPeakRSSMB, show(r.CPUBusyPercent))
+	return b.String() + r.Verdict()
+}
+
+// Verdict is the end of the summary: what was checked, and what came of it.
+func (r *Result) Verdict() string {
+	var b strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
+	if c := r.Checked; c != nil {
+		line("checked: rollouts=%d faults=%d commits=%d calls=%d readings=%d starts=%d",
+			c.Rollouts, c.Faults, c.Commits, c.Calls, c.Readings, c.Starts)
+	}
 	for _, note := range r.Notes {
 		line("note: %s", note)
 	}

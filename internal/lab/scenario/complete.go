@@ -44,12 +44,8 @@ func (s *Scenario) Complete() error {
 		c.when(&s.Faults[i])
 		c.fault(&s.Faults[i])
 	}
-	c.where = "readers: "
-	if s.Readers.Count != 0 {
-		orDefault(&s.Readers.PerS, 1)
-		c.positive("count", float64(s.Readers.Count))
-		c.positive("per_s", s.Readers.PerS)
-	}
+	c.people("readers: ", &s.Readers)
+	c.people("writers: ", &s.Writers)
 	return errors.Join(c.problems...)
 }
 
@@ -273,6 +269,14 @@ func (c *completion) behaviour(b *Behaviour) {
 	c.regions("behaviour.regions", b.Regions...)
 }
 
+func (c *completion) people(where string, p *Readers) {
+	if c.where = where; p.Count != 0 {
+		orDefault(&p.PerS, 1)
+		c.positive("count", float64(p.Count))
+		c.positive("per_s", p.PerS)
+	}
+}
+
 func (c *completion) when(f *Fault) {
 	w := &f.When
 	orDefault(&w.Every, f.Every)
@@ -330,7 +334,7 @@ func (c *completion) fault(f *Fault) {
 		c.oneOf("target.role of a lie", string(t.Role), string(Host), string(Agent), string(Store))
 	case Partition:
 		all := slices.Concat(f.Sides...)
-		c.regions("sides", all...)
+		c.regions("sides", slices.DeleteFunc(slices.Clone(all), func(r string) bool { return r == LeaderSide || r == OtherSide })...)
 		c.need(len(f.Sides) >= 2, "sides must have two or more lists of regions")
 		slices.Sort(all)
 		c.need(len(slices.Compact(slices.Clone(all))) == len(all), "sides names a region twice")

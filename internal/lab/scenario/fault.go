@@ -32,6 +32,12 @@ const (
 	OnTerminal          = "terminal"
 )
 
+// In a partition's sides, these stand for the region of the controller that leads at the time, and for all the rest.
+const (
+	LeaderSide = "leader"
+	OtherSide  = "others"
+)
+
 // A Fault is something that goes wrong.
 type Fault struct {
 	When   When   `json:"when"`

@@ -28,6 +28,8 @@ type Scenario struct {
 	Steps    []Step    `json:"steps"`
 	Faults   []Fault   `json:"faults,omitempty"`
 	Readers  Readers   `json:"readers,omitzero"`
+	// Writers give orders and read them back, through every controller.
+	Writers Readers `json:"writers,omitzero"`
 }
 
 // A Fleet is the machines and the links between them. Rates are Mbit/s each way.

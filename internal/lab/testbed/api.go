@@ -120,7 +120,7 @@ func (n *Node) openWindow() error {
 	})
 	n.window = n.API()
 	n.window.Address = l.Addr().String()
-	n.Near = recorded(client.Pinned(n.bed.Admin, n.window), "lab", n.bed.Recorder.Record)
+	n.Near = n.bed.Beside("lab", n)
 	return nil
 }
 

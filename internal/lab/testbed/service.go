@@ -262,11 +262,3 @@ func (s *Service) allAnswerWith(ctx context.Context, want program.Recipe) error 
 	slices.Sort(astray)
 	return fmt.Errorf("%d do not serve %s, such as %s", len(astray), want.ID(), strings.Join(astray[:min(shown, len(astray))], ", "))
 }
-
-// CheckPayloads has every running program check every byte of its payload. One that is wrong says so in its log.
-func (s *Service) CheckPayloads(ctx context.Context) {
-	Each(s.Hosts(), func(n *Node) error {
-		s.ask(ctx, n, program.CheckPath)
-		return nil
-	})
-}

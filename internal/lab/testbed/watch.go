@@ -90,6 +90,9 @@ func (s *Service) Follow(id string) (isNew bool) {
 	}
 	s.rollouts[id] = &Rollout{Seen: clock.Boot()}
 	ctx := s.bed.life
+	if s.bed.WholeChecks {
+		s.bed.workers.Go(func() { s.witnessReady(id) })
+	}
 	s.bed.workers.Go(func() {
 		for request := (&api.GetRolloutRequest{Rollout: id}); ctx.Err() == nil; {
 			r, err := s.bed.API.GetRollout(ctx, request)
@@ -180,8 +183,11 @@ func (w *watcher) stream(c *client.Client, from *Node) {
 	for stream.Receive() {
 		silence.Reset(streamSilence)
 		for _, status := range stream.Msg().Services {
-			if s := w.bed.Service(status.Service); s != nil && w.record(invoked, from, stream.Msg().AgeMs, status, nil) {
-				s.heard(status)
+			s, epoch := w.bed.Service(status.Service), w.last[status.Service].Epoch
+			if s != nil && w.record(invoked, from, stream.Msg().AgeMs, status, nil) {
+				if s.heard(status); status.Epoch != epoch {
+					w.bed.workers.Go(func() { s.readGoal(from) })
+				}
 			}
 		}
 	}

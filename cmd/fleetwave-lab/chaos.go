@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/internal/lab/chaos"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+)
+
+func chaosCommand() *cobra.Command {
+	c := &cobra.Command{
+		Use: "chaos --out DIR", Short: "Strike real processes with random faults under load, and check the history", Args: cobra.NoArgs,
+	}
+	flags := addBedFlags(c)
+	minutes := c.Flags().Float64("minutes", 5, "how long the faults go on")
+	seed := c.Flags().Uint64("seed", 1, "draws the faults and the orders; their timing is the computer's")
+	hosts := c.Flags().Int("hosts-per-region", 4, "the size of each of the three regions")
+	c.RunE = func(*cobra.Command, []string) error {
+		s, err := chaos.Scenario(*seed, *hosts)
+		if err != nil {
+			return err
+		}
+		return flags.sandboxed(s, func(ctx context.Context, config testbed.Config) error {
+			r, err := chaos.Run(ctx, config, time.Duration(*minutes*float64(time.Minute)))
+			if err != nil {
+				return err
+			}
+			return report(r, config.Out)
+		})
+	}
+	return c
+}

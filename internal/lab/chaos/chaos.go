@@ -1,0 +1,105 @@
+// Package chaos strikes a fleet of real processes with random faults while operators ship, merge, roll back, write and
+// read. Then it heals the fleet, demands that it recovers by itself and still works, and has the history checked.
+package chaos
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/lab/check"
+	"github.com/fleetwave/fleetwave/internal/lab/fault"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/lab/result"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+)
+
+// recoveryTimeout is for each stage of the recovery. It allows for a few rollouts that run to their deadlines.
+const recoveryTimeout = 3 * time.Minute
+
+//go:embed fleet.yaml
+var fleetFile []byte
+
+// Scenario is the fleet of a run.
+func Scenario(seed uint64, hostsPerRegion int) (*scenario.Scenario, error) {
+	s, err := scenario.Parse(fleetFile)
+	if err != nil {
+		return nil, err
+	}
+	s.Seed = seed
+	for i := range s.Fleet.Regions {
+		s.Fleet.Regions[i].HostsPerRack = hostsPerRegion
+	}
+	return s, s.Complete()
+}
+
+// Run makes chaos for some time. Whatever goes wrong once the network is up is a violation in the result.
+func Run(ctx context.Context, c testbed.Config, length time.Duration) (*result.Result, error) {
+	s := c.Scenario
+	c.Gear, c.WholeChecks = gear, true
+	r := &result.Result{Scenario: s.Name, Mode: "real", Shaped: c.Sandbox.UnshapedBecause == "", Hosts: len(s.Fleet.Hosts())}
+	if !r.Shaped {
+		r.Notes = append(r.Notes, "there were no faults of the network or the disks, because "+c.Sandbox.UnshapedBecause)
+	}
+	bed, err := testbed.Open(ctx, c)
+	if errors.Is(err, machine.ErrNoNamespaces) {
+		return nil, err
+	} else if err != nil {
+		r.Violations = append(r.Violations, fmt.Sprintf("the fleet did not start: %v", err))
+		return r, nil
+	}
+	if err := errors.Join(play(ctx, bed, length, r), context.Cause(ctx)); err != nil {
+		r.Violations = append(r.Violations, err.Error())
+	}
+	r.AgentPeakRSSMB, r.ProbeRequests = *result.Of(float64(bed.Usage().PeakRSSBytes) / 1e6), bed.ProbeRequests()
+	bed.Mark(history.Finished)
+	if err := bed.Close(); err != nil {
+		return nil, err
+	}
+	events, err := history.Read(c.Out)
+	if err != nil {
+		return nil, err
+	}
+	check.Judge(events, r)
+	r.FaultsApplied = r.Checked.Faults
+	return r, nil
+}
+
+func play(ctx context.Context, bed *testbed.Bed, length time.Duration, r *result.Result) error {
+	bed.Mark(history.ClockStarted)
+	busy := machine.MeterCores()
+	during, cancel := context.WithTimeout(ctx, length)
+	defer cancel()
+
+	var people sync.WaitGroup
+	people.Go(func() { bed.Write(during, bed.Scenario.Writers) })
+	people.Go(func() {
+		took, failures := bed.Read(during, bed.Scenario.Readers)
+		r.Readers = &result.Readers{Requests: len(took), Failures: failures, Seconds: result.SpreadOf(took)}
+	})
+	errs := make([]error, len(bed.Scenario.Services))
+	healed := make(chan struct{})
+	for i, s := range bed.Scenario.Services {
+		o := &operator{Service: bed.Service(s.Name), bed: bed, rng: bed.Scenario.Rand("operator", s.Name)}
+		people.Go(func() {
+			err := o.work(ctx, during)
+			<-healed
+			errs[i] = errors.Join(err, o.finish(ctx))
+		})
+	}
+
+	w := &weather{bed: bed, faults: fault.New(bed), rng: bed.Scenario.Rand("weather")}
+	err := w.blow(during)
+	cancel()
+	err = errors.Join(err, w.faults.UndoAll())
+	r.CPUBusyPercent = result.Of(busy())
+	bed.Mark(history.Healed)
+	close(healed)
+	people.Wait()
+	return errors.Join(append(errs, err)...)
+}

@@ -1,0 +1,180 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+)
+
+// An operator looks after one service, by merging commits if it has a repository and otherwise by shipping.
+type operator struct {
+	*testbed.Service
+	bed *testbed.Bed
+	rng *rand.Rand
+
+	recipes   []program.Recipe
+	shipments []*testbed.Shipment
+	head      string
+}
+
+var (
+	contents = []scenario.Content{
+		{Kind: scenario.Fresh},
+		{Kind: scenario.Edit, Percent: 2, Spots: 5, Shifts: true},
+		{Kind: scenario.Relink, Percent: 0.5, Spots: 5, EveryBytes: 256},
+	}
+	sound = []scenario.Behaviour{
+		{Kind: scenario.Healthy}, {Kind: scenario.Healthy}, {Kind: scenario.Healthy, Start: 0.5},
+		{Kind: scenario.Healthy, Start: 2.5}, {Kind: scenario.IgnoresSigterm},
+	}
+	// The last two can outlive the bakes, and so become a stable build that hosts cannot keep alive.
+	unsound = []scenario.Behaviour{
+		{Kind: scenario.CrashOnStart}, {Kind: scenario.CrashOnStart, Regions: []string{"ap-south"}}, {Kind: scenario.NeverReady},
+		{Kind: scenario.CrashAfter, S: 0.3}, {Kind: scenario.UnhealthyAfter, S: 0.1},
+		{Kind: scenario.CrashAfter, S: 6}, {Kind: scenario.UnhealthyAfter, S: 5, Regions: []string{"ap-south"}},
+	}
+)
+
+func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
+
+func between(rng *rand.Rand, least, most float64) time.Duration {
+	return scenario.Seconds(least + rng.Float64()*(most-least)).Duration()
+}
+
+// work gives orders while during lasts. The last may outlast it, until its fate is known.
+func (o *operator) work(ctx, during context.Context) (err error) {
+	for during.Err() == nil && err == nil {
+		switch draw := o.rng.IntN(100); {
+		case draw < 12:
+			err = o.rollBack(ctx)
+		case draw < 18:
+			o.steer(during)
+		case draw < 23 && len(o.recipes) > 0 && !o.HasSource():
+			err = o.deliver(pick(o.rng, o.recipes)) // It may be barred, stable, or worth another try.
+		case draw < 26 && o.HasSource():
+			err = o.deliver(o.Next(pick(o.rng, contents), scenario.Behaviour{Kind: scenario.BuildFails}))
+		case draw < 42:
+			err = o.deliver(o.Next(pick(o.rng, contents), pick(o.rng, unsound)))
+		default:
+			err = o.deliver(o.Next(pick(o.rng, contents), pick(o.rng, sound)))
+		}
+		// Mostly a rollout is left to end. Otherwise the next order falls into the middle of it.
+		if testbed.Sleep(during, between(o.rng, 0.5, 5)) && o.rng.IntN(3) > 0 {
+			testbed.Await(during, func() bool { return o.running() == "" })
+		}
+	}
+	return err
+}
+
+func (o *operator) running() string {
+	if all := o.Rollouts(0); all[len(all)-1].Ending == nil {
+		return all[len(all)-1].Id
+	}
+	return ""
+}
+
+func (o *operator) deliver(recipe program.Recipe) error {
+	o.recipes = append(o.recipes, recipe)
+	if o.HasSource() {
+		merge, err := o.Merge(recipe, 1, len(o.recipes))
+		if err == nil {
+			o.head = merge.Commit
+		}
+		return err
+	}
+	parcel, err := o.Pack(recipe, len(o.recipes))
+	if err == nil {
+		o.shipments = append(o.shipments, o.Ship(parcel))
+	}
+	return err
+}
+
+// rollBack undoes the running rollout or the last success, unless that would leave nothing to run.
+func (o *operator) rollBack(ctx context.Context) error {
+	all := slices.DeleteFunc(o.Rollouts(0), func(r testbed.Rollout) bool {
+		return testbed.Outcome(r.Rollout) == scenario.RolledBack || r.Withdrawal != nil
+	})
+	last := all[len(all)-1]
+	if last.Previous == nil || last.Release.Build == all[0].Release.Build {
+		return nil
+	}
+	testbed.Order(ctx, func(key string) (*api.Rollout, error) {
+		r, err := o.bed.API.Rollback(ctx, &api.RollbackRequest{Key: key, Service: o.Name, Rollout: last.Id, Reason: "chaos"})
+		if err == nil {
+			o.Saw(r)
+		}
+		return r, err
+	})
+	if !o.HasSource() {
+		return nil
+	}
+	testbed.Sleep(ctx, between(o.rng, 0, 3))
+	return o.thaw(ctx)
+}
+
+func (o *operator) thaw(ctx context.Context) error {
+	return testbed.Retry(ctx, recoveryTimeout, "a thaw of "+o.Name, func() error {
+		_, err := o.bed.API.Thaw(ctx, &api.ServiceOrder{Service: o.Name, Reason: "chaos"})
+		return err
+	})
+}
+
+// steer aborts or promotes the running rollout, or pauses it for a while.
+func (o *operator) steer(ctx context.Context) {
+	id := o.running()
+	action := pick(o.rng, []api.SteerRequest_Action{api.SteerRequest_ACTION_PAUSE, api.SteerRequest_ACTION_PROMOTE, api.SteerRequest_ACTION_ABORT})
+	if id == "" {
+		return
+	}
+	o.bed.API.Steer(ctx, &api.SteerRequest{Rollout: id, Action: action, Reason: "chaos"})
+	if action == api.SteerRequest_ACTION_PAUSE {
+		testbed.Sleep(ctx, between(o.rng, 0, 3))
+		testbed.Order(context.WithoutCancel(ctx), func(key string) (*api.Rollout, error) {
+			return o.bed.API.Steer(context.WithoutCancel(ctx), &api.SteerRequest{Key: key, Rollout: id, Action: api.SteerRequest_ACTION_RESUME})
+		})
+	}
+}
+
+// finish demands that the healed fleet reaches its goal unprompted, and then that one more sound build succeeds.
+func (o *operator) finish(ctx context.Context) error {
+	defer o.Survey(ctx, o.Deadline.Duration())
+	err := testbed.Retry(ctx, recoveryTimeout, "the fate of every ship of "+o.Name, func() error {
+		if slices.ContainsFunc(o.shipments, func(s *testbed.Shipment) bool { return !s.State().Decided() }) {
+			return errors.New("one is in doubt")
+		}
+		return nil
+	})
+	if err = errors.Join(err, o.Converge(ctx, recoveryTimeout)); err != nil {
+		return fmt.Errorf("P6: %w", err)
+	}
+	if err := o.deliver(o.Next(contents[0], sound[0])); err != nil {
+		return err
+	}
+	err = testbed.Retry(ctx, recoveryTimeout, "a sound build of "+o.Name+" to succeed after the healing", func() error {
+		last := o.Rollouts(0)[len(o.Rollouts(0))-1]
+		isOurs := o.HasSource() && last.Release.Commit == o.head || !o.HasSource() && last.Id == o.shipments[len(o.shipments)-1].State().Rollout
+		if !isOurs || testbed.Outcome(last.Rollout) != scenario.Succeeded {
+			return fmt.Errorf("the last rollout is %s, and its ending {%v}", last.Id, last.Ending)
+		}
+		return nil
+	})
+	if err = errors.Join(err, o.Converge(ctx, recoveryTimeout)); err != nil {
+		return fmt.Errorf("P10: %w", err)
+	}
+	for after := uint64(0); o.HasSource(); {
+		page, err := o.bed.API.ListCommits(ctx, &api.ListCommitsRequest{Service: o.Name, AfterSeq: after})
+		if len(page.GetCommits()) == 0 {
+			return err
+		}
+		after = page.Commits[len(page.Commits)-1].Seq
+	}
+	return nil
+}

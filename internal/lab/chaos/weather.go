@@ -1,0 +1,202 @@
+package chaos
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/fault"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+)
+
+const (
+	maxOverlap = 5
+	maxJoins   = 3
+	oldestDisk = 12 * time.Second
+	// mending is how long all servers must have been well before another may lose its disk.
+	mending = 5 * time.Second
+)
+
+// gear fits every node for every fault, but keeps snapshots, which are dear, only of controllers and each first host.
+func gear(n scenario.Node) testbed.Gear {
+	g := testbed.Gear{Disk: n.Role != scenario.Relay, Clock: true, Liar: n.Role == scenario.Host || n.Role == scenario.Store}
+	if n.Role == scenario.Controller || strings.HasSuffix(n.Name, "-h0") {
+		g.Past = oldestDisk
+	}
+	return g
+}
+
+// A kind of fault is drawn by its weight, and then one of its roles.
+type kind struct {
+	do     string
+	weight int
+	// shaped says that it needs namespaces.
+	shaped bool
+	roles  []scenario.Role
+}
+
+const host, agent, controller, store, relay, builder = scenario.Host, scenario.Agent, scenario.Controller, scenario.Store, scenario.Relay, scenario.Builder
+
+var kinds = []kind{
+	{scenario.Kill, 8, false, []scenario.Role{host, agent, agent, controller, controller, controller, store, relay, builder}},
+	{scenario.Pause, 7, false, []scenario.Role{host, host, agent, controller, controller, controller, store, relay, builder}},
+	{scenario.PowerLoss, 4, false, []scenario.Role{host, host, controller, controller, store, builder}},
+	{scenario.Wipe, 3, false, []scenario.Role{host, controller, controller, store, builder}},
+	{scenario.OldDisk, 3, false, []scenario.Role{host, controller, controller}},
+	{scenario.Corrupt, 2, false, []scenario.Role{host, host, host, store, store, controller, builder}},
+	{scenario.ClockSkew, 2, false, []scenario.Role{host, controller, controller, store, relay, builder}},
+	{scenario.Join, 1, false, []scenario.Role{host}},
+	{scenario.Isolate, 5, true, []scenario.Role{host, host, controller, controller, store, relay, builder}},
+	{scenario.Partition, 5, true, []scenario.Role{""}},
+	{scenario.Slow, 1, true, []scenario.Role{host, controller, store, relay}},
+	{scenario.SlowDisk, 1, true, []scenario.Role{host, controller, store}},
+	{scenario.DiskFull, 2, true, []scenario.Role{host, controller, store, builder}},
+	{scenario.Lie, 2, true, []scenario.Role{host, host, store}},
+}
+
+// weather brings storms of faults, with calms between them in which the promises of speed hold.
+//
+// It stays within what P10 assumes: of the controllers and stores, one at a time lacks what it once had.
+type weather struct {
+	bed    *testbed.Bed
+	faults *fault.Injector
+	rng    *rand.Rand
+	joins  int
+	// fragile is set from the loss of a server's disk until the servers have mended.
+	fragile   bool
+	wellSince time.Time
+}
+
+func (w *weather) blow(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	var undoing sync.WaitGroup
+	for calm := time.Now().Add(between(w.rng, 20, 40)); testbed.Sleep(ctx, between(w.rng, 0.1, 3)); {
+		if time.Now().After(calm) {
+			w.rest(ctx, between(w.rng, 5, 30))
+			calm = time.Now().Add(between(w.rng, 20, 40))
+		}
+		w.mend(ctx)
+		spec, nodes := w.draw(ctx)
+		if spec == nil || len(w.faults.Active()) >= maxOverlap || ctx.Err() != nil {
+			continue
+		}
+		active, err := w.faults.Strike(*spec, nodes)
+		if err != nil {
+			fail(err)
+			break
+		}
+		undoing.Go(func() {
+			testbed.Sleep(ctx, spec.For.Duration())
+			if err := active.Undo(); err != nil {
+				fail(err)
+			}
+		})
+	}
+	undoing.Wait()
+	defer fail(nil)
+	if err := context.Cause(ctx); err != context.DeadlineExceeded {
+		return err
+	}
+	return nil
+}
+
+func (w *weather) rest(ctx context.Context, length time.Duration) {
+	for began := time.Now(); time.Since(began) < length && testbed.Sleep(ctx, time.Second); {
+		w.mend(ctx)
+	}
+}
+
+// mend notices when every controller and store has been under no fault for a while, and no controller waits.
+func (w *weather) mend(ctx context.Context) {
+	if !w.fragile {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	well := !slices.ContainsFunc(w.faults.Active(), func(a *fault.Active) bool { return a.Spec.Do == scenario.Partition })
+	for _, n := range w.bed.Nodes(controller, store) {
+		if well = well && !w.faults.Struck(n.Name); well && n.Role == controller {
+			says, _ := n.Near.Describe(ctx, &api.DescribeRequest{})
+			well = says.GetLeader() != "" && says.WaitingBecause == ""
+		}
+	}
+	if !well {
+		w.wellSince = time.Now()
+	}
+	w.fragile = time.Since(w.wellSince) < mending
+}
+
+// draw returns no fault if the one that it drew cannot be had now.
+func (w *weather) draw(ctx context.Context) (*scenario.Fault, []scenario.Node) {
+	var deck []kind
+	for _, k := range kinds {
+		if !k.shaped || w.bed.Network.Shaped() {
+			deck = append(deck, slices.Repeat([]kind{k}, k.weight)...)
+		}
+	}
+	rng, k := w.rng, pick(w.rng, deck)
+	var regions []string
+	for _, i := range rng.Perm(len(w.bed.Scenario.Fleet.Regions)) {
+		regions = append(regions, w.bed.Scenario.Fleet.Regions[i].Name)
+	}
+	length := pick(rng, []time.Duration{between(rng, 0.1, 1), between(rng, 1, 4), between(rng, 1, 4), between(rng, 4, 12)})
+	if rng.IntN(25) == 0 {
+		length = between(rng, 20, 45)
+	}
+	f := &scenario.Fault{Do: k.do, Target: scenario.Target{Role: pick(rng, k.roles), Count: 1}, For: new(scenario.Seconds(length.Seconds()))}
+	role := f.Target.Role
+	losesData := slices.Contains([]string{scenario.Wipe, scenario.OldDisk, scenario.Corrupt}, f.Do) && (role == controller || role == store)
+	switch draw := rng.IntN(6); {
+	case role == controller && draw < 3:
+		f.Target.Leader = new(true)
+	case losesData:
+	case draw == 3 && role != controller:
+		f.Target.Count, f.Target.Region = 0, regions[0]
+	case draw == 4:
+		f.Target.Count = 2 + rng.IntN(2)
+	}
+	switch f.Do {
+	case scenario.Partition:
+		f.Target, f.OneWay = scenario.Target{}, rng.IntN(3) == 0
+		f.Sides = pick(rng, [][][]string{
+			{regions[:1], regions[1:]}, {regions[1:], regions[:1]}, {regions[:1], regions[1:2]}, {regions[:1], regions[1:2], regions[2:]},
+		})
+		return f, nil
+	case scenario.Join:
+		if w.joins++; w.joins > maxJoins {
+			return nil, nil
+		}
+		f.Target, f.Region, f.Count = scenario.Target{}, regions[0], 1
+		return f, nil
+	case scenario.OldDisk:
+		f.Age = scenario.Seconds(between(rng, 1, oldestDisk.Seconds()).Seconds())
+		if role == host {
+			f.Target.Count, f.Target.Region = 0, regions[0]
+		}
+	case scenario.Slow:
+		f.Mbit = pick(rng, []float64{0.2, 2, 10})
+	case scenario.SlowDisk:
+		f.MBPerS = pick(rng, []float64{0.3, 2})
+	case scenario.ClockSkew:
+		f.S = pick(rng, []scenario.Seconds{-10800, -20, 20, 10800})
+	}
+	if losesData && w.fragile {
+		return nil, nil
+	}
+	limited, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	nodes, _ := w.faults.Draw(limited, *f, rng) // It fails if there is no leader to strike.
+	nodes = slices.DeleteFunc(nodes, func(n scenario.Node) bool { return f.Do == scenario.OldDisk && gear(n).Past == 0 })
+	if len(nodes) == 0 {
+		return nil, nil
+	}
+	if losesData {
+		w.fragile, w.wellSince = true, time.Now()
+	}
+	return f, nodes
+}

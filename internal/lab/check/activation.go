@@ -1,0 +1,254 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+const (
+	// loneliness is how far back a fault can be the reason why a host still thinks that it is cut off.
+	loneliness = 15 * second
+	// settling is how long a host that is in touch may take to learn of a success.
+	settling = 3 * second
+	// recovery is how long a cut-off host may take to serve its last good build again.
+	recovery = 30 * second
+)
+
+// An activation is a start of a program, or a switch of traffic to it, at some instant between two moments.
+type activation struct {
+	*process
+	verb        string
+	from, until moment
+}
+
+func (h *instance) activations() (all []activation) {
+	for _, p := range h.processes {
+		all = append(all, activation{p, "started", p.forked, p.started})
+	}
+	var lastOther moment // when the last request was sent that another process answered
+	for i, p := range h.probes {
+		if i > 0 && h.probes[i-1].by != nil {
+			lastOther = moment(p.PreviousSent)
+		}
+		if p.by != nil && p.by.serving == p.at {
+			all = append(all, activation{p.by, "switched to", max(lastOther, min(p.by.ready, p.at)), p.at})
+		}
+	}
+	return all
+}
+
+// P4, P5: a host activates only what its goal assigns to it, the goal's fallback, or, cut off, its last good build.
+func (r *record) onlyGoalsAreActivated() {
+	for _, h := range r.instances {
+		rollouts := r.rolloutsOf(h.service)
+		for _, a := range h.activations() {
+			promise, why := "P4", "which no rollout had assigned to it"
+			for i, o := range rollouts {
+				if o.build() != a.Build || o.ordered > a.until {
+					continue
+				}
+				if promise, why = r.forbids(h, a, o, rollouts[i+1:]); why == "" {
+					break
+				}
+			}
+			if why != "" {
+				r.broken(promise, "%s %s build %s of %s between %v and %v, %s", h.Name, a.verb, short(a.Build), h.service, a.from, a.until, why)
+			}
+		}
+	}
+}
+
+// forbids says why a rollout does not explain an activation of its build, or nothing if it does.
+func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout) (promise, why string) {
+	switch {
+	case !o.succeeded() && a.from > o.undone():
+		return "P5", "after rollout " + o.Id + " was rolled back"
+	case r.outsideWaves(h, o, a.until):
+		return "P4", "although it was in no open wave of rollout " + o.Id
+	case !o.succeeded():
+		return "", ""
+	case r.alone(h, a):
+		if a.from > o.withdrawn && r.knew(h, o, a.from) {
+			return "P5", "cut off, but knowing that rollout " + o.Id + " was withdrawn"
+		}
+		return "", ""
+	case a.from > o.withdrawn:
+		return "P5", "after rollout " + o.Id + " was withdrawn"
+	}
+	// A withdrawal makes the build before it stable again, and may have been ordered as soon as the success was there.
+	var newer []*rollout
+	for _, n := range later {
+		if n.succeeded() && n.ended < a.from && n.build() != o.build() && !r.mayBeWithdrawn(n, a.until) {
+			newer = append(newer, n)
+		}
+	}
+	if len(newer) > 1 || len(newer) == 1 && !r.mayHaveFailed(h, newer[0], a.until) {
+		return "P4", "although its goal was rollout " + newer[len(newer)-1].Id
+	}
+	return "", ""
+}
+
+func (r *record) mayBeWithdrawn(o *rollout, by moment) bool {
+	return o.withdrawn != never && slices.ContainsFunc(r.orders("Rollback"), func(order *order) bool {
+		return order.invoked <= by && (order.answer() == o.Id || order.done == nil)
+	})
+}
+
+// outsideWaves reports whether the host was in no wave by some moment: a read that began later says so, and no read
+// before it said otherwise.
+func (r *record) outsideWaves(h *instance, o *rollout, by moment) bool {
+	number, known := r.numbers[h.Name]
+	if !known || o.build() == o.Previous.GetBuild() {
+		return false
+	}
+	for _, g := range r.goals[o.Service] {
+		if g.ActiveRollout != o.Id {
+			continue
+		}
+		waves := roaring.New()
+		if _ = waves.UnmarshalBinary(g.Goal.GetWaveHosts()); g.Goal.GetLastWave() || waves.Contains(number) {
+			return false
+		}
+		if g.invoked > by {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveFailed reports whether a host may have been unable to keep a rollout's build alive, by some moment.
+func (r *record) mayHaveFailed(h *instance, o *rollout, by moment) bool {
+	tried := slices.IndexFunc(h.processes, func(p *process) bool { return p.Build == o.build() && p.started < by })
+	return tried >= 0 && (badOn(r.programOf(o.Release), h) || r.struck(h.Name, h.processes[tried].forked, by, hinders...))
+}
+
+// alone reports whether P4's exception may apply: the host was cut off, with nothing healthy running.
+func (r *record) alone(h *instance, a activation) bool {
+	if !r.mayBeCutOff(h, a.forked-loneliness, a.until) {
+		return false
+	}
+	serving := h.seenAt(a.forked).by
+	return serving == nil || serving.failed <= a.started || r.stopped(h.Name, serving.started, a.started)
+}
+
+// knew reports whether the host must have known of a withdrawal: it had started another build since, beside the healthy
+// withdrawn one, which takes a permit, and it has not lost its disk.
+func (r *record) knew(h *instance, o *rollout, by moment) bool {
+	return slices.ContainsFunc(h.processes, func(p *process) bool {
+		return p.forked > o.withdrawn && p.started < by && p.Build != o.build() &&
+			!r.alone(h, activation{process: p, until: p.started}) && !r.struck(h.Name, p.forked, by, damages...)
+	})
+}
+
+// P4: while a rollout runs, a host leaves its candidate only if that fails, and then does not come back to it.
+func (r *record) hostsDoNotFlip() {
+	for _, o := range r.rollouts {
+		for _, h := range r.hostsOf(o.Service) {
+			var tried, left *process
+			for _, p := range h.processes {
+				switch {
+				case p.forked < o.seen || p.started > o.running || r.mayBeCutOff(h, p.forked-loneliness, p.started) && p.Build != o.build():
+				case tried != nil && r.struck(h.Name, tried.forked, p.started, damages...):
+					tried, left = nil, nil
+				case p.Build == o.build() && left != nil:
+					r.broken("P4", "%s gave up on rollout %s at %v, and started its build again at %v", h.Name, o.Id, left.started, p.started)
+				case p.Build == o.build():
+					tried = p
+				case tried != nil && !r.mayHaveFailed(h, o, p.started):
+					r.broken("P4", "%s left the sound build of rollout %s for %s at %v", h.Name, o.Id, short(p.Build), p.started)
+				case tried != nil:
+					left = p
+				}
+			}
+		}
+	}
+}
+
+// P5: a host that is in touch for the length of the rollback deadline is off the build that was taken back.
+func (r *record) rollbacksAreFast() {
+	for _, o := range r.rollouts {
+		if o.undone() == never || o.Previous == nil || o.Previous.Build == o.build() {
+			continue
+		}
+		// The time counts from the verdict or the order.
+		from, until := o.ended-millis(o.Ending.GetEnded().GetFleetMs()-o.Ending.GetDecided().GetFleetMs()), never
+		if w := o.Withdrawal; w != nil {
+			from = o.withdrawn - millis(w.Committed.GetFleetMs()-w.Ordered.GetFleetMs())
+		}
+		for _, again := range r.rolloutsOf(o.Service) {
+			if again.build() == o.build() && again.seen > o.seen {
+				until = min(until, again.ordered)
+			}
+		}
+		for _, h := range r.hostsOf(o.Service) {
+			back := h.leaves(o.build(), until)
+			if back < from || badOn(r.programOf(o.Previous), h) {
+				continue
+			}
+			needsDownload := r.struck(h.Name, 0, back, damages...) ||
+				!slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == o.Previous.Build && p.started < from })
+			limit := millis(o.Policy.GetRollbackDeadlineMs())
+			if due := r.stretch(from, min(back, until), limit, func(t moment) bool {
+				return r.inTouch(h, t) && (!needsDownload || len(r.tickAt(t).faults) == 0)
+			}); due != never {
+				r.broken("P5", "rollout %s was undone at %v, and %s was due back by %v, but got there at %v", o.Id, from, h.Name, due, back)
+			}
+		}
+	}
+}
+
+// leaves is when the client got its first good answer after its last from a build, or 0 if it had none from that.
+func (h *instance) leaves(build string, until moment) (at moment) {
+	for _, p := range h.probes {
+		switch {
+		case p.Build == build && p.at < until:
+			at = never
+		case at == never && p.Error == "":
+			at = p.at
+		}
+	}
+	return at
+}
+
+// P8: a cut-off host with nothing running returns to its last good build.
+func (r *record) cutOffHostsRecover() {
+	for _, h := range r.instances {
+		for i, p := range h.probes {
+			if p.Error == "" || i > 0 && h.probes[i-1].Error != "" {
+				continue
+			}
+			back := never
+			if j := slices.IndexFunc(h.probes[i:], func(p probe) bool { return p.Error == "" }); j >= 0 {
+				back = h.probes[i+j].at
+			}
+			due := r.stretch(p.at, back, recovery, func(t moment) bool {
+				faults := r.tickAt(t).faults
+				cutOff := r.tickAt(t).leaderless || slices.ContainsFunc(faults, func(f *fault) bool {
+					return (f.Spec.Do == scenario.Isolate || f.Spec.Do == scenario.Partition) && f.Spec.CutsOff(&r.Scenario.Fleet, f.Nodes, h.Node)
+				})
+				return cutOff && !slices.ContainsFunc(faults, func(f *fault) bool { return f.on(h.Name) && f.is(hinders) && f.Spec.Do != scenario.Isolate })
+			})
+			if due != never && r.hasGoodBuild(h, p.at) && !r.struck(h.Name, 0, due, damages...) {
+				r.broken("P8", "%s was cut off with nothing running from %v, and served its last good build only at %v", h.Name, p.at, back)
+			}
+		}
+	}
+}
+
+// hasGoodBuild reports whether the host ran the newest success, which is sound and stands.
+func (r *record) hasGoodBuild(h *instance, t moment) bool {
+	var newest *api.Release
+	for _, o := range r.rolloutsOf(h.service) {
+		if o.succeeded() && o.ordered < t {
+			if newest = o.Release; o.withdrawn != never || o.ended+settling > t || r.mayBeCutOff(h, o.ended, o.ended+settling) {
+				newest = nil
+			}
+		}
+	}
+	return newest != nil && !badOn(r.programOf(newest), h) &&
+		slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == newest.Build && p.serving < t })
+}

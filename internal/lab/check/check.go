@@ -1,0 +1,91 @@
+// Package check judges a history against Fleetwave's promises, P1 to P10 of docs/GUARANTEES.md. It was written from the
+// promises and the public API, and shares no code with what it judges.
+//
+// An outsider never sees the instant at which something happened, only two times between which it did. So a rule
+// complains only if no choice of those instants would keep the promise, and a promise of speed is held only over a
+// stretch in which no fault could excuse a delay. A violation is therefore a proof; a clean history is not.
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/result"
+)
+
+// shownPerRule keeps one bug that strikes every host from burying the others.
+const shownPerRule = 5
+
+var rules = []func(*record){
+	(*record).endingsNeverChange,         // P1
+	(*record).endingsComeInTime,          // P1
+	(*record).bytesAreRight,              // P2
+	(*record).requestsNeverFail,          // P3
+	(*record).onlyGoalsAreActivated,      // P4, P5
+	(*record).hostsDoNotFlip,             // P4
+	(*record).rollbacksAreFast,           // P5
+	(*record).rejectedBuildsStayBarred,   // P5
+	(*record).successesAreExact,          // P6
+	(*record).hostsReachTheGoal,          // P6
+	(*record).readyMeansTwoRegions,       // P7
+	(*record).onlyOrdersAreCarriedOut,    // P8
+	(*record).noMajorityNoChange,         // P8
+	(*record).cutOffHostsRecover,         // P8
+	(*record).commitsArrive,              // P9
+	(*record).confirmedFactsStay,         // P10
+	(*record).epochsNeverGoBack,          // P10
+	(*record).writesAreLinearizable,      // P10
+	(*record).onlyBadBuildsAreBlamed,     // P10
+	(*record).nodesDoNotStopByThemselves, // P10
+}
+
+// Judge adds its verdict on a history, as history.Read gives it, to a result.
+func Judge(events []history.Event, into *result.Result) {
+	r := newRecord(events)
+	r.result = into
+	for _, rule := range rules {
+		r.counts = map[string]int{}
+		rule(r)
+		for _, promise := range sortedKeys(r.counts) {
+			if more := r.counts[promise] - shownPerRule; more > 0 {
+				into.Violations = append(into.Violations, fmt.Sprintf("%s: and %d more like that", promise, more))
+			}
+		}
+	}
+	for _, f := range r.faults {
+		if f.Note != "" {
+			r.note(f.Note)
+		}
+	}
+	into.Checked = &result.Checked{
+		Rollouts: len(r.rollouts), Faults: len(r.faults), Calls: len(r.calls), Readings: len(r.readings), Commits: len(r.merges),
+	}
+	for _, h := range r.instances {
+		into.Checked.Starts += len(h.processes)
+	}
+}
+
+// broken reports a violation. It shows times as seconds since the history began.
+func (r *record) broken(promise, format string, args ...any) {
+	if r.counts[promise]++; r.counts[promise] > shownPerRule {
+		return
+	}
+	for i, arg := range args {
+		if t, ok := arg.(moment); ok && t == never {
+			args[i] = "never"
+		} else if ok {
+			args[i] = fmt.Sprintf("%.3f s", time.Duration(t-r.began).Seconds())
+		}
+	}
+	r.result.Violations = append(r.result.Violations, promise+": "+fmt.Sprintf(format, args...))
+}
+
+func (r *record) note(text string) {
+	if !slices.Contains(r.result.Notes, text) {
+		r.result.Notes = append(r.result.Notes, text)
+	}
+}
+
+func short(hash string) string { return hash[:min(len(hash), 12)] }

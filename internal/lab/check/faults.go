@@ -1,0 +1,207 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+const (
+	// tickLength is the grain at which conditions are followed through time.
+	tickLength = second / 20
+	// vouching is how long a restarted controller is given to be vouched for, once those that can do so are in reach.
+	vouching = 5 * second
+)
+
+// A fault may have had its effect from began until gone, and surely had it from placed until lifting.
+type fault struct {
+	*history.Fault
+	began, placed, lifting, gone moment
+}
+
+// Kinds of fault, by what they do to a node.
+var (
+	restarts = []string{scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.OldDisk}
+	silences = append([]string{scenario.Pause, scenario.Isolate}, restarts...)
+	damages  = []string{scenario.Wipe, scenario.OldDisk, scenario.Corrupt}
+	hinders  = append([]string{scenario.Slow, scenario.SlowDisk, scenario.DiskFull, scenario.Corrupt}, silences...)
+)
+
+func (f *fault) is(kinds []string) bool { return slices.Contains(kinds, f.Spec.Do) }
+func (f *fault) on(name string) bool    { return slices.Contains(f.Nodes, name) }
+func (f *fault) surelyAt(t moment) bool { return f.placed <= t && t <= f.lifting }
+
+// during reports whether the fault may have acted in a range of time. A corruption acts once, as it is put in place.
+func (f *fault) during(from, until moment) bool {
+	return f.began <= until && from <= f.gone && (f.Spec.Do != scenario.Corrupt || from <= f.placed)
+}
+
+// parts reports whether the fault is a partition that keeps two regions from talking.
+func (f *fault) parts(a, b string) bool {
+	side := func(region string) int {
+		return slices.IndexFunc(f.Spec.Sides, func(side []string) bool { return slices.Contains(side, region) })
+	}
+	return side(a) >= 0 && side(b) >= 0 && side(a) != side(b)
+}
+
+// struck reports whether a fault of some kinds may have acted on a node in a range of time.
+func (r *record) struck(name string, from, until moment, kinds ...string) bool {
+	return slices.ContainsFunc(r.faults, func(f *fault) bool { return f.during(from, until) && f.is(kinds) && f.on(name) })
+}
+
+// roleStruck is the same for any node of a role.
+func (r *record) roleStruck(role scenario.Role, from, until moment, kinds ...string) bool {
+	return slices.ContainsFunc(r.faults, func(f *fault) bool {
+		return f.during(from, until) && f.is(kinds) && len(f.Nodes) > 0 && r.nodes[f.Nodes[0]].Role == role
+	})
+}
+
+// stopped reports whether a whole host, programs and all, may have been down or frozen in a range of time.
+func (r *record) stopped(host string, from, until moment) bool {
+	return slices.ContainsFunc(r.faults, func(f *fault) bool { return f.during(from, until) && f.Spec.StopsHost() && f.on(host) })
+}
+
+// silent reports whether a node surely could not be heard at a moment.
+func (r *record) silent(name string, t moment) bool {
+	return slices.ContainsFunc(r.faults, func(f *fault) bool { return f.surelyAt(t) && f.is(silences) && f.on(name) })
+}
+
+// A tick is the state of the servers for one tickLength.
+type tick struct {
+	faults []*fault // those that may be acting
+	// up are the controllers that surely count as up, and governed says that a majority of them is connected.
+	up       []node
+	governed bool
+	// leaderless says that surely no majority is running and connected.
+	leaderless bool
+}
+
+func (k *tick) sound(n node) bool {
+	return !slices.ContainsFunc(k.faults, func(f *fault) bool { return f.is(hinders) && f.on(n.Name) })
+}
+
+func (k *tick) joined(a, b node) bool {
+	return !slices.ContainsFunc(k.faults, func(f *fault) bool { return f.parts(a.Region, b.Region) })
+}
+
+// reachesAll reports whether all of some nodes are sound, and in reach of another.
+func (k *tick) reachesAll(from node, all []node) bool {
+	return !slices.ContainsFunc(all, func(n node) bool { return !k.sound(n) || !k.joined(from, n) })
+}
+
+func (r *record) role(role scenario.Role) (found []node) {
+	for _, name := range sortedKeys(r.nodes) {
+		if r.nodes[name].Role == role {
+			found = append(found, r.nodes[name])
+		}
+	}
+	return found
+}
+
+// followControllers works out the ticks. A controller that has restarted counts as up once it could have been vouched
+// for (P10): by all the others or, if its disk is sound, by a majority and every store.
+func (r *record) followControllers() {
+	controllers, stores := r.role(scenario.Controller), r.role(scenario.Store)
+	majority := len(controllers)/2 + 1
+	upAt, damaged := map[string]moment{}, map[string]bool{}
+	for t := r.began; t <= r.finished; t += tickLength {
+		var k tick
+		for _, f := range r.faults {
+			if f.during(t, t+tickLength) {
+				k.faults = append(k.faults, f)
+			}
+		}
+		peers := func(c node, among []node, is func(node) bool) (n int) {
+			for _, other := range among {
+				if is(other) && k.joined(c, other) {
+					n++
+				}
+			}
+			return n
+		}
+		for _, c := range controllers {
+			if r.struck(c.Name, t, t+tickLength, damages...) {
+				damaged[c.Name] = true
+			}
+			vouchable := k.reachesAll(c, controllers) ||
+				!damaged[c.Name] && peers(c, controllers, k.sound) >= majority && k.reachesAll(c, stores)
+			switch {
+			case r.struck(c.Name, t, t+tickLength, restarts...), r.struck(c.Name, t, t+tickLength, scenario.DiskFull, scenario.Corrupt),
+				upAt[c.Name] > t && !(vouchable && k.sound(c)):
+				upAt[c.Name] = t + tickLength + vouching
+			case upAt[c.Name] <= t && k.sound(c):
+				k.up, damaged[c.Name] = append(k.up, c), false
+			}
+		}
+		k.leaderless = true
+		for _, c := range controllers {
+			if slices.Contains(k.up, c) && peers(c, k.up, k.sound) >= majority {
+				k.governed = true
+			}
+			heard := 0
+			for _, other := range controllers {
+				if !r.silent(c.Name, t) && !r.silent(other.Name, t) && !slices.ContainsFunc(k.faults, func(f *fault) bool {
+					return f.surelyAt(t) && f.parts(c.Region, other.Region)
+				}) {
+					heard++
+				}
+			}
+			k.leaderless = k.leaderless && heard < majority
+		}
+		r.ticks = append(r.ticks, k)
+	}
+}
+
+func (r *record) tickAt(t moment) *tick {
+	return &r.ticks[min(max(int((t-r.began)/tickLength), 0), len(r.ticks)-1)]
+}
+
+// stretch returns the end of the first stretch of some length, within a range, through which a condition holds; or never.
+func (r *record) stretch(from, until, length moment, holds func(moment) bool) moment {
+	since := from
+	for t := from; t <= min(until, r.finished); t += tickLength {
+		if !holds(t) {
+			since = t + tickLength
+		} else if t-since >= length {
+			return t
+		}
+	}
+	return never
+}
+
+// ever reports whether a condition holds at some moment of a range.
+func (r *record) ever(from, until moment, holds func(moment) bool) bool {
+	return from <= until && (r.stretch(max(from, r.began), until, 0, holds) != never || holds(min(until, r.finished)))
+}
+
+// inTouch reports whether nothing keeps a host from acting on a new decision: it is sound, a majority is up and can have
+// its decisions witnessed, and some relay joins the two, whichever controller leads.
+func (r *record) inTouch(h *instance, t moment) bool {
+	k := r.tickAt(t)
+	if !k.governed || !k.sound(h.node) {
+		return false
+	}
+	relays, stores := r.role(scenario.Relay), r.role(scenario.Store)
+	for _, c := range k.up {
+		if len(k.up) > 1 && !slices.ContainsFunc(k.up, func(other node) bool { return other != c && k.joined(c, other) }) {
+			continue // It cannot lead.
+		}
+		witnessed := len(k.up) == len(r.Scenario.Fleet.Controllers) && k.reachesAll(c, k.up) ||
+			slices.ContainsFunc(stores, func(s node) bool { return k.sound(s) && k.joined(c, s) })
+		if !witnessed || !slices.ContainsFunc(relays, func(n node) bool { return k.sound(n) && k.joined(c, n) && k.joined(h.node, n) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayBeCutOff reports whether anything in a range of time could have made a host think that it was alone.
+func (r *record) mayBeCutOff(h *instance, from, until moment) bool {
+	return r.struck(h.Name, from, until, scenario.Isolate, scenario.Slow) ||
+		r.roleStruck(scenario.Controller, from, until, hinders...) || r.roleStruck(scenario.Relay, from, until, hinders...) ||
+		r.ever(from, until, func(t moment) bool {
+			k := r.tickAt(t)
+			return !k.governed || slices.ContainsFunc(k.faults, func(f *fault) bool { return f.Spec.Do == scenario.Partition })
+		})
+}

@@ -1,0 +1,197 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+const (
+	// promptly is how soon a controller without a majority must refuse, once it has had a failover's time to notice.
+	promptly = 5 * second
+	// searchLimit bounds the search for an order of one register's operations.
+	searchLimit = time.Minute
+)
+
+// An order is all the attempts with one key.
+type order struct {
+	attempts []*call
+	// invoked is the first moment at which it can have run: never, if every attempt was refused. done is the first
+	// attempt to return well, if any did.
+	invoked moment
+	done    *call
+}
+
+// answer is the rollout that the order was answered with.
+func (o *order) answer() string {
+	if o.done == nil {
+		return ""
+	}
+	return o.done.response.(*api.Rollout).Id
+}
+
+func (r *record) orders(method string) (all []*order) {
+	byKey := map[string]*order{}
+	for _, c := range r.calls {
+		if c.Method != method {
+			continue
+		}
+		key := c.request.(interface{ GetKey() string }).GetKey()
+		o := byKey[key]
+		if o == nil || key == "" {
+			o = &order{invoked: never}
+			byKey[key], all = o, append(all, o)
+		}
+		if o.attempts = append(o.attempts, c); c.Fate != history.Refused {
+			o.invoked = min(o.invoked, c.invoked)
+		}
+		if c.Fate == history.OK && o.done == nil {
+			o.done = c
+		}
+	}
+	return all
+}
+
+// P8: whatever only an operator can bring about has an order of its own behind it, which was not refused. So a refused
+// order never runs, and a repeated one runs once.
+func (r *record) onlyOrdersAreCarriedOut() {
+	r.explain("StartRollout", "was started",
+		func(o *rollout) bool { return o.Release.GetCommit() == "" },
+		func(o *rollout, c *call) bool { return c.request.(*api.StartRolloutRequest).Build == o.build() })
+	r.explain("Rollback", "was undone by an operator",
+		func(o *rollout) bool { return o.Withdrawal != nil || o.Ending.GetCause() == api.Cause_CAUSE_OPERATOR },
+		func(o *rollout, c *call) bool {
+			request := c.request.(*api.RollbackRequest)
+			return request.Service == o.Service && (request.Rollout == "" || request.Rollout == o.Id)
+		})
+	r.explain("Steer", "was aborted",
+		func(o *rollout) bool { return o.Ending.GetCause() == api.Cause_CAUSE_ABORTED },
+		func(o *rollout, c *call) bool { return c.request.(*api.SteerRequest).Rollout == o.Id })
+	for _, order := range r.orders("Rollback") {
+		for _, o := range r.rollouts {
+			if o.Id == order.answer() && o.undone() > order.done.returned {
+				r.broken("P5", "the rollback of %s was confirmed at %v, but was not shown until %v", o.Id, order.done.returned, o.undone())
+			}
+		}
+	}
+}
+
+func (r *record) explain(method, what string, needs func(*rollout) bool, fits func(*rollout, *call) bool) {
+	answered := map[string]bool{}
+	var inDoubt []*order
+	for _, o := range r.orders(method) {
+		if answered[o.answer()] = true; o.done == nil && o.invoked != never {
+			inDoubt = append(inDoubt, o)
+		}
+		for _, c := range o.attempts {
+			if c.Fate == history.OK && c.response.(*api.Rollout).Id != o.answer() {
+				r.broken("P8", "one %s ran twice, on rollouts %s and %s", method, o.answer(), c.response.(*api.Rollout).Id)
+			}
+		}
+	}
+	for _, o := range r.rollouts {
+		if !needs(o) || answered[o.Id] {
+			continue
+		}
+		if i := slices.IndexFunc(inDoubt, func(order *order) bool { return fits(o, order.attempts[0]) }); i >= 0 {
+			inDoubt = slices.Delete(inDoubt, i, i+1)
+		} else {
+			r.broken("P8", "rollout %s %s, but every %s that could have done that was refused or did something else", o.Id, what, method)
+		}
+	}
+}
+
+// P8: without a majority nothing is accepted, and a controller that is asked says no, promptly.
+func (r *record) noMajorityNoChange() {
+	leaderless := func(from, until moment) bool {
+		return !r.ever(from-tickLength, until+tickLength, func(t moment) bool { return !r.tickAt(t).leaderless })
+	}
+	for _, o := range slices.Concat(r.orders("StartRollout"), r.orders("Rollback"), r.orders("ApplyService")) {
+		if o.done != nil && leaderless(o.invoked, o.done.returned) {
+			r.broken("P8", "%s carried out %s between %v and %v, when there was no majority", o.done.Server, o.done.Method, o.invoked, o.done.returned)
+		}
+		// A writer sits on the controller's own machine, so no fault of the network delays the answer.
+		c := o.attempts[0]
+		if !strings.HasPrefix(c.Client, history.WriterPrefix) || c.Fate == history.Refused && c.returned <= c.invoked+promptly {
+			continue
+		}
+		from, until := c.invoked-failover, min(c.returned, c.invoked+promptly)
+		if leaderless(from, until) && c.returned < r.healed && !r.struck(c.Server, from, c.returned, restarts...) &&
+			!r.struck(c.Server, from, c.returned, scenario.Pause, scenario.SlowDisk) {
+			r.broken("P8", "%s had no majority when it was asked at %v, and answered at %v: %s: %s", c.Server, c.invoked, c.returned, c.Fate, c.Error)
+		}
+	}
+}
+
+type write string
+
+var register = porcupine.Model{
+	Init: func() any { return "" },
+	Step: func(state, input, output any) (bool, any) {
+		if value, ok := input.(write); ok {
+			return true, string(value)
+		}
+		return output == state, state
+	},
+}
+
+// P10, P8: a service that is applied with ever new marks, and read, behaves as one register would.
+func (r *record) writesAreLinearizable() {
+	writes := map[string]map[string]*order{}
+	for _, o := range r.orders("ApplyService") {
+		s := o.attempts[0].request.(*api.ApplyServiceRequest).Service
+		if mark := s.GetRun().GetEnv()[history.MarkEnv]; mark != "" {
+			if writes[s.Name] == nil {
+				writes[s.Name] = map[string]*order{}
+			}
+			writes[s.Name][mark] = o
+		}
+	}
+	for _, service := range sortedKeys(writes) {
+		var operations []porcupine.Operation
+		firstRead := map[string]moment{}
+		for _, g := range r.goals[service] {
+			mark := g.Service.GetRun().GetEnv()[history.MarkEnv]
+			if _, seen := firstRead[mark]; !seen {
+				firstRead[mark] = g.returned
+			}
+			operations = append(operations, porcupine.Operation{Call: int64(g.invoked), Return: int64(g.returned), Output: mark})
+		}
+		for _, mark := range sortedKeys(writes[service]) {
+			// Marks are never used twice. So a write had happened by the time that it was read, and one in doubt that
+			// nobody read may as well not have: that spares the search its open ends.
+			o := writes[service][mark]
+			by, read := firstRead[mark]
+			if o.done != nil && (!read || o.done.returned < by) {
+				by = o.done.returned
+			}
+			if read && by < o.invoked {
+				r.broken("P8", "the write of %s to %s was refused, but it was read at %v", mark, service, by)
+			} else if read || o.done != nil {
+				operations = append(operations, porcupine.Operation{Call: int64(o.invoked), Return: int64(by), Input: write(mark)})
+			}
+		}
+		switch verdict, info := porcupine.CheckOperationsVerbose(register, operations, searchLimit); verdict {
+		case porcupine.Illegal:
+			r.broken("P10", "no order of the %d reads and writes of %s explains their answers, from about %v", len(operations), service, stuck(info))
+		case porcupine.Unknown:
+			r.broken("P10", "the reads and writes of %s could not be put in order within %v", service, searchLimit)
+		}
+	}
+}
+
+// stuck is how far the longest order that works reaches.
+func stuck(info porcupine.LinearizationInfo) (at moment) {
+	for _, partial := range slices.Concat(info.PartialLinearizationsOperations()...) {
+		for _, operation := range partial {
+			at = max(at, moment(operation.Call))
+		}
+	}
+	return at
+}

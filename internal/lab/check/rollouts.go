@@ -1,0 +1,291 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+const (
+	// hearing is how long the lab may take to hear of an ending.
+	hearing = second
+	// failover is what a change of leader may cost. A real deadline has a minute of slack for it, and a lab's has 5 s.
+	failover = 5 * second
+	// deadSilence is how long the hosts that started a build must be silent for that to be a verdict on it.
+	deadSilence = 60 * second
+)
+
+// A rollout is all that anybody was told of one. Its message is the fullest answer.
+type rollout struct {
+	*api.Rollout
+	sightings []sighting
+	// It was accepted between ordered and seen. It ended between running and ended, and was withdrawn by withdrawn.
+	ordered, seen, running, ended, withdrawn moment
+}
+
+type sighting struct {
+	*api.Rollout
+	*call
+}
+
+func (o *rollout) build() string { return o.Release.GetBuild() }
+
+func (o *rollout) succeeded() bool { return o.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED }
+
+// undone is when the rollout's build was first known to have been taken back, during it or after.
+func (o *rollout) undone() moment {
+	if o.Ending != nil && !o.succeeded() {
+		return o.ended
+	}
+	return o.withdrawn
+}
+
+func outcome(o *api.Rollout) string {
+	return map[api.Outcome]string{
+		api.Outcome_OUTCOME_SUCCEEDED: scenario.Succeeded, api.Outcome_OUTCOME_ROLLED_BACK: scenario.RolledBack,
+	}[o.GetEnding().GetOutcome()]
+}
+
+// isRead tells a linearizable read from an order, whose repeat may give the first answer again.
+func (c *call) isRead() bool { return c.Method == "GetRollout" || c.Method == "ListRollouts" }
+
+func (c *call) rollouts() []*api.Rollout {
+	switch answer := c.response.(type) {
+	case *api.Rollout:
+		return []*api.Rollout{answer}
+	case *api.ListRolloutsResponse:
+		return answer.Rollouts
+	}
+	return nil
+}
+
+func (r *record) gatherRollouts() {
+	byID := map[string]*rollout{}
+	for _, c := range r.calls {
+		for _, m := range c.rollouts() {
+			o := byID[m.Id]
+			if o == nil {
+				o = &rollout{Rollout: m, ordered: r.began, seen: c.returned, ended: never, withdrawn: never}
+				byID[m.Id], r.rollouts = o, append(r.rollouts, o)
+			}
+			o.sightings = append(o.sightings, sighting{m, c})
+			if m.Ending != nil {
+				o.ended = min(o.ended, c.returned)
+			} else if c.isRead() {
+				o.running = max(o.running, c.invoked)
+			}
+			if m.Withdrawal.GetCommitted() != nil {
+				o.withdrawn = min(o.withdrawn, c.returned)
+			}
+			if o.Ending == nil && len(m.Waves) >= len(o.Waves) || m.Ending != nil && (o.Ending == nil || m.Withdrawal != nil) {
+				o.Rollout = m
+			}
+		}
+	}
+	for _, s := range r.readings {
+		if o := byID[s.Rollout]; o != nil {
+			if o.seen = min(o.seen, s.at); s.Outcome != "" {
+				o.ended = min(o.ended, s.at)
+			}
+			if s.Withdrawn {
+				o.withdrawn = min(o.withdrawn, s.at)
+			}
+		}
+	}
+	slices.SortStableFunc(r.rollouts, func(a, b *rollout) int { return cmp.Compare(a.Accepted.GetFleetMs(), b.Accepted.GetFleetMs()) })
+	for _, o := range r.rollouts {
+		if i := r.place(o.Release.GetCommit()); i >= 0 {
+			o.ordered = moment(r.merges[i].Began)
+		}
+		for _, g := range r.goals[o.Service] {
+			if g.ActiveRollout == o.Id {
+				o.seen, o.running = min(o.seen, g.returned), max(o.running, g.invoked)
+			}
+		}
+	}
+	for _, order := range r.orders("StartRollout") {
+		if o := byID[order.answer()]; o != nil {
+			o.ordered = order.invoked
+		}
+	}
+}
+
+func (r *record) rolloutsOf(service string) []*rollout {
+	return slices.DeleteFunc(slices.Clone(r.rollouts), func(o *rollout) bool { return o.Service != service })
+}
+
+// P1: there are two endings, and whoever is shown one is shown the same.
+func (r *record) endingsNeverChange() {
+	for _, o := range r.rollouts {
+		if o.Ending != nil && (outcome(o.Rollout) == "" || !o.succeeded() && (o.Ending.Reason == "" || o.Withdrawal != nil)) {
+			r.broken("P1", "rollout %s has neither a success nor a rollback with a reason: %v", o.Id, o.Ending)
+		}
+		for _, s := range o.sightings {
+			if s.Ending != nil && !proto.Equal(s.Ending, o.Ending) {
+				r.broken("P1", "rollout %s has two endings: %s showed {%v} at %v, and another answer {%v}", o.Id, s.Server, s.Ending, s.returned, o.Ending)
+				break
+			}
+		}
+		if o.running > o.ended {
+			r.broken("P1", "rollout %s was shown as ended at %v, and as running to a read that began at %v", o.Id, o.ended, o.running)
+		}
+		for _, s := range r.readings {
+			if s.Rollout == o.Id && s.Outcome != "" && o.Ending != nil && s.Outcome != outcome(o.Rollout) {
+				r.broken("P1", "%s showed %s rollout %s as %s at %v, but its ending is %s", s.Server, s.Client, o.Id, s.Outcome, s.at, outcome(o.Rollout))
+				break
+			}
+		}
+	}
+}
+
+// P1: a rollout ends by its deadline. Time without a majority is not counted.
+func (r *record) endingsComeInTime() {
+	for _, o := range r.rollouts {
+		due := o.seen + millis(o.Policy.GetDeadlineMs())
+		for t := o.seen; t <= min(due, o.ended, r.finished); t += tickLength {
+			if !r.tickAt(t).governed {
+				due = max(due+tickLength, t+2*failover)
+			}
+			for _, f := range r.tickAt(t).faults {
+				mayDepose := f.Spec.Do == scenario.Partition || f.is(hinders) && f.Spec.Target.Role == scenario.Controller
+				if mayDepose && t <= f.placed+tickLength {
+					due = max(due, t+2*failover)
+				}
+			}
+		}
+		if min(o.ended, r.finished) > due+hearing {
+			r.broken("P1", "rollout %s was accepted by %v and was due to end by %v, but its ending was first shown at %v", o.Id, o.seen, due, o.ended)
+		}
+	}
+}
+
+// P5: a build that a verdict or an operator rejected is in no later rollout.
+func (r *record) rejectedBuildsStayBarred() {
+	for _, o := range r.rollouts {
+		since := o.Withdrawal.GetCommitted()
+		if cause := o.Ending.GetCause(); cause == api.Cause_CAUSE_VERDICT || cause == api.Cause_CAUSE_OPERATOR {
+			since = o.Ending.Ended
+		}
+		// The hosts go back to the previous build, so that one cannot be barred.
+		if since == nil || o.build() == o.Previous.GetBuild() {
+			continue
+		}
+		for _, later := range r.rolloutsOf(o.Service) {
+			if later != o && later.build() == o.build() && later.Accepted.GetFleetMs() >= since.FleetMs {
+				r.broken("P5", "build %s was rejected in rollout %s, and accepted again as rollout %s", short(o.build()), o.Id, later.Id)
+			}
+		}
+	}
+}
+
+// P10: a fault must not get a sound build barred.
+func (r *record) onlyBadBuildsAreBlamed() {
+	for _, o := range r.rollouts {
+		made := r.programOf(o.Release)
+		if o.Ending.GetCause() != api.Cause_CAUSE_VERDICT || made == nil || !made.Behaviour.Sound() {
+			continue
+		}
+		if !slices.ContainsFunc(r.hostsOf(o.Service), func(h *instance) bool {
+			return r.stretch(o.ordered, o.ended, deadSilence-failover, func(t moment) bool { return !r.inTouch(h, t) }) != never
+		}) {
+			r.broken("P10", "rollout %s blamed a sound build at %v: %s", o.Id, o.ended, o.Ending.Reason)
+		}
+	}
+}
+
+// P10: a rollout, a withdrawal or a build's readiness that anyone was shown is there for every later read.
+func (r *record) confirmedFactsStay() {
+	for _, o := range r.rollouts {
+		for _, s := range o.sightings {
+			if s.Release.GetBuild() != o.build() || !proto.Equal(s.Accepted, o.Accepted) {
+				r.broken("P10", "rollout %s is two different rollouts: see %s's answer at %v", o.Id, s.Server, s.returned)
+			}
+			if s.isRead() && s.invoked > o.withdrawn && s.Withdrawal == nil {
+				r.broken("P10", "rollout %s was shown as withdrawn at %v, but %s knew nothing of that at %v", o.Id, o.withdrawn, s.Server, s.returned)
+			}
+		}
+	}
+	for _, c := range r.calls {
+		request, _ := c.request.(*api.ListRolloutsRequest)
+		listed := c.rollouts()
+		if request == nil || len(listed) == 0 {
+			continue
+		}
+		// A list holds the newest, so it must have all that were accepted after its last.
+		for _, o := range r.rolloutsOf(request.Service) {
+			if o.seen < c.invoked && o.Accepted.GetFleetMs() > listed[len(listed)-1].Accepted.GetFleetMs() &&
+				!slices.ContainsFunc(listed, func(m *api.Rollout) bool { return m.Id == o.Id }) {
+				r.broken("P10", "rollout %s was shown at %v, and is not in %s's list at %v", o.Id, o.seen, c.Server, c.returned)
+			}
+		}
+	}
+	if r.healed == never {
+		return
+	}
+	// The lab asks for every rollout that it has heard of until it has been told the ending.
+	for _, s := range r.readings {
+		if s.Rollout != "" && s.at < r.healed && !slices.ContainsFunc(r.rollouts, func(o *rollout) bool { return o.Id == s.Rollout }) {
+			r.broken("P10", "%s showed rollout %s at %v, and no controller ever knew of it", s.Server, s.Rollout, s.at)
+		}
+	}
+}
+
+// P10: an epoch names one goal, no read misses an epoch that anybody was shown, and no server goes back while it runs.
+func (r *record) epochsNeverGoBack() {
+	type shown struct {
+		at    moment
+		epoch uint64
+	}
+	for _, service := range r.Scenario.Services {
+		var all []shown
+		goals := map[uint64]*api.Goal{}
+		for _, g := range r.goals[service.Name] {
+			epoch := g.Goal.GetEpoch()
+			if other := goals[epoch]; other != nil && !proto.Equal(other, g.Goal) {
+				r.broken("P10", "epoch %d of %s names two goals: see %s's answer at %v", epoch, service.Name, g.Server, g.returned)
+			}
+			goals[epoch], all = g.Goal, append(all, shown{g.returned, epoch})
+		}
+		last := map[[2]string]reading{}
+		for _, s := range r.readings {
+			if s.Service != service.Name {
+				continue
+			}
+			all = append(all, shown{s.at, s.Epoch})
+			if g := goals[s.Epoch]; g != nil && g.Stable.GetBuild() != s.StableBuild {
+				r.broken("P10", "epoch %d of %s names two goals: see %s's status at %v", s.Epoch, service.Name, s.Server, s.at)
+			}
+			key := [2]string{s.Client, s.Server}
+			if before, ok := last[key]; ok && s.Epoch < before.Epoch && !r.struck(s.Server, before.at, s.at, restarts...) {
+				r.broken("P10", "%s went back from epoch %d of %s to %d at %v", s.Server, before.Epoch, service.Name, s.Epoch, s.at)
+			}
+			last[key] = s
+		}
+		slices.SortFunc(all, func(a, b shown) int { return cmp.Compare(a.at, b.at) })
+		for i := 1; i < len(all); i++ {
+			all[i].epoch = max(all[i].epoch, all[i-1].epoch)
+		}
+		for _, g := range r.goals[service.Name] {
+			i, _ := slices.BinarySearchFunc(all, g.invoked, func(s shown, t moment) int { return cmp.Compare(s.at, t) })
+			if i > 0 && g.Goal.GetEpoch() < all[i-1].epoch {
+				r.broken("P10", "%s gave epoch %d of %s to a read that began at %v, after %d had been shown",
+					g.Server, g.Goal.GetEpoch(), service.Name, g.invoked, all[i-1].epoch)
+			}
+		}
+	}
+}
+
+// P10: no node ends by itself. Stopping is a fair answer only to a disk that is full or damaged.
+func (r *record) nodesDoNotStopByThemselves() {
+	for _, e := range r.exits {
+		if x := e.Exit; r.struck(x.Node, 0, moment(e.At), scenario.Corrupt, scenario.DiskFull) {
+			r.note(x.Node + " ended by itself after a fault of its disk, and was started again")
+		} else {
+			r.broken("P10", "%s ended by itself at %v (%s), and was started again: see its log", x.Node, moment(e.At), x.Status)
+		}
+	}
+}

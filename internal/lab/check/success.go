@@ -1,0 +1,253 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+const (
+	// freshness is how old the newest word of a host's health may be when a success is decided.
+	freshness = 6 * second
+	// noticing is how long a health check takes to find a program sick: three failures, half a second apart.
+	noticing = 2 * second
+)
+
+// P6: the figures of a success add up, and every host that it does not name was healthy on the build through the bake.
+func (r *record) successesAreExact() {
+	for _, o := range r.rollouts {
+		if !o.succeeded() {
+			continue
+		}
+		missing := map[string]bool{}
+		for _, m := range o.Ending.Missing {
+			if missing[m.Name] = true; m.Reason == "" || r.nodes[m.Name].Role != scenario.Host {
+				r.broken("P6", "rollout %s names a missing host that is none, or gives no reason: %v", o.Id, m)
+			}
+		}
+		// A host that was joining as the rollout began may or may not count.
+		var least, most, proven int
+		for _, h := range r.hostsOf(o.Service) {
+			counts := !r.struck(h.Name, 0, never, scenario.Join) || len(h.processes) > 0 && h.processes[0].started < o.ordered
+			healthy := r.baked(h, o)
+			if counts && !healthy && !missing[h.Name] {
+				r.broken("P6", "rollout %s succeeded at %v without naming %s, which was not healthy on it through the bake", o.Id, o.ended, h.Name)
+			}
+			least, most, proven = least+count(counts), most+count(h.booted < o.seen), proven+count(healthy && h.booted < o.seen)
+		}
+		hosts, healthy := int(o.HostCount), int(o.Ending.HealthyCount)
+		switch {
+		case hosts < least || hosts > most:
+			r.broken("P6", "rollout %s counted %d hosts, but the service had between %d and %d", o.Id, hosts, least, most)
+		case healthy+len(missing) != hosts || healthy > proven:
+			r.broken("P6", "rollout %s has %d healthy and %d missing of %d, and at most %d were healthy", o.Id, healthy, len(missing), hosts, proven)
+		case healthy*1000 < hosts*995:
+			r.broken("P6", "rollout %s succeeded with %d of %d hosts, which is under 99.5%%", o.Id, healthy, hosts)
+		}
+	}
+}
+
+func count(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
+}
+
+// decidedAfter is the earliest that a rollout's ending can have been decided. It is the leader's word, by its wall clock
+// or, if that may be wrong, by the fleet's, which is never fast.
+func (r *record) decidedAfter(o *rollout) moment {
+	if r.roleStruck(scenario.Controller, o.ordered-second, o.ended, scenario.ClockSkew) {
+		return min(o.ordered+millis(o.Ending.Decided.GetFleetMs()-o.Accepted.GetFleetMs()), o.ended)
+	}
+	return min(max(r.began+millis(o.Ending.Decided.GetWallUnixMs()-r.WallUnixMs), o.ordered), o.ended)
+}
+
+// baked reports whether there was a moment, shortly before the ending, at which the host could be heard and one process
+// of the build had been healthy for the whole bake.
+func (r *record) baked(h *instance, o *rollout) bool {
+	bake := millis(o.Policy.GetBakeMs())
+	return slices.ContainsFunc(h.processes, func(p *process) bool {
+		if p.Build != o.build() {
+			return false
+		}
+		until := min(o.ended, p.failed+noticing, p.told)
+		for _, f := range r.faults {
+			if f.on(h.Name) && f.Spec.StopsHost() && f.is(restarts) && f.placed > p.started {
+				until = min(until, f.placed)
+			}
+		}
+		return r.ever(max(p.ready+bake, r.decidedAfter(o)-freshness), until, func(t moment) bool { return !r.silent(h.Name, t) })
+	})
+}
+
+// P6: once the faults are undone the fleet comes to rest, with every host on the newest success that stands.
+func (r *record) hostsReachTheGoal() {
+	if r.healed == never {
+		return
+	}
+	for _, service := range r.Scenario.Services {
+		goals := r.goals[service.Name]
+		if len(goals) == 0 || goals[len(goals)-1].invoked < r.healed {
+			r.broken("P10", "no controller said what %s is to run after the faults were undone", service.Name)
+			continue
+		}
+		last := goals[len(goals)-1]
+		if last.ActiveRollout != "" {
+			r.broken("P6", "%s did not come to rest: rollout %s was running at %v", service.Name, last.ActiveRollout, last.returned)
+			continue
+		}
+		var want *api.Release
+		moved := false
+		for _, o := range r.rolloutsOf(service.Name) {
+			if moved = moved || o.ended > last.invoked; o.succeeded() && o.withdrawn == never && !r.barred(o) {
+				want = o.Release
+			}
+		}
+		if moved {
+			continue
+		}
+		if got := last.Goal.GetStable().GetBuild(); got != want.GetBuild() {
+			r.broken("P10", "the goal of %s is build %s, but the newest success that stands is %s", service.Name, short(got), short(want.GetBuild()))
+		}
+		for _, h := range r.hostsOf(service.Name) {
+			if want != nil && h.last != nil && !badOn(r.programOf(want), h) && (h.last.Error != "" || h.last.Build != want.Build) {
+				r.broken("P6", "%s was never brought to build %s of %s: its last answer was %q", h.Name, short(want.Build), h.service, short(h.last.Build)+h.last.Error)
+			}
+		}
+	}
+}
+
+// barred reports whether the build of a success was withdrawn in another rollout.
+func (r *record) barred(o *rollout) bool {
+	return slices.ContainsFunc(r.rollouts, func(other *rollout) bool { return other.build() == o.build() && other.withdrawn != never })
+}
+
+// P7: no wave opens for a build that is not ready, a ready build is whole on the disks of two regions, and so is the goal
+// in the end, whatever was lost.
+func (r *record) readyMeansTwoRegions() {
+	regions := func(stores []string) int {
+		found := map[string]bool{}
+		for _, name := range stores {
+			found[r.nodes[name].Region] = true
+		}
+		return len(found)
+	}
+	for _, o := range r.rollouts {
+		first := never
+		for _, h := range r.hostsOf(o.Service) {
+			if i := slices.IndexFunc(h.processes, func(p *process) bool { return p.Build == o.build() }); i >= 0 {
+				first = min(first, h.processes[i].started)
+			}
+		}
+		for _, c := range r.calls {
+			if b, ok := c.response.(*api.Build); ok && b.Id == o.build() && b.Ready == nil && c.invoked > first && !r.storesDamaged(c.returned) {
+				r.broken("P7", "build %s was started at %v, but was not ready at %v", short(b.Id), first, c.invoked)
+				break
+			}
+		}
+	}
+	for _, e := range r.copies {
+		c, at := e.Copies, moment(e.At)
+		switch {
+		case regions(c.Whole) >= 2:
+		case at > r.healed && c.Final:
+			r.broken("P7", "the goal, build %s, was not repaired: at %v it is whole in %v only", short(c.Build), at, c.Whole)
+		case !r.roleStruck(scenario.Store, r.madeAfter(c.Build), at, damages...) && r.needed(c.Build, at):
+			r.broken("P7", "build %s was shown as ready, but at %v it was whole in %v only", short(c.Build), at, c.Whole)
+		}
+	}
+}
+
+func (r *record) storesDamaged(by moment) bool {
+	return r.roleStruck(scenario.Store, 0, by, damages...)
+}
+
+// madeAfter is a moment at which no store can have had a build yet.
+func (r *record) madeAfter(build string) moment {
+	for _, c := range r.calls {
+		if c.Method == "RegisterBuild" && parse(c.Request, &api.RegisterBuildRequest{}).(*api.RegisterBuildRequest).Build == build {
+			return c.invoked
+		}
+	}
+	i := slices.IndexFunc(r.rollouts, func(o *rollout) bool { return o.build() == build })
+	if i < 0 {
+		return 0
+	}
+	return r.rollouts[i].ordered
+}
+
+// needed reports whether the stores had to keep a build at some moment.
+func (r *record) needed(build string, t moment) bool {
+	return slices.ContainsFunc(r.rollouts, func(o *rollout) bool { return o.build() == build && o.undone() > t && o.ended+settling > t })
+}
+
+// P9: every merged commit is known, and every sound one is in a success within two thirds of a deadline, as 30 minutes
+// are of 45, of the last thing that could hold it up.
+func (r *record) commitsArrive() {
+	known, listed := map[string]bool{}, map[string]moment{}
+	for _, c := range r.calls {
+		if page, ok := c.response.(*api.ListCommitsResponse); ok && c.invoked > r.healed {
+			listed[c.request.(*api.ListCommitsRequest).Service] = c.invoked
+			for _, commit := range page.Commits {
+				known[commit.Id] = true
+			}
+		}
+	}
+	for i, m := range r.merges {
+		arrived, rejected := never, false
+		for _, o := range r.rolloutsOf(m.Service) {
+			if r.place(o.Release.GetCommit()) >= i && o.succeeded() {
+				arrived = min(arrived, o.ended)
+			} else if r.place(o.Release.GetCommit()) >= i && o.Ending.GetCause() == api.Cause_CAUSE_OPERATOR {
+				rejected = true
+			}
+		}
+		if !known[m.Commit] && arrived < listed[m.Service] {
+			r.broken("P9", "commit %d of step %d is not among the commits of %s", m.Position, m.Step, m.Service)
+		}
+		if !m.Sound || m.Step == 0 || rejected && arrived == never {
+			continue
+		}
+		limit := moment(r.Scenario.Service(m.Service).Deadline.Duration()) * 2 / 3
+		held := r.heldByOperators(m.Service)
+		due := r.stretch(m.at, arrived, limit, func(t moment) bool {
+			return !held(t) && !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool { return f.Spec.Do != scenario.ClockSkew && f.Spec.Do != scenario.Join })
+		})
+		if due != never || arrived == never && r.healed != never {
+			r.broken("P9", "commit %d of step %d was merged at %v and was due by %v, but was first in a success at %v",
+				m.Position, m.Step, m.at, min(due, r.finished), arrived)
+		}
+	}
+}
+
+// heldByOperators tells when an operator kept a service's commits back: from a rollback or a freeze until the thaw, and
+// while a build that was shipped by hand rolled out.
+func (r *record) heldByOperators(service string) func(moment) bool {
+	var holds [][2]moment
+	for _, c := range r.calls {
+		if c.Method != "Rollback" && c.Method != "Freeze" && c.Method != "Thaw" || c.Fate == history.Refused ||
+			parse(c.Request, &api.ServiceOrder{}).(*api.ServiceOrder).Service != service {
+			continue
+		}
+		if c.Method != "Thaw" {
+			holds = append(holds, [2]moment{c.invoked, never})
+			continue
+		}
+		for i := range holds {
+			if c.Fate == history.OK {
+				holds[i][1] = min(holds[i][1], c.returned)
+			}
+		}
+	}
+	for _, o := range r.rolloutsOf(service) {
+		if o.Release.GetCommit() == "" {
+			holds = append(holds, [2]moment{o.ordered, o.ended})
+		}
+	}
+	return func(t moment) bool {
+		return slices.ContainsFunc(holds, func(h [2]moment) bool { return h[0] <= t && t <= h[1] })
+	}
+}

@@ -1,0 +1,153 @@
+package testbed
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+// This file asks the questions whose only use is that the checker reads the answers.
+
+const (
+	// registers is how many services the writers write to. No host runs them.
+	registers = 2
+	// writerTimeout is longer than a refusal may take.
+	writerTimeout = 8 * time.Second
+	// keptWrites is how many of its writes a writer may repeat.
+	keptWrites = 4
+	hostsPage  = 500
+	readyPoll  = 100 * time.Millisecond
+)
+
+// Beside returns a recorded client that asks one controller from its own machine, and so reaches it in any partition.
+func (b *Bed) Beside(name string, n *Node) *client.Client {
+	return recorded(client.Pinned(b.Admin, n.window), name, b.Recorder.Record)
+}
+
+// Write plays operators who write and read through every controller until the context ends. They repeat writes, in
+// doubt or not, at other controllers, and read the real services too.
+func (b *Bed) Write(ctx context.Context, people scenario.Readers) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	period := scenario.Seconds(1 / max(people.PerS, 1e-6)).Duration()
+	for i := range people.Count {
+		all.Go(func() {
+			name, rng := fmt.Sprint(history.WriterPrefix, i), b.Scenario.Rand("writer", i)
+			var clients []*client.Client
+			for _, n := range b.Nodes(scenario.Controller) {
+				c := b.Beside(name, n)
+				defer c.Close()
+				clients = append(clients, c)
+			}
+			var writes []*api.ApplyServiceRequest
+			for n := 0; Sleep(ctx, rand.N(2*period)); n++ {
+				// An order that is cut short by the end of the run would look like one that was not refused promptly.
+				ctx, cancel := context.WithTimeout(b.life, writerTimeout)
+				c, register := clients[rng.IntN(len(clients))], fmt.Sprint("register-", rng.IntN(registers))
+				service := b.Scenario.Services[rng.IntN(len(b.Scenario.Services))].Name
+				switch draw := rng.IntN(10); {
+				case draw < 3 || len(writes) == 0:
+					writes = append(writes[max(len(writes)-keptWrites, 0):], registerWrite(register, fmt.Sprint(name, "/", n)))
+					c.ApplyService(ctx, writes[len(writes)-1])
+				case draw < 4:
+					c.ApplyService(ctx, writes[rng.IntN(len(writes))])
+				case draw < 8:
+					c.GetService(ctx, &api.GetServiceRequest{Service: register})
+				case draw < 9:
+					c.GetService(ctx, &api.GetServiceRequest{Service: service})
+				default:
+					c.ListRollouts(ctx, &api.ListRolloutsRequest{Service: service, Limit: 2})
+				}
+				cancel()
+			}
+		})
+	}
+}
+
+func registerWrite(register, mark string) *api.ApplyServiceRequest {
+	return &api.ApplyServiceRequest{Key: client.NewKey(), Service: &api.Service{
+		Name:  register,
+		Run:   &api.Run{Command: []string{"true"}, Env: map[string]string{history.MarkEnv: mark}},
+		Hosts: &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"nobody"}}}},
+	}}
+}
+
+// readGoal records a goal that a leader has just announced, for the hosts of its waves.
+func (s *Service) readGoal(leader *Node) {
+	ctx, cancel := context.WithTimeout(s.bed.life, describeTimeout)
+	defer cancel()
+	leader.Near.GetService(ctx, &api.GetServiceRequest{Service: s.Name})
+}
+
+// witnessReady looks at the stores' disks as soon as a rollout's build is shown as ready.
+func (s *Service) witnessReady(rollout string) {
+	ctx := s.bed.life
+	for ; s.Rollout(rollout).GetEnding() == nil && ctx.Err() == nil; Sleep(ctx, readyPoll) {
+		id := s.Rollout(rollout).GetRelease().GetBuild()
+		if id == "" {
+			continue
+		}
+		if build, _ := s.bed.API.GetBuild(ctx, &api.GetBuildRequest{Build: id}); build.GetReady() != nil {
+			s.bed.Recorder.Record(history.Event{Copies: s.bed.copies(id)})
+			return
+		}
+	}
+}
+
+// copies finds the stores on whose disks a build is whole, in a folder that is named after it.
+func (b *Bed) copies(build string) *history.Copies {
+	found := &history.Copies{Build: build}
+	for _, n := range b.Nodes(scenario.Store) {
+		n.Locked(func(*machine.Machine) error {
+			return filepath.WalkDir(n.DataDir, func(path string, entry fs.DirEntry, err error) error {
+				if err == nil && entry.Name() == program.PayloadFile && strings.Contains(path, build) && program.Check(filepath.Dir(path)) == nil {
+					found.Whole = append(found.Whole, n.Name)
+					return fs.SkipAll
+				}
+				return nil
+			})
+		})
+	}
+	return found
+}
+
+// Survey records how a service has ended up: the hosts' numbers, every rollout, the stores' copies of the goal, which
+// they are given some time to repair, and each host's answer after checking every byte of its payload.
+func (s *Service) Survey(ctx context.Context, repair time.Duration) {
+	b := s.bed
+	for after, more := uint32(0), true; more; {
+		page, _ := b.API.ListHosts(ctx, &api.ListHostsRequest{Service: s.Name, AfterNumber: after, Limit: hostsPage})
+		if more = len(page.GetHosts()) == hostsPage; more {
+			after = page.Hosts[hostsPage-1].Node.GetNumber()
+		}
+	}
+	b.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.Name, Limit: uint32(len(s.Rollouts(0)) + sweepLimit)})
+	answer, _ := b.API.GetService(ctx, &api.GetServiceRequest{Service: s.Name})
+	Each(s.Hosts(), func(n *Node) error {
+		b.Recorder.Record(history.Event{Last: s.ask(ctx, n, program.CheckPath)})
+		return nil
+	})
+	if goal := answer.GetGoal().GetStable(); goal != nil && b.WholeChecks {
+		var copies *history.Copies
+		Retry(ctx, repair, "repairs", func() error {
+			if copies = b.copies(goal.Build); len(copies.Whole) < len(b.Nodes(scenario.Store)) {
+				return fs.ErrNotExist
+			}
+			return nil
+		})
+		copies.Final = true
+		b.Recorder.Record(history.Event{Copies: copies})
+	}
+}
