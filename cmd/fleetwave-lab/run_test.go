@@ -136,3 +136,11 @@ func TestRivals(t *testing.T) {
 		})
 	}
 }
+
+func TestChaos(t *testing.T) {
+	lab := buildLab(t)
+	r := runLab(t, lab, "chaos", "--minutes", "0.6", "--seed", "1", "--hosts-per-region", "2")
+	if !r.OK || r.FaultsApplied == 0 {
+		t.Error("want an ok run, with faults")
+	}
+}

@@ -123,7 +123,7 @@ func (r *record) outsideWaves(h *instance, o *rollout, by moment) bool {
 // mayHaveFailed reports whether a host may have been unable to keep a rollout's build alive, by some moment.
 func (r *record) mayHaveFailed(h *instance, o *rollout, by moment) bool {
 	tried := slices.IndexFunc(h.processes, func(p *process) bool { return p.Build == o.build() && p.started < by })
-	return tried >= 0 && (badOn(r.programOf(o.Release), h) || r.struck(h.Name, h.processes[tried].forked, by, hinders...))
+	return tried >= 0 && (badOn(r.programOf(o.Release), h) || r.struck(h.Name, h.processes[tried].forked, by, upsets...))
 }
 
 // alone reports whether P4's exception may apply: the host was cut off, with nothing healthy running.
@@ -230,7 +230,7 @@ func (r *record) cutOffHostsRecover() {
 				cutOff := r.tickAt(t).leaderless || slices.ContainsFunc(faults, func(f *fault) bool {
 					return (f.Spec.Do == scenario.Isolate || f.Spec.Do == scenario.Partition) && f.Spec.CutsOff(&r.Scenario.Fleet, f.Nodes, h.Node)
 				})
-				return cutOff && !slices.ContainsFunc(faults, func(f *fault) bool { return f.on(h.Name) && f.is(hinders) && f.Spec.Do != scenario.Isolate })
+				return cutOff && !slices.ContainsFunc(faults, func(f *fault) bool { return f.on(h.Name) && f.is(upsets) })
 			})
 			if due != never && r.hasGoodBuild(h, p.at) && !r.struck(h.Name, 0, due, damages...) {
 				r.broken("P8", "%s was cut off with nothing running from %v, and served its last good build only at %v", h.Name, p.at, back)

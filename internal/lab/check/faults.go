@@ -25,7 +25,9 @@ var (
 	restarts = []string{scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.OldDisk}
 	silences = append([]string{scenario.Pause, scenario.Isolate}, restarts...)
 	damages  = []string{scenario.Wipe, scenario.OldDisk, scenario.Corrupt}
-	hinders  = append([]string{scenario.Slow, scenario.SlowDisk, scenario.DiskFull, scenario.Corrupt}, silences...)
+	// upsets can make a sound program fail, and hinders can keep a node from its work.
+	upsets  = append([]string{scenario.Pause, scenario.SlowDisk, scenario.DiskFull, scenario.Corrupt}, restarts...)
+	hinders = append([]string{scenario.Slow, scenario.Isolate}, upsets...)
 )
 
 func (f *fault) is(kinds []string) bool { return slices.Contains(kinds, f.Spec.Do) }

@@ -1,0 +1,143 @@
+package check
+
+import (
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+// Most broken stories stand beside the nearest one that is fine. want matches the only violation, if there is one.
+func TestStories(t *testing.T) {
+	const ok, refused, unknown = history.OK, history.Refused, history.Unknown
+	const host, kill, isolate = scenario.Host, scenario.Kill, scenario.Isolate
+	s := newStory
+	shipped := func() *story { return s().ship(10, "new").runs(11, "new", h1, h2).succeeds(15, "new") }
+	trying := func(build string) *story { return s().ship(10, build).runs(11, build, h1) }
+	crashed := func() *story { return trying("bad").logs(12, history.Crashed, "bad", h1) }
+	wave := func(number uint32) *story {
+		hosts, _ := roaring.BitmapOf(number).MarshalBinary()
+		list := &api.ListHostsResponse{Hosts: []*api.HostStatus{{Node: &api.Node{Name: h1, Number: 1}}}}
+		return trying("new").goal(12, "new", &api.Goal{WaveHosts: hosts}).timesOut(20, "new").runs(21, "old", h1).
+			call(30, "ListHosts", ok, &api.ListHostsRequest{}, list)
+	}
+	appears := func(fate history.Fate) *story {
+		st := s().call(10, "StartRollout", fate, &api.StartRolloutRequest{Key: "k", Build: "new"}, nil)
+		st.accepts(12, "new", "new")
+		return st.timesOut(20, "new")
+	}
+	again := func(cause api.Cause) *story {
+		st := s().ship(10, "bad").rollsBack(12, "bad", cause)
+		return st.call(20, "StartRollout", ok, &api.StartRolloutRequest{Key: "k", Build: "bad"}, st.accepts(20, "again", "bad")).timesOut(30, "again")
+	}
+	success := func(healthy uint32, missing ...*api.MissingHost) *api.Ending {
+		return &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, HealthyCount: healthy, Missing: missing}
+	}
+	for name, c := range map[string]struct {
+		story *story
+		want  string
+	}{
+		"a plain rollout":              {shipped().heals(20, "new"), ""},
+		"no ending":                    {s().ship(10, "new"), "P1.*first shown at never"},
+		"a late ending":                {s().ship(10, "new").timesOut(75, "new"), "P1.*due to end by 70"},
+		"late for want of a majority":  {s().ship(10, "new").noMajority(30, 40).timesOut(75, "new"), ""},
+		"late with a minority down":    {s().ship(10, "new").fault(30, 40, kill, scenario.Controller, "controller-1").timesOut(75, "new"), "P1"},
+		"a third ending":               {s().ship(10, "new").ends(20, "new", &api.Ending{}), "P1.*neither"},
+		"an ending that changes":       {shipped().timesOut(20, "new"), "P1.*two endings"},
+		"an ending that goes away":     {shipped().shows(20, "new", func(r *api.Rollout) { r.Ending = nil }), "P1.*as running"},
+		"another ending for a reader":  {shipped().reads(16, history.Reading{Rollout: "new", Outcome: scenario.RolledBack}), "P1.*its ending is succeeded"},
+		"a reader that lags":           {shipped().reads(16, history.Reading{Rollout: "new"}), ""},
+		"wrong bytes":                  {shipped().logs(12, history.BadPayload, "new", h1), "P2"},
+		"bytes damaged after a start":  {shipped().fault(20, 20, scenario.Corrupt, host, h1).logs(30, history.BadPayload, "new", h1), ""},
+		"bytes damaged before a start": {shipped().fault(6, 30, scenario.Corrupt, host, h1).logs(12, history.BadPayload, "new", h1), "P2"},
+
+		"a failed request":          {s().fails(9), "P3"},
+		"a kill, until it is back":  {s().fault(8, 9, kill, host, h1).fails(8).fails(12), ""},
+		"a kill that is over":       {s().fault(6, 7, kill, host, h1).fails(12), "P3"},
+		"a kill of the agent alone": {s().fault(8, 10, kill, scenario.Agent, h1).fails(9), "P3"},
+		"a kill of another host":    {s().fault(8, 10, kill, host, h2).fails(9), "P3"},
+		"isolation":                 {s().fault(8, 10, isolate, host, h1).fails(9), "P3"},
+		"a bad build that failed":   {crashed().fails(13).timesOut(14, "bad").runs(15, "old", h1), ""},
+		"a bad build that is well":  {crashed().fails(11.5).timesOut(14, "bad").runs(15, "old", h1), "P3"},
+		"a crash before any switch": {s().ship(10, "bad").logs(11, history.Started, "bad", h1).logs(12, history.Crashed, "bad", h1).fails(13).timesOut(14, "bad"), "P3"},
+
+		"a start before the order":    {shipped().logs(8, history.Started, "new", h1), "P4.*no rollout"},
+		"a start in its wave":         {wave(1), ""},
+		"a start outside its wave":    {wave(2), "P4.*started.*no open wave.*\nP4.*switched"},
+		"a return to an old build":    {shipped().logs(20, history.Started, "old", h1), "P4.*its goal was rollout new"},
+		"a fallback":                  {s().ship(10, "bad").runs(11, "bad", h1, h2).succeeds(15, "bad").runs(20, "old", h1), ""},
+		"a reboot, cut off":           {shipped().fault(18, 30, isolate, host, h1).fault(18, 19, kill, host, h1).runs(25, "old", h1), ""},
+		"cut off, but healthy":        {shipped().fault(18, 30, isolate, host, h1).logs(25, history.Started, "old", h1), "P4"},
+		"leaving a sound candidate":   {trying("new").runs(13, "old", h1).goal(15, "new", nil).timesOut(20, "new"), "P4.*left the sound"},
+		"flipping":                    {crashed().runs(13, "old", h1).logs(14, history.Started, "bad", h1).goal(15, "bad", nil).timesOut(20, "bad"), "P4.*again"},
+		"a start after a rollback":    {s().ship(10, "new").timesOut(20, "new").logs(20.1, history.Started, "new", h1), "P5.*started"},
+		"a start just before it":      {s().ship(10, "new").timesOut(20, "new").logs(19.9, history.Started, "new", h1), ""},
+		"a switch after a rollback":   {s().ship(10, "new").logs(19, history.Started, "new", h1).timesOut(20, "new").logs(21, history.Ready, "new", h1).answers(21.1, "new", h1).answers(22, "old", h1), "P5.*switched"},
+		"a start after a withdrawal":  {shipped().withdraws(20, "new").runs(21, "old", h1, h2).logs(25, history.Started, "new", h1), "P5.*withdrawn"},
+		"a withdrawal that it missed": {shipped().fault(18, 40, isolate, host, h1).fault(21, 22, kill, host, h1).withdraws(20, "new").runs(21, "old", h2).runs(30, "new", h1).runs(41, "old", h1), ""},
+		"a slow rollback":             {trying("new").timesOut(20, "new").runs(45, "old", h1), "P5.*due back"},
+		"slow, but out of reach":      {trying("new").timesOut(20, "new").fault(19, 30, isolate, host, h1).runs(45, "old", h1), ""},
+		"a rejected build again":      {again(api.Cause_CAUSE_VERDICT), "P5.*accepted again"},
+		"a build that timed out":      {again(api.Cause_CAUSE_DEADLINE), ""},
+
+		"a host that never ran it":  {trying("new").succeeds(15, "new"), "P6.*without naming west.*\nP6.*at most 1"},
+		"a bake that was cut short": {trying("new").runs(14, "new", h2).succeeds(15, "new"), "P6.*without naming west.*\nP6"},
+		"silence for health":        {trying("new").runs(11, "new", h2).fault(12, 40, isolate, host, h2).succeeds(30, "new"), "P6.*without naming west.*\nP6"},
+		"too many missing":          {trying("new").ends(15, "new", success(1, &api.MissingHost{Name: h2, Reason: "dead"})), "P6.*under 99.5"},
+		"a host left behind":        {shipped().heals(20, "new").add(22, history.Event{Last: &history.Probe{Host: h1, Service: "web", Build: "old"}}), "P6.*never brought"},
+
+		"ready in two regions": {shipped().copies(10.5, "new", false, 0, 1), ""},
+		"ready in one":         {shipped().copies(10.5, "new", false, 0), "P7.*shown as ready"},
+		"no repair":            {shipped().fault(16, 17, scenario.Wipe, scenario.Store, "store-1").heals(20, "new").copies(90, "new", true, 0), "P7.*not repaired"},
+		"run before ready":     {shipped().call(12, "GetBuild", ok, &api.GetBuildRequest{}, &api.Build{Id: "new"}), "P7.*not ready"},
+
+		"a refused ship that runs":   {appears(refused), "P8.*refused"},
+		"a ship in doubt that runs":  {appears(unknown), ""},
+		"a ship without a majority":  {s().noMajority(8, 12).ship(10, "new").timesOut(20, "new"), "P8.*no majority"},
+		"a refusal":                  {s().noMajority(8, 30).put(20, "a", refused), ""},
+		"doubt for a refusal":        {s().noMajority(8, 30).put(20, "a", unknown), "P8.*had no majority"},
+		"a refused write that is in": {s().put(10, "a", refused).get(11, "a"), "P8.*was refused.*\nP10"},
+		"a cut-off host stays down":  {s().fault(10, 90, isolate, host, h1).fault(11, 12, kill, host, h1).fails(11).runs(91, "old", h1), "P8.*cut off"},
+
+		"a commit in a later train": {s().merges(10, "a").merges(11, "b").train(20, "b").heals(90, "b"), ""},
+		"a late commit":             {s().merges(10, "a").train(60, "a"), "P9.*due by 50"},
+		"late because of a fault":   {s().merges(10, "a").noMajority(20, 30).train(60, "a"), ""},
+		"a commit that is lost":     {s().merges(10, "a").heals(11, "old"), "P9.*never"},
+
+		"a write in doubt that lands": {s().put(10, "a", unknown).put(11, "b", ok).get(12, "b").get(13, "a"), ""},
+		"a stale read":                {s().put(10, "a", ok).put(11, "b", ok).get(12, "a"), "P10.*no order"},
+		"a repeat that runs twice":    {s().put(10, "a", ok).put(11, "b", ok).put(12, "a", ok).get(13, "a"), "P10.*no order"},
+		"an epoch that goes back":     {s().reads(10, history.Reading{Epoch: 5}).goal(11, "", &api.Goal{Epoch: 4}), "P10.*gave epoch 4"},
+		"a relay that goes back":      {s().reads(10, history.Reading{Epoch: 5}).reads(11, history.Reading{Epoch: 4}), "P10.*went back"},
+		"an epoch used twice":         {s().goal(10, "", &api.Goal{Epoch: 4}).goal(11, "", &api.Goal{Epoch: 4, LastWave: true}), "P10.*two goals"},
+		"a success that is forgotten": {shipped().heals(20, "old"), "P10.*newest success"},
+		"a rollout that is forgotten": {s().reads(10, history.Reading{Rollout: "lost", StableBuild: "old"}).heals(20, "old"), "P10.*ever knew"},
+		"a sound build blamed":        {s().ship(10, "new").rollsBack(12, "new", api.Cause_CAUSE_VERDICT), "P10.*blamed"},
+		"a node that crashes":         {s().add(10, history.Event{Exit: &history.Exit{Node: h1}}), "P10.*by itself"},
+	} {
+		got := strings.Join(c.story.judge().Violations, "\n")
+		if (got == "") != (c.want == "") || !regexp.MustCompile("^"+c.want+".*$").MatchString(got) {
+			t.Errorf("%s: want %q, got:\n%s", name, c.want, got)
+		}
+	}
+}
+
+func TestTheCheckerSharesNoCodeWithTheProduct(t *testing.T) {
+	out, err := exec.Command("go", "list", "-deps", ".").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path := range strings.FieldsSeq(string(out)) {
+		name, internal := strings.CutPrefix(path, "github.com/fleetwave/fleetwave/internal/")
+		if first, _, _ := strings.Cut(name, "/"); internal && !slices.Contains([]string{"lab", "clock"}, first) {
+			t.Errorf("it imports %s", path)
+		}
+	}
+}
