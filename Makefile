@@ -1,6 +1,6 @@
 export CGO_ENABLED ?= 0
 
-.PHONY: build deb demo test race lint generate clean
+.PHONY: build deb demo test race planted lint generate clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -16,6 +16,10 @@ test:
 
 race:
 	CGO_ENABLED=1 go test -race $(TESTFLAGS) ./...
+
+# Needs root. Each planted bug is built apart from bin/, and must be caught.
+planted: build
+	bin/fleetwave-lab planted $(PLANTED)
 
 lint:
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }

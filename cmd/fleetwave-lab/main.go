@@ -32,6 +32,7 @@ func main() {
 			simCommand(),
 			checkCommand(),
 			chaosCommand(),
+			plantedCommand(),
 			swellCommand(),
 			exploreCommand(),
 			deltaCommand(),

@@ -41,11 +41,19 @@ var rules = []func(*record){
 	(*record).nodesDoNotStopByThemselves, // P10
 }
 
+// The simulator records what programs and their clients saw, and no more.
+var rulesWithoutCalls = []func(*record){(*record).bytesAreRight, (*record).requestsNeverFail, (*record).nodesDoNotStopByThemselves}
+
 // Judge adds its verdict on a history, as history.Read gives it, to a result.
 func Judge(events []history.Event, into *result.Result) {
 	r := newRecord(events)
 	r.result = into
-	for _, rule := range rules {
+	apply := rules
+	if len(r.calls) == 0 {
+		apply = rulesWithoutCalls
+		r.note("the history has no calls of the API, so only P2 and P3 were checked in it")
+	}
+	for _, rule := range apply {
 		r.counts = map[string]int{}
 		rule(r)
 		for _, promise := range sortedKeys(r.counts) {

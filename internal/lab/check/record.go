@@ -187,7 +187,9 @@ func newRecord(events []history.Event) *record {
 		}
 	}
 	r.gatherRollouts()
-	r.followControllers()
+	if len(r.calls) > 0 {
+		r.followControllers()
+	}
 	return r
 }
 

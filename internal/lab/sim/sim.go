@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/lab/check"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
@@ -57,7 +58,7 @@ func Run(s *scenario.Scenario, res Resolution, log *slog.Logger) (*result.Result
 			w.result.Steps = append(w.result.Steps, st.figures(record))
 		}
 	}
-	record.Judge(w.result)
+	check.Judge(events, w.result)
 	return w.result, events, nil
 }
 
