@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http/httptrace"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -21,9 +22,9 @@ const (
 	// dialStagger is how long one relay has to answer before the next is tried as well.
 	dialStagger = 700 * time.Millisecond
 	// busyStagger takes its place once the relay's machine has taken the connection. Hosts arrive in thousands, and if
-	// each began a second handshake whenever the first was slow, all would get slower.
+	// each began a second handshake whenever the first was slow, all would get slower. It grows each time.
 	busyStagger   = 3 * time.Second
-	dialTimeout   = 5 * time.Second
+	dialTimeout   = wire.HandshakeTimeout
 	rosterTimeout = 2 * time.Second
 )
 
@@ -54,9 +55,10 @@ func dialFirst(ctx context.Context, id *identity.Identity, relays []*api.Node) (
 	won, failed := make(chan *wire.Conn), make(chan error, len(relays))
 	stagger := time.NewTimer(dialStagger)
 	defer stagger.Stop()
+	var queues atomic.Int64
 	taken := &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
 		if err == nil {
-			stagger.Reset(busyStagger)
+			stagger.Reset(busyStagger * time.Duration(queues.Add(1)))
 		}
 	}}
 	attempt := func(relay *api.Node) {

@@ -10,8 +10,14 @@ import (
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
-// watchSilence is how long a source, which speaks every second, may say nothing.
-const watchSilence = 3 * time.Second
+const (
+	// watchSilence is how long a source, which speaks every second, may say nothing.
+	watchSilence = 3 * time.Second
+	// A watcher tries this many relays before a controller, and then stays with the controller only for a while.
+	// Otherwise every relay that restarted would leave its watchers on the controllers for good.
+	relaysTried    = 2
+	controllerStay = 10 * time.Second
+)
 
 // Watch passes each status to see until the context ends. It listens to a relay if it can, so that watchers cost the
 // controllers nothing, and moves on from a source that falls silent or has lost the leader. What it shows can be stale
@@ -20,12 +26,18 @@ func (c *Client) Watch(ctx context.Context, request *api.StatusRequest, see func
 	httpClient := wire.HTTPClient(c.id, api.Role_ROLE_RELAY, api.Role_ROLE_CONTROLLER)
 	defer httpClient.CloseIdleConnections()
 	for {
-		sources := c.candidates()
-		if relays := nearestFirst(c.id.Servers(api.Role_ROLE_RELAY), c.region); len(relays) > 0 && !c.pinned {
-			sources = append(relays[:1], sources...)
+		relays := nearestFirst(c.id.Servers(api.Role_ROLE_RELAY), c.region)
+		if c.pinned {
+			relays = nil
 		}
-		for _, source := range sources {
-			listen(ctx, apiconnect.NewStatusClient(httpClient, "https://"+source.Address, readLimit), request, see)
+		for _, source := range append(relays[:min(len(relays), relaysTried)], c.candidates()...) {
+			var stay time.Duration
+			if len(relays) > 0 && source.Role != api.Role_ROLE_RELAY {
+				stay = controllerStay
+			}
+			if listen(ctx, apiconnect.NewStatusClient(httpClient, "https://"+source.Address, readLimit), request, stay, see) {
+				break
+			}
 		}
 		if !pause(ctx, maxPause) {
 			return
@@ -33,22 +45,25 @@ func (c *Client) Watch(ctx context.Context, request *api.StatusRequest, see func
 	}
 }
 
-func listen(ctx context.Context, source apiconnect.StatusClient, request *api.StatusRequest,
-	see func(*api.StatusResponse)) {
+// listen follows one source until it fails or, if stay is not zero, has served for that long, which it reports.
+func listen(ctx context.Context, source apiconnect.StatusClient, request *api.StatusRequest, stay time.Duration,
+	see func(*api.StatusResponse)) (stayed bool) {
+	began := time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(watchSilence, cancel)
 	defer silence.Stop()
 	stream, err := source.WatchStatus(ctx, request)
 	if err != nil {
-		return
+		return false
 	}
 	defer stream.Close()
 	for stream.Receive() {
 		see(stream.Msg())
-		if fleet.Millis(stream.Msg().AgeMs) > fleet.LinkTimeout {
+		if stayed = stay > 0 && time.Since(began) > stay; stayed || fleet.Millis(stream.Msg().AgeMs) > fleet.LinkTimeout {
 			cancel()
 		}
 		silence.Reset(watchSilence)
 	}
+	return stayed
 }

@@ -20,6 +20,10 @@ import (
 const (
 	// maxHandshakes bounds the connections that have proved nothing yet. More wait in the kernel's queue.
 	maxHandshakes = 4096
+	// Hosts arrive in thousands when a relay dies. Only so many are greeted at once, or those already connected would be
+	// answered late, give up, and join the crush. One that dawdles loses its turn, but not its connection.
+	hostTurns = 64
+	hostTurn  = 500 * time.Millisecond
 	// maxBacklog bounds the verified connections of one protocol that wait for Accept. More are closed.
 	maxBacklog = 4096
 	// acceptPause follows a failure to accept, which usually means that the process is out of files.
@@ -28,8 +32,9 @@ const (
 
 // A Server is a node's one port. It turns away the protocols that Stream and HTTP have not yet named.
 type Server struct {
-	id  *identity.Identity
-	tcp net.Listener
+	id    *identity.Identity
+	tcp   net.Listener
+	turns chan struct{}
 
 	mu        sync.Mutex
 	closed    bool
@@ -58,6 +63,7 @@ func Serve(tcp *net.TCPListener, id *identity.Identity) *Server { return serve(t
 
 func serve(tcp *net.TCPListener, id *identity.Identity, handshakes int) *Server {
 	s := &Server{id: id, tcp: tcp, listeners: map[string]*Listener{}, sockets: map[*socket]struct{}{}}
+	s.turns = make(chan struct{}, hostTurns)
 	go s.accept(handshakes)
 	return s
 }
@@ -149,6 +155,14 @@ func (s *Server) greet(ctx context.Context, sock *socket) error {
 	s.mu.Lock()
 	config := newConfig(s.protocols)
 	s.mu.Unlock()
+	endTurn := func() {}
+	defer func() { endTurn() }()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		if slices.Contains(hello.SupportedProtos, HostLink) {
+			endTurn, err = s.awaitTurn(ctx)
+		}
+		return nil, err
+	}
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.id.Certificate(), nil }
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		s.mu.Lock()
@@ -184,6 +198,17 @@ func (s *Server) greet(ctx context.Context, sock *socket) error {
 		return l.offer(conn)
 	}
 	return l.offer(newConn(conn))
+}
+
+func (s *Server) awaitTurn(ctx context.Context) (end func(), err error) {
+	select {
+	case s.turns <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}, ctx.Err()
+	}
+	end = sync.OnceFunc(func() { <-s.turns })
+	time.AfterFunc(hostTurn, end)
+	return end, nil
 }
 
 // A Listener is a net.Listener whose connections are *Conn.

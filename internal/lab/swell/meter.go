@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -26,7 +27,8 @@ type Load struct {
 	Controller Usage `json:"controller"`
 	Relay      Usage `json:"relay"`
 	// HostCores is the mean for all the hosts together. It is no cost of the control plane, but competes with it here.
-	HostCores float64 `json:"host_cores"`
+	HostCores   float64 `json:"host_cores"`
+	BusyPercent float64 `json:"machine_busy_percent"`
 	// A status request is timed until some relay has answered it.
 	StatusRequests int     `json:"status_requests"`
 	StatusP99Ms    float64 `json:"status_p99_ms"`
@@ -52,6 +54,7 @@ func (w *world) measure(ctx context.Context, watchers *watchers, phase func()) (
 	sampling.Go(func() { load.Relay, _ = sample(ctx, w.relays) })
 	sampling.Go(func() { _, load.HostCores = sample(ctx, w.crowds) })
 	began := time.Now()
+	idleBefore := idleSeconds()
 	watchers.take()
 	w.wan.up.take()
 	w.wan.down.take()
@@ -61,6 +64,7 @@ func (w *world) measure(ctx context.Context, watchers *watchers, phase func()) (
 	done()
 	sampling.Wait()
 	seconds := time.Since(began).Seconds()
+	load.BusyPercent = 100 * (1 - (idleSeconds()-idleBefore)/seconds/float64(runtime.NumCPU()))
 	in, inBytes := w.wan.up.take()
 	out, outBytes := w.wan.down.take()
 	load.RecordsIn, load.RecordsOut = in/seconds, out/seconds
@@ -102,6 +106,14 @@ func sample(ctx context.Context, processes []*process) (busiest Usage, totalCore
 		busiest.MeanCores, totalCores = max(busiest.MeanCores, cores), totalCores+cores
 	}
 	return busiest, totalCores
+}
+
+// idleSeconds is summed over the machine's cores.
+func idleSeconds() (idle float64) {
+	var uptime float64
+	text, _ := os.ReadFile("/proc/uptime")
+	fmt.Sscan(string(text), &uptime, &idle)
+	return idle
 }
 
 func readUsage(pid int64) (cpuSeconds, rssMB float64, ok bool) {

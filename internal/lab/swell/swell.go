@@ -31,6 +31,8 @@ const (
 // Config describes a run.
 type Config struct {
 	Hosts, Watchers int
+	// Relays is zero for the usual number. Fewer give a small fleet's relays the load of a large one's.
+	Relays          int
 	RoundTrip, Bake time.Duration
 	// Phases are those of AllPhases to run once the fleet is up. None means all.
 	Phases []string
@@ -134,7 +136,8 @@ func (p *Phase) print(out io.Writer) {
 		fmt.Fprintf(out, "  %9.4g  %s%s\n", f.Value, f.What, verdict)
 	}
 	l := p.Load
-	fmt.Fprintf(out, "  busiest controller %v; busiest relay %v; all hosts %.1f cores\n", l.Controller, l.Relay, l.HostCores)
+	fmt.Fprintf(out, "  busiest controller %v; busiest relay %v; all hosts %.1f cores; machine %.0f%% busy\n",
+		l.Controller, l.Relay, l.HostCores, l.BusyPercent)
 	fmt.Fprintf(out, "  controllers hear %.0f records/s (%.1f Mbit/s) and say %.0f (%.1f Mbit/s); status p99 %.0f ms of %d\n",
 		l.RecordsIn, l.MbitIn, l.RecordsOut, l.MbitOut, l.StatusP99Ms, l.StatusRequests)
 }

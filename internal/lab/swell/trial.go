@@ -1,6 +1,7 @@
 package swell
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -39,7 +40,7 @@ func (t *trial) found(ctx context.Context) error {
 		return err
 	}
 	perRegion := 1 + (t.Hosts+regions*hostsPerRelay-1)/(regions*hostsPerRelay)
-	if err := t.startServers(ctx, api.Role_ROLE_RELAY, regions*perRegion, &t.relays); err != nil {
+	if err := t.startServers(ctx, api.Role_ROLE_RELAY, cmp.Or(t.Relays, regions*perRegion), &t.relays); err != nil {
 		return err
 	}
 	return t.startCrowds()
