@@ -159,7 +159,9 @@ type RelayToHost struct {
 	Permit         *Permit                `protobuf:"bytes,4,opt,name=permit,proto3" json:"permit,omitempty"`
 	Challenge      *Challenge             `protobuf:"bytes,5,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// True in the answer to a report while the relay hears no leader, so that the host can try another relay.
-	Leaderless    bool `protobuf:"varint,6,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
+	Leaderless bool `protobuf:"varint,6,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
+	// How many hosts the relay has. The more there are, the longer each should hesitate before it leaves.
+	Herd          uint32 `protobuf:"varint,7,opt,name=herd,proto3" json:"herd,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +236,13 @@ func (x *RelayToHost) GetLeaderless() bool {
 		return x.Leaderless
 	}
 	return false
+}
+
+func (x *RelayToHost) GetHerd() uint32 {
+	if x != nil {
+		return x.Herd
+	}
+	return 0
 }
 
 // Everything that a host has to say. It replaces the one before, and expires.
@@ -1514,7 +1523,7 @@ const file_link_proto_rawDesc = "" +
 	"\vHostToRelay\x12,\n" +
 	"\x06report\x18\x01 \x01(\v2\x14.fleetwave.v1.ReportR\x06report\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x11.fleetwave.v1.AskR\x03ask\x12)\n" +
-	"\x05proof\x18\x03 \x01(\v2\x13.fleetwave.v1.ProofR\x05proof\"\xb1\x02\n" +
+	"\x05proof\x18\x03 \x01(\v2\x13.fleetwave.v1.ProofR\x05proof\"\xc5\x02\n" +
 	"\vRelayToHost\x12,\n" +
 	"\x06roster\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\x12*\n" +
 	"\x05goals\x18\x02 \x03(\v2\x14.fleetwave.v1.SignedR\x05goals\x12C\n" +
@@ -1523,7 +1532,8 @@ const file_link_proto_rawDesc = "" +
 	"\tchallenge\x18\x05 \x01(\v2\x17.fleetwave.v1.ChallengeR\tchallenge\x12\x1e\n" +
 	"\n" +
 	"leaderless\x18\x06 \x01(\bR\n" +
-	"leaderless\"Y\n" +
+	"leaderless\x12\x12\n" +
+	"\x04herd\x18\a \x01(\rR\x04herd\"Y\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x127\n" +
 	"\bservices\x18\x02 \x03(\v2\x1b.fleetwave.v1.ServiceReportR\bservices\"\xad\x01\n" +

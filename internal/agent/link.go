@@ -7,7 +7,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/clock"
@@ -31,18 +34,22 @@ const (
 	firstExile, maxExile = 15 * time.Second, 5 * time.Minute
 	// The controllers get about a thousand calls a second from 120,000 hosts that can reach no relay.
 	rosterGapPerHost, maxRosterGap = 20 * time.Millisecond, 10 * time.Minute
+	// A relay that is slow may only be busy, and if its thousands of hosts all left, their handshakes would make the next
+	// one slower still. So each waits a share of this longer, drawn afresh for each connection.
+	hesitationPerHost, maxHesitation = 3 * time.Millisecond, 12 * time.Second
 	// overlap keeps the old relay's count of the host until the new one's has reached the leader.
 	overlap = 500 * time.Millisecond
 )
 
 // A link is the host's connection to one relay at a time. Its times are on the boot clock.
 type link struct {
-	conn     *wire.Conn
-	since    time.Duration
-	awaiting bool          // a report is unanswered
-	moveAt   time.Duration // when to give up on a relay that is leaderless; zero if it is not
-	homeAt   time.Duration // when to look for a better one
-	onTrial  bool          // the host left a working relay for this one, and has not yet had a good answer
+	conn    *wire.Conn
+	since   time.Duration
+	moveAt  time.Duration // when to give up on a relay that is leaderless; zero if it is not
+	homeAt  time.Duration // when to look for a better one
+	onTrial bool          // the host left a working relay for this one, and has not yet had a good answer
+	share   float64       // of the hesitation
+	herd    atomic.Uint32 // the most hosts that a relay has said it has
 
 	dialling context.CancelFunc // nil unless it is
 	dialAt   time.Duration
@@ -61,7 +68,7 @@ func (c *control) tendLink() time.Duration {
 	if now < l.dialAt {
 		return l.dialAt
 	}
-	stranded := now-l.since > strandedPatience &&
+	stranded := now-l.since > strandedPatience+l.hesitation(l.share) &&
 		slices.ContainsFunc(c.services, func(s *service) bool { return s.machine.Stranded() })
 	switch {
 	case l.conn == nil:
@@ -139,23 +146,31 @@ func (c *control) dialled(conn *wire.Conn, err error, byChoice bool) {
 	if old := l.conn; old != nil {
 		time.AfterFunc(overlap, func() { old.Close() })
 	}
-	l.conn, l.since, l.awaiting, l.moveAt, l.onTrial = conn, now, false, 0, byChoice
+	l.conn, l.since, l.share, l.moveAt, l.onTrial = conn, now, rand.Float64(), 0, byChoice
 	l.homeAt = now + jittered(firstExile, l.exiles, maxExile)
 	c.reports.sentAt = 0
 	for _, s := range c.services {
 		s.machine.Reconnected()
 	}
-	go c.listen(conn)
+	go c.listen(conn, l.share)
 }
 
-func (c *control) listen(conn *wire.Conn) {
+// listen relies on the relay's answering every report, the first of which is sent at once.
+func (c *control) listen(conn *wire.Conn, share float64) {
 	defer conn.Close()
-	for {
+	for nextReport, wasPlain := time.Duration(0), false; ; nextReport = fleet.ReportEvery {
 		m := new(api.RelayToHost)
+		_ = conn.SetReadDeadline(time.Now().Add(nextReport + answerTimeout + c.link.hesitation(share)))
 		err := conn.Receive(m, fleet.MaxRelayToHostBytes)
-		if !c.post(func() { c.received(conn, m, err) }) || err != nil {
+		c.link.herd.Store(max(c.link.herd.Load(), m.Herd))
+		m.Herd = 0
+
+		// One bare answer after another is no news, and is nearly all that a host ever hears.
+		plain := err == nil && proto.Size(m) == 0
+		if !(plain && wasPlain) && !c.post(func() { c.received(conn, m, err) }) || err != nil {
 			return
 		}
+		wasPlain = plain
 	}
 }
 
@@ -173,13 +188,11 @@ func (c *control) received(conn *wire.Conn, m *api.RelayToHost, err error) {
 		c.drop(err)
 		return
 	}
-	l.awaiting = false
-	_ = conn.SetReadDeadline(time.Time{})
 	switch {
 	case m.Leaderless && l.onTrial:
 		l.moveAt = now
 	case m.Leaderless && l.moveAt == 0:
-		l.moveAt = now + jittered(firstPatience, l.moves, maxPatience)
+		l.moveAt = now + jittered(firstPatience, l.moves, maxPatience) + l.hesitation(l.share)
 	case m.Leaderless:
 	case m.Roster == nil && m.Neighbourhoods == nil: // a relay has these to give even when it hears no leader
 		l.moveAt, l.onTrial, l.failures, l.moves = 0, false, 0, 0
@@ -215,11 +228,9 @@ func (c *control) hangUp() {
 	}
 }
 
-func (l *link) expectAnswer() {
-	if !l.awaiting {
-		l.awaiting = true
-		_ = l.conn.SetReadDeadline(time.Now().Add(answerTimeout))
-	}
+// hesitation is how much longer than the least this host puts up with a poor relay.
+func (l *link) hesitation(share float64) time.Duration {
+	return time.Duration(share * float64(min(time.Duration(l.herd.Load())*hesitationPerHost, maxHesitation)))
 }
 
 func (l *link) pause() {

@@ -51,7 +51,6 @@ func (c *control) report() time.Duration {
 			report.Flows = c.flows(c.service(report.Service))
 		}
 		r.number, r.last, r.sentAt = r.number+1, services, now
-		c.link.expectAnswer()
 		c.send(&api.HostToRelay{Report: &api.Report{Number: r.number, Services: services}})
 	}
 	return r.sentAt + gap

@@ -37,8 +37,9 @@ type Config struct {
 
 // Neighbourhoods are planned at most every planGap, and for at most one part in planShare of the time.
 const (
-	planGap   = 50 * time.Millisecond
-	planShare = 5
+	planGap    = 50 * time.Millisecond
+	maxPlanGap = 10 * time.Second
+	planShare  = 10
 )
 
 type relay struct {
@@ -140,7 +141,7 @@ func (r *relay) plan(ctx context.Context) {
 		r.update(func(time.Duration) { survey = r.core.Survey() })
 		placements := planner.Plan(survey)
 		r.update(func(time.Duration) { r.core.Place(placements) })
-		gap = max(planGap, time.Since(began)*(planShare-1))
+		gap = min(max(planGap, time.Since(began)*(planShare-1)), maxPlanGap)
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	rollCallGrace = time.Second
 	rollCallRetry = 250 * time.Millisecond
 	rollCallLife  = 3 * time.Second
+	// A large fleet has longer to answer, though never longer than a report is fresh.
+	rollCallPerHost = 25 * time.Microsecond
 )
 
 // A rollCall is one challenge and the answers to it.
@@ -33,7 +35,7 @@ type rollCall struct {
 // every host is asked, now, for its own word that it has been healthy throughout the bake.
 func (l *Leader) prove(v view) decision {
 	call := v.rollCall
-	if call == nil || l.time()-call.issued >= rollCallLife {
+	if call == nil || l.time()-call.issued >= min(rollCallLife+rollCallPerHost*time.Duration(v.HostCount), fleet.ReportLife) {
 		return l.callRoll(v)
 	}
 

@@ -140,6 +140,7 @@ func (m *Machine) Saved(now time.Duration, err error) {
 // Step returns what is to be done now, and when to step again if nothing happens first. Zero means never.
 func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration) {
 	m.now, m.wake, m.actions = now, 0, nil
+	m.permits.backOff(now)
 	m.answerChallenges()
 	if m.goal == nil {
 		return m.actions, 0

@@ -20,6 +20,10 @@ const (
 
 	askAgainUnanswered = 500 * time.Millisecond
 	askAgainHeldBack   = 200 * time.Millisecond
+	// Permits that come late, one after another, mean that too many hosts are asking. Each such permit doubles a random
+	// pause before the next ask. The first costs nothing, because a failover causes one too.
+	lateAfter            = fleet.PermitLife / 2
+	firstQuiet, maxQuiet = 500 * time.Millisecond, 8 * time.Second
 	// permitMargin is the least that must be left of a permit for it to be worth using.
 	permitMargin = 100 * time.Millisecond
 	maxAsks      = 16
@@ -37,6 +41,10 @@ type permits struct {
 	release string
 
 	silentSince time.Duration // when the first of the unanswered asks was made
+
+	answered  *ask // until the next step has seen how long it took
+	late      int
+	quietTill time.Duration
 }
 
 type ask struct {
@@ -54,7 +62,10 @@ func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
 	if len(p.asks) == 0 {
 		pause = askAgainHeldBack
 	}
-	if p.epoch == m.goal.Epoch && p.release == r.Id && !m.reached(p.askedAt+pause) {
+	if p.late > 1 {
+		pause = silenceForgottenAfter - askAgainUnanswered
+	}
+	if p.epoch == m.goal.Epoch && p.release == r.Id && !m.reached(max(p.askedAt+pause, p.quietTill)) {
 		return 0, false
 	}
 
@@ -80,9 +91,22 @@ func (m *Machine) Granted(permit *api.Permit, grant *api.Grant) bool {
 	if i < 0 || !fleet.Answers(grant, p.asks[i].nonce, permit.GetPath()) {
 		return false
 	}
-	p.grant, p.ends = grant, p.asks[i].at+fleet.PermitLife
+	p.grant, p.ends, p.answered = grant, p.asks[i].at+fleet.PermitLife, &p.asks[i]
 	p.asks, p.silentSince = p.asks[i+1:], p.askedAt
 	return true
+}
+
+func (p *permits) backOff(now time.Duration) {
+	switch a := p.answered; {
+	case a == nil:
+	case now-a.at < lateAfter:
+		p.late, p.quietTill = 0, 0
+	default:
+		if p.late++; p.late > 1 {
+			p.quietTill = now + doubled(firstQuiet, p.late-2, maxQuiet)*time.Duration(a.nonce[0])/256
+		}
+	}
+	p.answered = nil
 }
 
 // Reconnected says that asks made so far were probably lost, and that a new one would not be.

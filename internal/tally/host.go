@@ -178,6 +178,6 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 		return nil
 	}
 	m.Leaderless = h.unanswered && !r.hearsLeader(now)
-	h.unanswered = false
+	m.Herd, h.unanswered = uint32(len(r.hosts)), false
 	return m
 }
