@@ -202,7 +202,7 @@ func (c *control) received(conn *wire.Conn, m *api.RelayToHost, err error) {
 // send loses the message if there is no connection.
 func (c *control) send(m *api.HostToRelay) {
 	if conn := c.link.conn; conn != nil {
-		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout + c.link.hesitation(1)))
 		if err := conn.Send(m); err != nil {
 			c.drop(err)
 		}

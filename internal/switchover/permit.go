@@ -44,6 +44,7 @@ type permits struct {
 
 	answered  *ask // until the next step has seen how long it took
 	late      int
+	lateAt    time.Duration
 	quietTill time.Duration
 }
 
@@ -98,11 +99,10 @@ func (m *Machine) Granted(permit *api.Permit, grant *api.Grant) bool {
 
 func (p *permits) backOff(now time.Duration) {
 	switch a := p.answered; {
-	case a == nil:
-	case now-a.at < lateAfter:
+	case a == nil && now-p.lateAt > 2*maxQuiet, a != nil && now-a.at < lateAfter:
 		p.late, p.quietTill = 0, 0
-	default:
-		if p.late++; p.late > 1 {
+	case a != nil && a.at >= p.lateAt: // or else it was held up along with the last
+		if p.late, p.lateAt = p.late+1, now; p.late > 1 {
 			p.quietTill = now + doubled(firstQuiet, p.late-2, maxQuiet)*time.Duration(a.nonce[0])/256
 		}
 	}

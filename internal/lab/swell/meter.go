@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -54,7 +53,7 @@ func (w *world) measure(ctx context.Context, watchers *watchers, phase func()) (
 	sampling.Go(func() { load.Relay, _ = sample(ctx, w.relays) })
 	sampling.Go(func() { _, load.HostCores = sample(ctx, w.crowds) })
 	began := time.Now()
-	idleBefore := idleSeconds()
+	busyBefore, allBefore := machineTicks()
 	watchers.take()
 	w.wan.up.take()
 	w.wan.down.take()
@@ -64,7 +63,8 @@ func (w *world) measure(ctx context.Context, watchers *watchers, phase func()) (
 	done()
 	sampling.Wait()
 	seconds := time.Since(began).Seconds()
-	load.BusyPercent = 100 * (1 - (idleSeconds()-idleBefore)/seconds/float64(runtime.NumCPU()))
+	busy, all := machineTicks()
+	load.BusyPercent = 100 * (busy - busyBefore) / max(all-allBefore, 1)
 	in, inBytes := w.wan.up.take()
 	out, outBytes := w.wan.down.take()
 	load.RecordsIn, load.RecordsOut = in/seconds, out/seconds
@@ -108,12 +108,14 @@ func sample(ctx context.Context, processes []*process) (busiest Usage, totalCore
 	return busiest, totalCores
 }
 
-// idleSeconds is summed over the machine's cores.
-func idleSeconds() (idle float64) {
-	var uptime float64
-	text, _ := os.ReadFile("/proc/uptime")
-	fmt.Sscan(string(text), &uptime, &idle)
-	return idle
+// machineTicks are summed over all cores.
+func machineTicks() (busy, all float64) {
+	var name string
+	var user, nice, system, idle, disk, hard, soft float64
+	text, _ := os.ReadFile("/proc/stat")
+	fmt.Sscan(string(text), &name, &user, &nice, &system, &idle, &disk, &hard, &soft)
+	busy = user + nice + system + hard + soft
+	return busy, busy + idle + disk
 }
 
 func readUsage(pid int64) (cpuSeconds, rssMB float64, ok bool) {
