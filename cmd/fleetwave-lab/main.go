@@ -33,6 +33,7 @@ func main() {
 			checkCommand(),
 			chaosCommand(),
 			plantedCommand(),
+			machinesCommand(),
 			swellCommand(),
 			exploreCommand(),
 			deltaCommand(),

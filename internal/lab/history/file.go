@@ -49,6 +49,9 @@ func (r *Recorder) Record(e Event) {
 	r.err = cmp.Or(r.err, err)
 }
 
+// Sync makes what has been recorded outlast a power cut.
+func (r *Recorder) Sync() error { return r.file.Sync() }
+
 // Close ends the history, and returns the first error in writing it.
 func (r *Recorder) Close() error {
 	r.mu.Lock()

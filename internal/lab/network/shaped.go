@@ -19,8 +19,13 @@ const maxPerByte = 250
 
 var everywhere = netip.MustParsePrefix("10.0.0.0/8")
 
+// firstOwnPort is for a node that has an address to itself.
+const firstOwnPort = 7400
+
 type shaped struct {
 	fleet *scenario.Fleet
+	// all holds every node's address.
+	all netip.Prefix
 
 	mu         sync.Mutex
 	speed      float64
@@ -30,7 +35,8 @@ type shaped struct {
 }
 
 type region struct {
-	number   byte
+	// prefix is the first half of its nodes' addresses.
+	prefix   [2]byte
 	router   *namespace
 	segments map[string]*segment
 	tunnels  map[string]*tunnel // by the region at the other end
@@ -62,7 +68,7 @@ type port struct {
 // Shaped builds the network, with every link at speed times its rate. The calling process must be root, in an empty
 // network namespace of its own. That is plugged in where whoever ships sits: beside the first store.
 func Shaped(s *scenario.Scenario, speed float64) (Network, error) {
-	n := &shaped{fleet: &s.Fleet, speed: speed, regions: map[string]*region{}, ports: map[string]*port{}}
+	n := newShaped(&s.Fleet, everywhere, speed)
 	if err := n.build(s); err != nil {
 		n.Close()
 		return nil, err
@@ -70,17 +76,24 @@ func Shaped(s *scenario.Scenario, speed float64) (Network, error) {
 	return n, nil
 }
 
+func newShaped(fleet *scenario.Fleet, all netip.Prefix, speed float64) *shaped {
+	return &shaped{fleet: fleet, all: all, speed: speed, regions: map[string]*region{}, ports: map[string]*port{}}
+}
+
+func (n *shaped) addRegion(name string, prefix [2]byte) error {
+	router, err := n.newNamespace(false)
+	if err != nil {
+		return err
+	}
+	n.regions[name] = &region{prefix, router, map[string]*segment{}, map[string]*tunnel{}}
+	return router.do(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0) })
+}
+
 func (n *shaped) build(s *scenario.Scenario) error {
 	for i, spec := range s.Fleet.Regions {
-		router, err := n.newNamespace(false)
-		if err != nil {
+		if err := n.addRegion(spec.Name, [2]byte{10, byte(i + 1)}); err != nil {
 			return err
 		}
-		err = router.do(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0) })
-		if err != nil {
-			return err
-		}
-		n.regions[spec.Name] = &region{byte(i + 1), router, map[string]*segment{}, map[string]*tunnel{}}
 		for _, other := range s.Fleet.Regions[:i] {
 			if err := n.join(s, spec.Name, other.Name); err != nil {
 				return err
@@ -91,7 +104,7 @@ func (n *shaped) build(s *scenario.Scenario) error {
 	if err != nil {
 		return err
 	}
-	_, err = n.plug(scenario.Node{Name: "shipper", Role: scenario.Builder, Region: s.Fleet.Stores[0]}, own)
+	_, err = n.plug(scenario.Node{Name: "shipper", Role: scenario.Builder, Region: s.Fleet.Stores[0]}, own, "eth0")
 	return err
 }
 
@@ -107,7 +120,7 @@ func (n *shaped) newNamespace(own bool) (*namespace, error) {
 func (n *shaped) join(s *scenario.Scenario, a, b string) error {
 	spec := s.Fleet.Link(a, b)
 	for from, to := range map[string]string{a: b, b: a} {
-		far := n.regions[to].number
+		far := n.regions[to].prefix[1]
 		t, err := n.regions[from].router.tunnel(fmt.Sprintf("wan%d", far), spec.Mbit)
 		if err != nil {
 			return err
@@ -132,29 +145,36 @@ func (n *shaped) Attach(node scenario.Node) (Endpoint, error) {
 	if err != nil {
 		return Endpoint{}, err
 	}
-	ip, err := n.plug(node, ns)
+	ip, err := n.plug(node, ns, "eth0")
 	if err != nil {
 		return Endpoint{}, fmt.Errorf("plugging in %s: %w", node.Name, err)
 	}
 	return Endpoint{IP: ip, Loopback: netip.AddrFrom4([4]byte{127, 0, 0, 1}), ns: ns}, nil
 }
 
-func (n *shaped) plug(node scenario.Node, ns *namespace) (ip netip.Addr, err error) {
-	r, spec := n.regions[node.Region], n.fleet.Region(node.Region)
-	p := new(port)
+// segmentOf names the segment of its region that a node is on.
+func segmentOf(node scenario.Node) string {
 	switch node.Role {
 	case scenario.Host:
-		p.mbit = spec.HostMbit
-		p.segment, err = n.segment(r, node.RackName(), segment{isRack: true, uplink: link{mbit: spec.RackUplinkMbit}})
+		return node.RackName()
 	case scenario.Store:
-		p.segment, err = n.segment(r, node.Name, segment{isStore: true, uplink: link{mbit: n.fleet.StoreMbit}})
+		return node.Name
 	case scenario.Builder:
-		p.segment, err = n.segment(r, scenario.FirstStore, segment{isStore: true, uplink: link{mbit: n.fleet.StoreMbit}})
-	default:
-		p.mbit = spec.HostMbit
-		p.segment, err = n.segment(r, "", segment{})
+		return scenario.FirstStore
 	}
-	if err != nil {
+	return ""
+}
+
+func (n *shaped) plug(node scenario.Node, ns *namespace, device string) (ip netip.Addr, err error) {
+	r, spec := n.regions[node.Region], n.fleet.Region(node.Region)
+	p, model := &port{link: link{mbit: spec.HostMbit}}, segment{}
+	switch node.Role {
+	case scenario.Host:
+		model = segment{isRack: true, uplink: link{mbit: spec.RackUplinkMbit}}
+	case scenario.Store, scenario.Builder:
+		p.mbit, model = 0, segment{isStore: true, uplink: link{mbit: n.fleet.StoreMbit}}
+	}
+	if p.segment, err = n.segment(r, segmentOf(node), model); err != nil {
 		return ip, err
 	}
 	ip = p.segment.last.Next()
@@ -163,11 +183,11 @@ func (n *shaped) plug(node scenario.Node, ns *namespace) (ip netip.Addr, err err
 	}
 	p.segment.last = ip
 	name := fmt.Sprintf("port%d-%d", ip.As4()[2], ip.As4()[3])
-	if p.onBridge, p.far, err = r.router.cable(p.segment.bridge, name, ns, "eth0"); err != nil {
+	if p.onBridge, p.far, err = r.router.cable(p.segment.bridge, name, ns, device); err != nil {
 		return ip, err
 	}
 	n.ports[node.Name] = p
-	return ip, errors.Join(p.far.address(ip), p.far.route(everywhere, p.segment.gateway), p.shape(n.speed))
+	return ip, errors.Join(p.far.address(ip), p.far.route(n.all, p.segment.gateway), p.shape(n.speed))
 }
 
 // segment returns the region's segment of that name, made from the model if it is new.
@@ -180,7 +200,7 @@ func (n *shaped) segment(r *region, name string, model segment) (s *segment, err
 		return nil, fmt.Errorf("a real run has room for %d racks in a region", maxPerByte)
 	}
 	s = &model
-	s.gateway = netip.AddrFrom4([4]byte{10, r.number, byte(number), 1})
+	s.gateway = netip.AddrFrom4([4]byte{r.prefix[0], r.prefix[1], byte(number), 1})
 	s.last = s.gateway
 	bridge := &netlink.Bridge{LinkAttrs: netlink.NewLinkAttrs()}
 	bridge.Name, bridge.MTU = fmt.Sprintf("bridge%d", number), mtu
@@ -216,7 +236,7 @@ func (p *port) shape(speed float64) error {
 	return p.limit(mbit)
 }
 
-func (n *shaped) Port(i int) uint16 { return 7400 + uint16(i) }
+func (n *shaped) Port(i int) uint16 { return firstOwnPort + uint16(i) }
 func (n *shaped) Shaped() bool      { return true }
 
 func (n *shaped) SetSpeed(factor float64) error {

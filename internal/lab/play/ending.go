@@ -13,7 +13,7 @@ import (
 // verdictTime is when the leader decided on an ending. Nobody outside can see that, so it is the leader's word: by its
 // wall clock or, if that may be wrong, counted back from the ending.
 func (st *step) verdictTime(record *result.Record, r testbed.Rollout) time.Duration {
-	if slices.ContainsFunc(st.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.ClockSkew }) {
+	if st.Apart != nil || slices.ContainsFunc(st.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.ClockSkew }) {
 		return r.EndSeen - fleet.Millis(r.Ending.Ended.GetFleetMs()-r.Ending.Decided.GetFleetMs())
 	}
 	return record.Began + fleet.Millis(r.Ending.Decided.GetWallUnixMs()-record.Begin.WallUnixMs)
@@ -32,7 +32,6 @@ func (st *step) retried(r testbed.Rollout) time.Duration {
 // endings sums up what some rollouts did to the hosts, and says how many the worst of them exposed.
 func (st *step) endings(record *result.Record, rollouts []testbed.Rollout) (out *result.Ending, mostExposed int) {
 	out = &result.Ending{Rollback: result.Of(0), MissingHosts: []string{}}
-	var exposed []string
 	for _, r := range rollouts {
 		for _, missing := range r.GetEnding().GetMissing() {
 			out.MissingHosts = append(out.MissingHosts, missing.Name)
@@ -41,16 +40,11 @@ func (st *step) endings(record *result.Record, rollouts []testbed.Rollout) (out 
 		if testbed.Outcome(r.Rollout) != scenario.RolledBack || build == r.Previous.GetBuild() {
 			continue
 		}
-		until := st.retried(r)
-		hosts := record.Exposed(st.service.Name, build, st.began(), until)
-		exposed, mostExposed = append(exposed, hosts...), max(mostExposed, len(hosts))
-		took := record.RollbackTime(st.service.Name, build, st.verdictTime(record, r), until)
-		if out.Rollback != nil && (took == nil || *took > *out.Rollback) {
-			out.Rollback = took
-		}
+		out.Undone = append(out.Undone, result.Undoing{
+			Service: st.service.Name, Build: build, Since: st.began(), Verdict: st.verdictTime(record, r), Until: st.retried(r),
+		})
 	}
-	slices.Sort(exposed)
 	slices.Sort(out.MissingHosts)
-	out.HostsExposed, out.MissingHosts = len(slices.Compact(exposed)), slices.Compact(out.MissingHosts)
-	return out, mostExposed
+	out.MissingHosts = slices.Compact(out.MissingHosts)
+	return out, record.Measure(out)
 }

@@ -106,10 +106,9 @@ func (s *rollback) measure(record *result.Record, out *result.Step) {
 	out.Transfer = s.meter.figures(max(r.GetPrevious().GetSizeBytes(), 1))
 	out.Ending = &result.Ending{MissingHosts: []string{}}
 	if s.committed > 0 {
-		build, until := r.Release.GetBuild(), s.retried(r)
 		out.Seconds = result.Seconds(s.committed - s.began())
-		out.HostsExposed = len(record.Exposed(s.service.Name, build, 0, until))
-		out.Rollback = record.RollbackTime(s.service.Name, build, s.began(), until)
+		out.Undone = []result.Undoing{{Service: s.service.Name, Build: r.Release.GetBuild(), Verdict: s.began(), Until: s.retried(r)}}
+		record.Measure(out.Ending)
 	}
 	s.expect(s.spec.Rollback.Expect, s.reason)
 }

@@ -122,6 +122,8 @@ type Ending struct {
 	// Rollback is 0 if no host had to go back. Of several rollbacks it is the slowest.
 	Rollback     Number   `json:"rollback_s"`
 	MissingHosts []string `json:"missing_hosts"`
+	// Undone is what the first two are measured from.
+	Undone []Undoing `json:"undone,omitempty"`
 }
 
 // Commits is how a stream of commits fared.

@@ -168,6 +168,9 @@ func (n *Node) command() (args, env []string) {
 		share := max(minHostCores, hostsPerCore*runtime.NumCPU()/len(b.Nodes(scenario.Host)))
 		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(share, maxHostCores, runtime.NumCPU())))
 	}
+	if b.sharing() {
+		env = append(env, "PATH="+b.scratch("bin")+":"+os.Getenv("PATH"))
+	}
 	if n.ClockFile != "" {
 		env = append(env, clock.OffsetFileEnv+"="+n.ClockFile)
 	}
@@ -294,5 +297,7 @@ func (n *Node) close() {
 		n.Disk.Close()
 	}
 	n.log.Close()
-	machine.RemoveAll(n.DataDir)
+	if n.bed.Apart == nil {
+		machine.RemoveAll(n.DataDir)
+	}
 }

@@ -36,7 +36,7 @@ func (b *Bed) ProbeRequests() int64 { return b.probeRequests.Load() }
 
 func (b *Bed) startProbes(host *Node) {
 	for _, s := range b.services {
-		if s.Includes(host.Node) {
+		if s.Includes(host.Node) && !b.driving() {
 			b.workers.Go(func() { s.probe(b.life, host, &b.probeRequests) })
 		}
 	}
@@ -47,6 +47,10 @@ func (s *Service) probe(ctx context.Context, host *Node, requests *atomic.Int64)
 	// Real clients do not keep step.
 	Sleep(ctx, rand.N(probePeriod))
 	var last *history.Probe
+	if s.bed.sharing() && s.bed.Apart.Resumed {
+		// Its first answer was before the machine stopped, so failures count from now.
+		last = &history.Probe{Sent: clock.Boot()}
+	}
 	for ticks := time.Tick(probePeriod); ; {
 		p := s.ask(ctx, host, "/")
 		if ctx.Err() != nil {

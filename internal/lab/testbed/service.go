@@ -91,6 +91,10 @@ func (s *Service) HasSource() bool {
 func (s *Service) Spec() *api.Service {
 	b := s.bed
 	env := map[string]string{program.EnvLab: b.lab, program.EnvLog: b.processLog(), "GOMAXPROCS": "1"}
+	if b.driving() {
+		env[program.EnvLab] = labHere
+		delete(env, program.EnvLog)
+	}
 	if b.WholeChecks {
 		env[program.EnvCheck] = "whole"
 	}
@@ -236,6 +240,9 @@ func (s *Service) Converge(ctx context.Context, timeout time.Duration) error {
 		s.mu.Unlock()
 		if !known {
 			return fmt.Errorf("the goal is build %s, which the lab never made", goal.Build)
+		}
+		if s.bed.driving() {
+			return s.allReport(ctx, goal.Build)
 		}
 		return s.allAnswerWith(ctx, want)
 	})

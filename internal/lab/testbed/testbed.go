@@ -52,7 +52,9 @@ type Config struct {
 	// WholeChecks has programs check every byte of their payload at each start. Otherwise they check a sample, which
 	// does not disturb a timing, and every byte only at the end of the run.
 	WholeChecks bool
-	Log         *slog.Logger
+	// Apart is nil if the whole fleet is on this machine.
+	Apart *Apart
+	Log   *slog.Logger
 }
 
 // A Bed is a running fleet. It is safe for concurrent use.
@@ -101,15 +103,25 @@ func Open(ctx context.Context, c Config) (_ *Bed, err error) {
 			b.Close()
 		}
 	}()
-	for _, stage := range []func(context.Context) error{b.prepare, b.startServers, b.startHosts, b.startServices} {
+	stages := []func(context.Context) error{b.prepare, b.startServers, b.startHosts, b.startServices, b.slowDown}
+	if b.driving() {
+		stages = []func(context.Context) error{b.prepare, b.findServers, b.awaitHosts, b.startServices}
+	} else if b.sharing() {
+		stages = []func(context.Context) error{b.prepare, b.startShare}
+	}
+	for _, stage := range stages {
 		if err := stage(ctx); err != nil {
 			return nil, err
 		}
 	}
+	return b, nil
+}
+
+func (b *Bed) slowDown(ctx context.Context) error {
 	if err := b.Network.SetSpeed(1); err != nil {
-		return nil, err
+		return err
 	}
-	return b, b.awaitIdle(ctx)
+	return b.awaitIdle(ctx)
 }
 
 func (b *Bed) prepare(context.Context) (err error) {
@@ -128,10 +140,13 @@ func (b *Bed) prepare(context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w: run `make build`, or name the binary with --fleetwave", err)
 	}
-	if b.Network, err = OpenNetwork(b.Scenario, b.Sandbox, max(b.WarmUpSpeed, 1)); err != nil {
+	if b.driving() {
+		b.Network = b.Apart.Plan.Afar()
+	} else if b.sharing() {
+		b.Network = b.Apart.Share
+	} else if b.Network, err = OpenNetwork(b.Scenario, b.Sandbox, max(b.WarmUpSpeed, 1)); err != nil {
 		return err
-	}
-	if !b.Network.Shaped() {
+	} else if !b.Network.Shaped() {
 		b.Log.Warn("links are not limited or delayed, so no time counts as a result", "because", b.Sandbox.UnshapedBecause)
 	}
 	logs := filepath.Join(b.Out, "logs")
@@ -201,6 +216,10 @@ func (b *Bed) startServers(ctx context.Context) error {
 	if err := Each(b.Nodes(scenario.Store, scenario.Relay, scenario.Builder), (*Node).boot); err != nil {
 		return err
 	}
+	return b.awaitServers(ctx)
+}
+
+func (b *Bed) awaitServers(ctx context.Context) error {
 	return Retry(ctx, bootTimeout, "stores and relays to enrol", func() error {
 		err := b.API.RefreshRoster(ctx)
 		got, want := len(b.Admin.Roster().GetServers()), len(b.Nodes(scenario.Controller, scenario.Store, scenario.Relay))
@@ -217,6 +236,11 @@ func (b *Bed) startHosts(ctx context.Context) error {
 	if err := Each(hosts, (*Node).boot); err != nil {
 		return err
 	}
+	return b.awaitHosts(ctx)
+}
+
+func (b *Bed) awaitHosts(ctx context.Context) error {
+	hosts := b.Nodes(scenario.Host)
 	return Retry(ctx, bootTimeout, "hosts to report", func() error {
 		_, leader, err := b.describeLeader(ctx)
 		if err == nil && int(leader.PresentHostCount) < len(hosts) {

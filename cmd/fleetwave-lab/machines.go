@@ -1,0 +1,143 @@
+package main
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/internal/lab/apart"
+	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+)
+
+func machinesCommand() *cobra.Command {
+	c := &cobra.Command{Use: "machines", Short: "Play a scenario on separate machines, one for each rack"}
+	c.AddCommand(prepareCommand(), shareCommand(), driveCommand(), mergeCommand())
+	return c
+}
+
+func requiredFlag(c *cobra.Command, into *string, name, usage string) {
+	c.Flags().StringVar(into, name, "", usage)
+	c.MarkFlagRequired(name)
+}
+
+func prepareCommand() *cobra.Command {
+	c := &cobra.Command{Use: "prepare FILE --credentials DIR", Short: "Make the credentials, and say what each machine will run", Args: cobra.ExactArgs(1)}
+	var credentials string
+	requiredFlag(c, &credentials, "credentials", "a new `DIR`, to be copied to every machine")
+	c.RunE = func(_ *cobra.Command, args []string) error {
+		s, err := scenario.Load(args[0])
+		if err != nil {
+			return err
+		}
+		plan, err := apart.NewPlan(s)
+		if err != nil {
+			return err
+		}
+		for i, m := range plan.Machines {
+			var names []string
+			for _, n := range m.Nodes {
+				if n.Role != scenario.Host {
+					names = append(names, n.Name)
+				}
+			}
+			fmt.Println(i, m.Region, len(m.Nodes)-len(names), "hosts", strings.Join(names, " "))
+		}
+		return testbed.Prepare(&s.Fleet, plan, credentials)
+	}
+	return c
+}
+
+// apartFlags are those that a share and the driver both have.
+type apartFlags struct {
+	config          testbed.Config
+	addresses, data string
+}
+
+func addApartFlags(c *cobra.Command) *apartFlags {
+	f := &apartFlags{config: testbed.Config{Apart: new(testbed.Apart)}}
+	requiredFlag(c, &f.config.Apart.Credentials, "credentials", "the `DIR` that prepare made")
+	requiredFlag(c, &f.addresses, "addresses", "a `FILE` with each machine's HOST:PORT, in order; the port is UDP")
+	requiredFlag(c, &f.config.Out, "out", "the `DIR` for the record")
+	return f
+}
+
+func (f *apartFlags) load(path string) (peers []netip.AddrPort, err error) {
+	c := &f.config
+	c.Log = progress()
+	if c.Scenario, err = scenario.Load(path); err != nil {
+		return nil, err
+	}
+	if c.Apart.Plan, err = apart.NewPlan(c.Scenario); err != nil {
+		return nil, err
+	}
+	if c.Sandbox.Scratch, err = filepath.Abs(f.data); err != nil {
+		return nil, err
+	}
+	return apart.ReadAddresses(f.addresses, c.Apart.Plan)
+}
+
+func shareCommand() *cobra.Command {
+	c := &cobra.Command{Use: "share FILE --index N", Short: "Run this machine's nodes, until SIGTERM", Args: cobra.ExactArgs(1)}
+	f := addApartFlags(c)
+	requiredFlag(c, &f.data, "data", "the `DIR` in which nodes keep their files, and from which they resume")
+	c.Flags().IntVar(&f.config.Apart.Machine, "index", 0, "this machine's place among the addresses, from 0")
+	c.MarkFlagRequired("index")
+	c.Flags().StringVar(&f.config.Fleetwave, "fleetwave", "", "the `BINARY` to test (default: the one beside this one)")
+	door := c.Flags().Bool("door", false, "let this machine's own processes, such as the driver, reach the fleet")
+	c.RunE = func(c *cobra.Command, args []string) error {
+		peers, err := f.load(args[0])
+		if err != nil {
+			return err
+		}
+		ctx, stop := signal.NotifyContext(c.Context(), os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		return apart.Share(ctx, f.config, peers, *door)
+	}
+	return c
+}
+
+func driveCommand() *cobra.Command {
+	c := &cobra.Command{Use: "drive FILE", Short: "Play the steps, beside a share that has a door", Args: cobra.ExactArgs(1)}
+	f := addApartFlags(c)
+	c.RunE = func(c *cobra.Command, args []string) (err error) {
+		if f.data, err = os.MkdirTemp("", "lab"); err != nil {
+			return err
+		}
+		defer machine.RemoveAll(f.data)
+		peers, err := f.load(args[0])
+		if err != nil {
+			return err
+		}
+		ctx, stop := signal.NotifyContext(c.Context(), os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		r, err := apart.Drive(ctx, f.config, peers)
+		if err != nil {
+			return err
+		}
+		return report(r, f.config.Out)
+	}
+	return c
+}
+
+func mergeCommand() *cobra.Command {
+	c := &cobra.Command{Use: "merge DRIVER SHARES --out DIR", Short: "Make one history and one result of the records, and judge them", Args: cobra.ExactArgs(2)}
+	var out string
+	requiredFlag(c, &out, "out", "the `DIR` for history.jsonl and result.json")
+	faults := c.Flags().String("faults", "", "a `FILE` of the operator's faults that stopped no machine, one a line")
+	c.RunE = func(_ *cobra.Command, args []string) error {
+		r, err := apart.Merge(args[0], args[1], *faults, out)
+		if err != nil {
+			return err
+		}
+		return report(r, out)
+	}
+	return c
+}

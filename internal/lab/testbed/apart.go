@@ -1,0 +1,177 @@
+package testbed
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/durable"
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/network"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+// labHere is a script on every host's PATH. One service's spec cannot name the lab's files on every machine.
+const labHere = "fleetwave-lab-here"
+
+// Apart is how a bed differs when the fleet is on separate machines. It is then either one machine's share, which runs
+// nodes and gives no orders, or the driver's, which gives the orders and runs no node.
+type Apart struct {
+	Plan *network.Plan
+	// Credentials is the folder that Prepare made.
+	Credentials string
+	// Share is nil for the driver.
+	Share   *network.Share
+	Machine int
+	// Resumed says that the share's disk has been used before.
+	Resumed bool
+}
+
+func (b *Bed) driving() bool { return b.Apart != nil && b.Apart.Share == nil }
+func (b *Bed) sharing() bool { return b.Apart != nil && b.Apart.Share != nil }
+
+// Prepare makes a fleet's credentials in a new folder. Every node gets its key now, so that one whose machine is
+// replaced can enrol again under its name.
+func Prepare(f *scenario.Fleet, plan *network.Plan, dir string) error {
+	var controllers []*api.Node
+	for _, n := range f.Nodes() {
+		if n.Role == scenario.Controller {
+			controllers = append(controllers, (&Node{Node: n, Address: plan.Address(n.Name)}).API())
+		}
+	}
+	if err := identity.CreateFleet(dir, controllers); err != nil {
+		return err
+	}
+	return Each(f.Nodes()[len(controllers):], func(n scenario.Node) error {
+		_, err := identity.KeepKey(filepath.Join(dir, n.Name))
+		return err
+	})
+}
+
+// install copies the prepared credentials of a node that has none yet. A node changes its own as it runs.
+func (b *Bed) install(name string) error {
+	from, to := filepath.Join(b.Apart.Credentials, name), b.scratch("id", name)
+	files, err := os.ReadDir(from)
+	if err != nil {
+		return fmt.Errorf("%w: make the credentials with `fleetwave-lab machines prepare`, from this scenario", err)
+	}
+	if err := durable.MkdirAll(to, 0o700); err != nil {
+		return err
+	}
+	for _, file := range files {
+		if _, err := os.Stat(filepath.Join(to, file.Name())); err == nil {
+			continue
+		}
+		text, err := os.ReadFile(filepath.Join(from, file.Name()))
+		if err == nil {
+			err = durable.WriteFile(filepath.Join(to, file.Name()), text, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findServers is the driver's startServers.
+func (b *Bed) findServers(ctx context.Context) (err error) {
+	if err := b.install(identity.FirstAdmin); err != nil {
+		return err
+	}
+	if b.Admin, err = identity.Load(b.scratch("id", identity.FirstAdmin)); err != nil {
+		return err
+	}
+	b.API = b.Client("lab")
+	for _, spec := range b.Scenario.Fleet.Nodes() {
+		n := &Node{Node: spec, Address: b.Apart.Plan.Address(spec.Name), bed: b}
+		if b.nodes = append(b.nodes, n); n.Role == scenario.Controller {
+			n.window, n.Near = n.API(), b.Pinned("lab", n)
+		}
+	}
+	return b.awaitServers(ctx)
+}
+
+// allReport is the driver's allAnswerWith. It has only the fleet's word, and the merged history has the programs'.
+func (s *Service) allReport(ctx context.Context, build string) error {
+	answer, err := s.bed.API.GetStatus(ctx, &api.StatusRequest{Service: s.Name})
+	for _, status := range answer.GetServices() {
+		if serving, hosts := int(status.Counts.GetServing()), len(s.Hosts()); status.Build != build || serving < hosts {
+			return fmt.Errorf("%d of %d say that they serve %s", serving, hosts, status.Build)
+		}
+	}
+	return err
+}
+
+// startShare starts the nodes that have their certificates, and leaves the others to start once the controllers are there
+// to give tokens. So a machine that has lost its power comes back with no majority.
+func (b *Bed) startShare(context.Context) error {
+	script := fmt.Sprintf("#!/bin/sh\nexport %s=%s\nexec %s \"$@\"\n", program.EnvLog, quote(b.processLog()), quote(b.lab))
+	if err := errors.Join(os.MkdirAll(b.scratch("bin"), 0o755), os.WriteFile(b.scratch("bin", labHere), []byte(script), 0o755)); err != nil {
+		return err
+	}
+	nodes, err := b.add(b.Apart.Plan.Machines[b.Apart.Machine].Nodes)
+	if err = errors.Join(err, b.install(identity.FirstAdmin), Each(nodes, func(n *Node) error { return b.install(n.Name) })); err != nil {
+		return err
+	}
+	for i := range b.Scenario.Services {
+		b.services[b.Scenario.Services[i].Name] = newService(b, i)
+	}
+	for _, host := range b.Nodes(scenario.Host) {
+		b.startProbes(host)
+	}
+	unenrolled := func(n *Node) bool {
+		_, err := identity.Load(n.IdentityDir)
+		return errors.Is(err, identity.ErrNotEnrolled)
+	}
+	waiting := slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !unenrolled(n) })
+	if err := Each(slices.DeleteFunc(nodes, unenrolled), (*Node).boot); err != nil {
+		return err
+	}
+	b.workers.Go(func() {
+		for _, n := range waiting {
+			for b.tokens[n.Role] == "" {
+				if b.tokens[n.Role] = b.tokenFor(n); !Sleep(b.life, apiPoll) {
+					return
+				}
+			}
+			if err := n.boot(); err != nil {
+				b.Recorder.Record(history.Event{Exit: &history.Exit{Node: n.Name, Status: err.Error()}})
+			}
+		}
+		b.Log.Info("every node has been started")
+	})
+	return nil
+}
+
+// tokenFor asks for a token from where the node is. One cannot be made beforehand, since it is an entry in the log.
+func (b *Bed) tokenFor(n *Node) string {
+	var token, complaint bytes.Buffer
+	cmd := exec.CommandContext(b.life, b.Fleetwave, "token", "create", "--identity", b.scratch("id", identity.FirstAdmin),
+		"--role", identity.RoleName(apiRoles[n.Role]))
+	cmd.Stdout, cmd.Stderr = &token, &complaint
+	err := n.Do(cmd.Start)
+	if err == nil {
+		err = cmd.Wait()
+	}
+	if err != nil {
+		b.Log.Info("no token yet", "error", err, "said", strings.TrimSpace(complaint.String()))
+		return ""
+	}
+	return strings.TrimSpace(token.String())
+}
+
+// LastAnswers records what each host of a share answers, after checking every byte of its payload.
+func (b *Bed) LastAnswers(ctx context.Context) {
+	for _, s := range b.services {
+		s.CheckPayloads(ctx)
+	}
+}
