@@ -49,7 +49,7 @@ func (s *Service) probe(ctx context.Context, host *Node, requests *atomic.Int64)
 	var last *history.Probe
 	if s.bed.sharing() && s.bed.Apart.Resumed {
 		// Its first answer was before the machine stopped, so failures count from now.
-		last = &history.Probe{Sent: clock.Boot()}
+		last = new(history.Probe)
 	}
 	for ticks := time.Tick(probePeriod); ; {
 		p := s.ask(ctx, host, "/")
