@@ -24,3 +24,4 @@ steps:
   - rollback: {service: search}
   - wait: {s: 20}
 readers: {count: 10, per_s: 1}
+writers: {count: 4, per_s: 1}

@@ -107,6 +107,7 @@ func shareCommand() *cobra.Command {
 func driveCommand() *cobra.Command {
 	c := &cobra.Command{Use: "drive FILE", Short: "Play the steps, beside a share that has a door", Args: cobra.ExactArgs(1)}
 	f := addApartFlags(c)
+	c.Flags().BoolVar(&f.config.WholeChecks, "whole-checks", false, "have programs check every byte at each start, as power cuts call for")
 	c.RunE = func(c *cobra.Command, args []string) (err error) {
 		if f.data, err = os.MkdirTemp("", "lab"); err != nil {
 			return err

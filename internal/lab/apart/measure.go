@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/lab/check"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
@@ -49,7 +50,7 @@ func (m *merger) measure(events []history.Event) {
 	r.CPUBusyPercent = result.Of(busy[len(busy)-1])
 	r.Notes = append(r.Notes, fmt.Sprintf("%d separate machines, whose clocks are placed to within %v. The links between regions were "+
 		"the operator's. cpu_busy_percent is the busiest machine's, and the median is %.0f", len(busy), doubt.Round(time.Millisecond), busy[len(busy)/2]))
-	record.Judge(r)
+	check.Judge(events, r)
 }
 
 func meanBusy(lives []*life, from, until time.Duration) float64 {

@@ -152,7 +152,7 @@ func readLines[T any](path string) (all []T, err error) {
 // shift moves every time in an event. Zero means that there is none.
 func shift(e *history.Event, by time.Duration) {
 	times := []*time.Duration{&e.At}
-	switch probe := e.Probe; {
+	switch probe := cmp.Or(e.Probe, e.Last); {
 	case probe != nil:
 		times = append(times, &probe.Sent, &probe.PreviousSent)
 	case e.Process != nil:

@@ -47,7 +47,7 @@ type run struct {
 func Run(ctx context.Context, c testbed.Config) (*result.Result, error) {
 	s := c.Scenario
 	c.Gear = fault.Gear(s)
-	c.WholeChecks = slices.ContainsFunc(s.Faults, fault.Damages) ||
+	c.WholeChecks = c.WholeChecks || slices.ContainsFunc(s.Faults, fault.Damages) ||
 		!slices.ContainsFunc(s.Services, func(v scenario.Service) bool { return v.SizeBytes() > cheapCheckBytes })
 	r := &run{result: &result.Result{
 		Scenario: s.Name, Mode: "real", Shaped: c.Sandbox.UnshapedBecause == "", Hosts: len(s.Fleet.Hosts()),
@@ -86,7 +86,10 @@ func Run(ctx context.Context, c testbed.Config) (*result.Result, error) {
 			r.result.Steps = append(r.result.Steps, st.figures(record))
 		}
 	}
-	check.Judge(events, r.result)
+	// On separate machines this is only the driver's part of the history.
+	if c.Apart == nil {
+		check.Judge(events, r.result)
+	}
 	return r.result, nil
 }
 

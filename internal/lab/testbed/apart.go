@@ -172,6 +172,6 @@ func (b *Bed) tokenFor(n *Node) string {
 // LastAnswers records what each host of a share answers, after checking every byte of its payload.
 func (b *Bed) LastAnswers(ctx context.Context) {
 	for _, s := range b.services {
-		s.CheckPayloads(ctx)
+		s.lastAnswers(ctx)
 	}
 }

@@ -90,7 +90,7 @@ func (s *Service) Follow(id string) (isNew bool) {
 	}
 	s.rollouts[id] = &Rollout{Seen: clock.Boot()}
 	ctx := s.bed.life
-	if s.bed.WholeChecks {
+	if s.bed.WholeChecks && !s.bed.driving() {
 		s.bed.workers.Go(func() { s.witnessReady(id) })
 	}
 	s.bed.workers.Go(func() {

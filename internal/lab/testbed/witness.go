@@ -42,9 +42,14 @@ func (b *Bed) Write(ctx context.Context, people scenario.Readers) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	period := scenario.Seconds(1 / max(people.PerS, 1e-6)).Duration()
+	prefix := history.WriterPrefix
+	if b.driving() {
+		// The network can keep the answer from these.
+		prefix = "distant-" + prefix
+	}
 	for i := range people.Count {
 		all.Go(func() {
-			name, rng := fmt.Sprint(history.WriterPrefix, i), b.Scenario.Rand("writer", i)
+			name, rng := fmt.Sprint(prefix, i), b.Scenario.Rand("writer", i)
 			var clients []*client.Client
 			for _, n := range b.Nodes(scenario.Controller) {
 				c := b.Beside(name, n)
@@ -135,10 +140,10 @@ func (s *Service) Survey(ctx context.Context, repair time.Duration) {
 	}
 	b.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.Name, Limit: uint32(len(s.Rollouts(0)) + sweepLimit)})
 	answer, _ := b.API.GetService(ctx, &api.GetServiceRequest{Service: s.Name})
-	Each(s.Hosts(), func(n *Node) error {
-		b.Recorder.Record(history.Event{Last: s.ask(ctx, n, program.CheckPath)})
-		return nil
-	})
+	if b.driving() {
+		return
+	}
+	s.lastAnswers(ctx)
 	if goal := answer.GetGoal().GetStable(); goal != nil && b.WholeChecks {
 		var copies *history.Copies
 		Retry(ctx, repair, "repairs", func() error {
@@ -150,4 +155,11 @@ func (s *Service) Survey(ctx context.Context, repair time.Duration) {
 		copies.Final = true
 		b.Recorder.Record(history.Event{Copies: copies})
 	}
+}
+
+func (s *Service) lastAnswers(ctx context.Context) {
+	Each(s.Hosts(), func(n *Node) error {
+		s.bed.Recorder.Record(history.Event{Last: s.ask(ctx, n, program.CheckPath)})
+		return nil
+	})
 }
