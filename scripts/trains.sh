@@ -13,6 +13,7 @@ trap 'rm -rf "$work"' EXIT
 variant() {
 	sed -E "$3" "scenarios/$2.yaml" >"$work/s.yaml"
 	for seed in 1 2 3 4 5; do
+		rm -rf "$work/out"
 		"$lab" sim "$work/s.yaml" --seed $seed --out "$work/out" "${@:4}" >/dev/null 2>&1 || echo "$1: seed $seed is not ok" >&2
 		cat "$work/out/result.json"
 	done | jq -rs --arg name "$1" 'def median(f): map(f) | sort | .[length / 2 | floor];
@@ -21,7 +22,7 @@ variant() {
 }
 
 small=(--rack-hosts 2 --pieces 128)
-fresh='s/\{kind: relink.*\}/{kind: fresh}/'
+fresh='s/\{kind: relink[^}]*\}/{kind: fresh}/'
 stream='s/gaps_s: .*/mean_gap_s: 3/; s/count: 40/count: 80/; s/25: \{kind: build_fails\}/45: {kind: crash_after, s: 2}/'
 case $1 in
 staging)
@@ -29,7 +30,7 @@ staging)
 	variant "4 s to fetch" peak-commits "$fresh" "${small[@]}"
 	variant "10 s to fetch" peak-commits "$fresh; s/host_mbit: 100/host_mbit: 40/" "${small[@]}"
 	variant "20 s to fetch" peak-commits "$fresh; s/host_mbit: 100/host_mbit: 20/" "${small[@]}"
-	variant "corvane's commits" corvane '/- ship/d; /^faults/,$d; s/racks: ([0-9])[0-9]+/racks: \1/' --rack-hosts 4 --pieces 256
+	variant "corvane's commits" corvane '/- ship/d; /^faults/,$d; s/racks: ([0-9])[0-9]+/racks: \1/' "${small[@]}"
 	;;
 faults)
 	variant bad-commits bad-commits ''
