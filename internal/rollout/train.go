@@ -35,7 +35,7 @@ func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
 		return decision{wait: whyNoTrain(svc, waiting)}
 	}
 	// A staged build leaves at once, where a newer one would keep every commit waiting for its bytes.
-	if next := svc.Next; svc.Shippable(svc.Commit(next.GetSeq())) && l.time()-fleet.Millis(next.At.FleetMs) < 3*lane.lead() {
+	if next := svc.Next; svc.Shippable(svc.Commit(next.GetSeq())) {
 		pick = next
 	}
 	if last := svc.Latest(); last.GetRelease().GetBuild() == svc.Commit(pick.Seq).Build && last.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK {
@@ -111,22 +111,13 @@ func culpritBefore(svc *ledger.Service, c *api.Commit) *api.Commit {
 	return nil
 }
 
-// stageNext sends hosts the next train's build while this one bakes. Choosing early lets the bytes arrive and choosing
-// late carries more commits, so it chooses as late as still lets the bytes arrive.
+// stageNext sends hosts the next train's build as soon as they have this one's.
 func (l *Leader) stageNext(svc *ledger.Service, r *api.Rollout, lane *lane) *api.Command {
-	if svc.FrozenBecause != "" || !lane.progress.staged && !ledger.InLastWave(r) || l.timeLeft(r) > lane.lead() {
+	if svc.FrozenBecause != "" || !lane.progress.staged && !ledger.InLastWave(r) {
 		return nil
 	}
-	if next := svc.Next; next != nil {
-		age := l.time() - fleet.Millis(next.At.FleetMs)
-		holding := l.census.hosts(svc.Name(), api.Fact_KIND_HOLDS, svc.Commit(next.Seq).Build)
-		if lane.progress.nextStaged != next.Seq && count(holding) >= ledger.Needed(r) {
-			lane.progress.nextStaged = next.Seq
-			lane.noteStaging(age)
-		}
-		if lane.progress.nextStaged != next.Seq || age < 2*lane.lead() {
-			return nil
-		}
+	if svc.Next != nil {
+		return nil
 	}
 
 	queue := svc.Queue()
