@@ -35,7 +35,7 @@ func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
 		return decision{wait: whyNoTrain(svc, waiting)}
 	}
 	// A staged build leaves at once, where a newer one would keep every commit waiting for its bytes.
-	if next := svc.Next; svc.Shippable(svc.Commit(next.GetSeq())) && l.time()-fleet.Millis(next.At.FleetMs) < 3*lane.lead() {
+	if next := svc.Next; svc.Shippable(svc.Commit(next.GetSeq())) {
 		pick = next
 	}
 	if last := svc.Latest(); last.GetRelease().GetBuild() == svc.Commit(pick.Seq).Build && last.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK {
@@ -111,8 +111,26 @@ func culpritBefore(svc *ledger.Service, c *api.Commit) *api.Commit {
 	return nil
 }
 
-// stageNext stages nothing: the next train's build is chosen when it departs.
-func (l *Leader) stageNext(*ledger.Service, *api.Rollout, *lane) *api.Command { return nil }
+// stageNext sends hosts the newest build whenever they have the one before.
+func (l *Leader) stageNext(svc *ledger.Service, r *api.Rollout, lane *lane) *api.Command {
+	if svc.FrozenBecause != "" || !lane.progress.staged && !ledger.InLastWave(r) {
+		return nil
+	}
+	if next := svc.Next; next != nil && count(l.census.hosts(svc.Name(), api.Fact_KIND_HOLDS, svc.Commit(next.Seq).Build)) < ledger.Needed(r) {
+		return nil
+	}
+
+	queue := svc.Queue()
+	if firstBad, _ := badRange(svc, queue); firstBad >= 0 && queue[firstBad].Seq > r.ToSeq {
+		return nil
+	}
+	for _, c := range slices.Backward(queue) {
+		if c.Seq > max(r.ToSeq, svc.Next.GetSeq()) && svc.Shippable(c) {
+			return &api.Command{Kind: &api.Command_StageNext{StageNext: &api.Pick{Seq: c.Seq, Because: "the newest commit that was ready in time to be staged"}}}
+		}
+	}
+	return nil
+}
 
 // timeLeft is the least time that a rollout still needs.
 func (l *Leader) timeLeft(r *api.Rollout) time.Duration {
