@@ -35,7 +35,7 @@ func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
 		return decision{wait: whyNoTrain(svc, waiting)}
 	}
 	// A staged build leaves at once, where a newer one would keep every commit waiting for its bytes.
-	if next := svc.Next; svc.Shippable(svc.Commit(next.GetSeq())) {
+	if next := svc.Next; svc.Shippable(svc.Commit(next.GetSeq())) && l.time()-fleet.Millis(next.At.FleetMs) < 3*lane.lead() {
 		pick = next
 	}
 	if last := svc.Latest(); last.GetRelease().GetBuild() == svc.Commit(pick.Seq).Build && last.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK {
@@ -50,7 +50,7 @@ func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
 //
 // Then two things are wanted. The commits before the fault should ship and the culprit be named, which halving the
 // suspects does. And the fix should go out as soon as it merges, though nothing marks it out from any other new commit.
-// The two take turns, halving first, because once a later commit has shipped the suspects can never be told apart.
+// Halving goes first, to the end.
 //
 // There is no halving after an operator's rollback. Health checks may not see that fault, and would let it through.
 func choose(svc *ledger.Service, waiting []*api.Commit) *api.Pick {
@@ -62,9 +62,8 @@ func choose(svc *ledger.Service, waiting []*api.Commit) *api.Pick {
 		suspects = nil
 	}
 
-	justHalved := firstBad >= 0 && svc.Latest().GetToSeq() != 0 && svc.Latest().ToSeq < waiting[lastBad].Seq
 	switch {
-	case len(suspects) > 0 && !(justHalved && len(later) > 0):
+	case len(suspects) > 0:
 		return &api.Pick{Seq: suspects[len(suspects)/2].Seq, Because: fmt.Sprintf(
 			"halves the %d commits that may have broken %s", firstBad+1, fleet.Short(waiting[firstBad].Id))}
 	case len(later) == 0:
@@ -111,13 +110,22 @@ func culpritBefore(svc *ledger.Service, c *api.Commit) *api.Commit {
 	return nil
 }
 
-// stageNext sends hosts the newest build whenever they have the one before.
+// stageNext sends hosts the next train's build while this one bakes. Choosing early lets the bytes arrive and choosing
+// late carries more commits, so it chooses as late as still lets the bytes arrive.
 func (l *Leader) stageNext(svc *ledger.Service, r *api.Rollout, lane *lane) *api.Command {
-	if svc.FrozenBecause != "" || !lane.progress.staged && !ledger.InLastWave(r) {
+	if svc.FrozenBecause != "" || !lane.progress.staged && !ledger.InLastWave(r) || l.timeLeft(r) > lane.lead() {
 		return nil
 	}
-	if next := svc.Next; next != nil && count(l.census.hosts(svc.Name(), api.Fact_KIND_HOLDS, svc.Commit(next.Seq).Build)) < ledger.Needed(r) {
-		return nil
+	if next := svc.Next; next != nil {
+		age := l.time() - fleet.Millis(next.At.FleetMs)
+		holding := l.census.hosts(svc.Name(), api.Fact_KIND_HOLDS, svc.Commit(next.Seq).Build)
+		if lane.progress.nextStaged != next.Seq && count(holding) >= ledger.Needed(r) {
+			lane.progress.nextStaged = next.Seq
+			lane.noteStaging(age)
+		}
+		if lane.progress.nextStaged != next.Seq || age < 2*lane.lead() {
+			return nil
+		}
 	}
 
 	queue := svc.Queue()
