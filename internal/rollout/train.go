@@ -50,7 +50,7 @@ func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
 //
 // Then two things are wanted. The commits before the fault should ship and the culprit be named, which halving the
 // suspects does. And the fix should go out as soon as it merges, though nothing marks it out from any other new commit.
-// Halving goes first, to the end.
+// A later commit goes first, and halving fills the time between.
 //
 // There is no halving after an operator's rollback. Health checks may not see that fault, and would let it through.
 func choose(svc *ledger.Service, waiting []*api.Commit) *api.Pick {
@@ -63,7 +63,7 @@ func choose(svc *ledger.Service, waiting []*api.Commit) *api.Pick {
 	}
 
 	switch {
-	case len(suspects) > 0:
+	case len(suspects) > 0 && len(later) == 0:
 		return &api.Pick{Seq: suspects[len(suspects)/2].Seq, Because: fmt.Sprintf(
 			"halves the %d commits that may have broken %s", firstBad+1, fleet.Short(waiting[firstBad].Id))}
 	case len(later) == 0:
