@@ -50,7 +50,7 @@ func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
 //
 // Then two things are wanted. The commits before the fault should ship and the culprit be named, which halving the
 // suspects does. And the fix should go out as soon as it merges, though nothing marks it out from any other new commit.
-// A later commit goes first, and halving fills the time between.
+// The two take turns, halving first, because once a later commit has shipped the suspects can never be told apart.
 //
 // There is no halving after an operator's rollback. Health checks may not see that fault, and would let it through.
 func choose(svc *ledger.Service, waiting []*api.Commit) *api.Pick {
@@ -62,8 +62,9 @@ func choose(svc *ledger.Service, waiting []*api.Commit) *api.Pick {
 		suspects = nil
 	}
 
+	justHalved := firstBad >= 0 && svc.Latest().GetToSeq() != 0 && svc.Latest().ToSeq < waiting[lastBad].Seq
 	switch {
-	case len(suspects) > 0 && len(later) == 0:
+	case len(suspects) > 0 && !(justHalved && len(later) > 0):
 		return &api.Pick{Seq: suspects[len(suspects)/2].Seq, Because: fmt.Sprintf(
 			"halves the %d commits that may have broken %s", firstBad+1, fleet.Short(waiting[firstBad].Id))}
 	case len(later) == 0:
@@ -153,7 +154,7 @@ func (l *Leader) timeLeft(r *api.Rollout) time.Duration {
 }
 
 // lead is how long before the end of a rollout the next build sets out.
-func (ln *lane) lead() time.Duration { return cmp.Or(ln.stagingTakes, firstStagingGuess) * 5 / 4 }
+func (ln *lane) lead() time.Duration { return cmp.Or(ln.stagingTakes, firstStagingGuess) }
 
 // noteStaging learns how long staging takes. A build that hosts held already teaches nothing.
 func (ln *lane) noteStaging(took time.Duration) {
