@@ -154,7 +154,7 @@ func (l *Leader) timeLeft(r *api.Rollout) time.Duration {
 }
 
 // lead is how long before the end of a rollout the next build sets out.
-func (ln *lane) lead() time.Duration { return cmp.Or(ln.stagingTakes, firstStagingGuess) }
+func (ln *lane) lead() time.Duration { return cmp.Or(ln.stagingTakes, firstStagingGuess) * 5 / 4 }
 
 // noteStaging learns how long staging takes. A build that hosts held already teaches nothing.
 func (ln *lane) noteStaging(took time.Duration) {
