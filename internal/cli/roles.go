@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +14,10 @@ import (
 	"github.com/fleetwave/fleetwave/internal/relay"
 	"github.com/fleetwave/fleetwave/internal/store"
 )
+
+// agentMemoryBytes is where an agent starts to collect garbage early. It is a guest on its host, and with its code it
+// must stay under 128 MB, however many cores there are to keep buffers for.
+const agentMemoryBytes = 72 << 20
 
 // roleCommands joins each role's flags to its package.
 func (a *app) roleCommands() []*cobra.Command {
@@ -56,6 +62,9 @@ func (a *app) roleCommands() []*cobra.Command {
 	var bind string
 	agentCommand := a.nodeCommand("agent", api.Role_ROLE_HOST, "Be a host: fetch builds, share them and run them",
 		func(ctx context.Context, n node) error {
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(agentMemoryBytes)
+			}
 			return agent.Run(ctx, agent.Config{
 				Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log, Metrics: n.metrics,
 			})
