@@ -10,11 +10,12 @@ about making that work for each chunk alone, lazily, on a store.
     bin/fleetwave-lab delta DIR/go-old DIR/go-new
 
 The command decodes every piece and compares it. The shares include the manifest. The speeds are for one core of a
-shared machine, and decoding includes the SHA-256, which alone runs at about 1,300 MB/s.
+shared machine, and decoding includes the SHA-256, which alone runs at about 1,300 MB/s. The first two shares are
+of the present code; the rest of the table is from just before the look-ups that are skipped (below).
 
 | Pair | MB | Sent | zstd alone | Index / encode / decode, MB/s |
 |---|--:|--:|--:|--:|
-| Go program, one line changed | 118 | **0.75%** | 21.4% | 1,295 / 134 / 779 |
+| Go program, one line changed | 118 | **0.76%** | 21.4% | 1,295 / 134 / 779 |
 | libtorch_cpu.so 2.9.0 to 2.9.1 | 437 | **1.27%** | 26.2% | 1,446 / 114 / 707 |
 | The Go program with compressed DWARF | 81 | 15.7%, and a warning | 33.4% | 1,899 / 123 / 810 |
 | Random bytes relinked, 0.5% rewritten | 200 | 0.56% | 100% | 1,664 / 204 / 933 |
@@ -67,6 +68,36 @@ twice is ignored, and a hit counts only if a neighbour agrees with it to the byt
 **A chunk with no hit** is tried against the same place in the base, unless it looks random. That finds tables in which
 every entry changed, and is worth a great deal: 1.26% against 2.45% for libtorch. The price is that an unrelated but
 compressible build encodes at 41 MB/s a core, where zstd alone does 200. Random data pays only for a few look-ups.
+
+**Skipping look-ups** for four stretches after two hits agree took a relink from 164 to 226 MB/s a core, and cost the
+Go program 0.01%.
+
+**Encoding only on request** was too lazy. A peer's requests are served one by one, so a store with three neighbours
+encoded on three cores. Now the first useful delta starts a pass over the rest of the build.
+
+## On a fleet
+
+    bin/fleetwave-lab run scenarios/relink.yaml --out DIR --data /dev/shm/lab
+
+144 hosts on one machine of 32 cores, shaped; the floor is 16 s. Four runs of each version, in turn, on a virtual
+machine that ran nothing else but whose cores were not always its own. Medians, with the worst beside them.
+
+| | Target | Verify by reading | Verify through a mapping |
+|---|--:|--:|--:|
+| seconds | 8.0 | 9.88 (18.53) | **7.84** (8.29) |
+| host_copies | 0.05 | 0.015 (0.018) | **0.014** (0.015) |
+| rollback_s | 4.8 | 3.00 (4.26) | **2.63** (3.20) |
+| host_copies in the rollback | 0 | 0.000 | 0.000 |
+| CPU s/GB | | 7.7 (17.8) | 6.2 (6.4) |
+
+Two of the four runs miss the 8 s. The one that never waited for a core took 6.17 s. The limit is the one machine, not
+the network: it must patch, hash and write 29 GB. The 18.53 s was the machine's first run, and a first run may be as
+slow with either version. In profiles on a like machine, touching fresh memory was a quarter of all CPU in one run and
+4% in another. Huge pages on the tmpfs did not help.
+
+The next largest cost was a surprise: up to a quarter of all CPU went on one kernel lock. Reading a page of tmpfs that
+was just written moves it to the active list, and 144 hosts verified their builds at the same moment. A mapping does
+not do that. Real hosts share no such lock, so this gain is mostly the lab's.
 
 ## Whose fault is a delta that fails?
 

@@ -15,7 +15,8 @@ We do the third. The CRCs are never stored or sent, so after a restart it is the
 check every chunk that is served to a peer. What this assumes: damage is an accident, which passes once in four billion
 times. Whoever can write to the agent's files on purpose can also do so just after any check.
 
-What a host spends, on one core, with files on tmpfs:
+What a host spends, on one core, with files on tmpfs (taken before verifying went through a mapping; see
+[deltas.md](deltas.md)):
 
     TMPDIR=/dev/shm go test ./internal/depot -run NONE -bench Host -cpu 1
 
@@ -45,6 +46,26 @@ Then the file is copied and renamed over, and the copy is repaired; that needs r
 A build is admitted if it fits beside what other builds have yet to write. Blocks are not reserved, so something else
 can still fill the disk. Then the caches of pieces are thrown away, and if that is not enough the write fails and is
 tried again later.
+
+## 10 GB
+
+    bin/fleetwave-lab run scenarios/large-whole.yaml --out DIR --data /dev/shm/lab --host-data /var/tmp/lab
+
+Two hosts on one real disk, two stores on tmpfs, links of 10 Gbit/s. One run of each, on a machine that other work kept
+about three quarters busy, so the times are rough.
+
+| | seconds | host_copies | Agent's peak memory |
+|---|--:|--:|--:|
+| `large-whole.yaml` | 48.6 | 1.00 | 65 MB |
+| `large-delta.yaml` | 51.5; its rollback 3.3 | 0.010 | 77 MB |
+| `openssl dgst -sha256`, then two `dd conv=fsync` at once to that disk | 14.9 + 24.8 = 39.7 | | |
+
+On links this fast a delta saves bytes and no time. In that run the first store had the build only after 36 s, so most
+of the time went before any delta mattered. That was not profiled.
+
+Two hosts say little about memory, which grows with peers and cores. So the chunk size was forced to 1 MiB by hand, for
+a rack of 40 with 32 cores each. An agent peaked at 153 MB. With a soft limit on the heap it peaks at 95 MB, for the
+same CPU.
 
 ## How it is tested
 
