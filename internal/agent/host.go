@@ -153,8 +153,9 @@ func (c *control) hear(m *api.RelayToHost) error {
 		if err := c.Identity.AdoptRoster(m.Roster); err != nil {
 			c.Log.Warn("trouble with a roster", "error", err)
 		}
-		if roster := c.Identity.Roster(); roster.GetVersion() != version {
-			c.Payload.SetLimits(roster.GetLimits())
+		// The controllers may have brought it first.
+		c.Payload.SetLimits(c.Identity.Roster().GetLimits())
+		if c.Identity.Roster().GetVersion() != version {
 			c.link.rosterChanged()
 		}
 	}

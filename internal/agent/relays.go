@@ -96,7 +96,7 @@ func dialFirst(ctx context.Context, id *identity.Identity, relays []*api.Node) (
 	return nil, fmt.Errorf("none of %d relays answers: %w", len(relays), firstErr)
 }
 
-// refreshRoster is the only time that a host speaks to a controller about anything but its certificate.
+// refreshRoster is for a host that can reach none of the relays that it knows of.
 func refreshRoster(ctx context.Context, id *identity.Identity) error {
 	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
 	defer cancel()

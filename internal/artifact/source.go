@@ -18,19 +18,30 @@ import (
 type Source struct {
 	Manifest *Manifest
 	root     string
+	open     func(path string) (*os.File, error)
 	sums     []Checksum
 }
 
 // Cut hashes the file or the tree at path, on all cores. A single file keeps its name inside the build's folder.
-func Cut(path string) (*Source, error) {
-	s, err := cut(path, ChunkBytesFor)
+func Cut(path string) (*Source, error) { return cutThrough(path, os.Open) }
+
+// CutInside is Cut for a path in a folder that somebody less trusted can change. Whatever they swap for a link, and
+// whenever, no byte is read from outside the folder, which must be named by its real, absolute path.
+func CutInside(folder, path string) (*Source, error) {
+	return cutThrough(path, func(file string) (*os.File, error) {
+		return os.OpenInRoot(folder, strings.TrimPrefix(file, folder+"/"))
+	})
+}
+
+func cutThrough(path string, open func(string) (*os.File, error)) (*Source, error) {
+	s, err := cut(path, open, ChunkBytesFor)
 	if err != nil {
 		return nil, fmt.Errorf("cannot make a build of %s: %w", path, err)
 	}
 	return s, nil
 }
 
-func cut(path string, chunkBytesFor func(size int64) int) (*Source, error) {
+func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(size int64) int) (*Source, error) {
 	root, files, err := list(path)
 	if err != nil {
 		return nil, err
@@ -46,7 +57,7 @@ func cut(path string, chunkBytesFor func(size int64) int) (*Source, error) {
 	if !ok {
 		return nil, fmt.Errorf("its manifest would be over the limit of %d bytes", MaxManifestBytes)
 	}
-	s := &Source{Manifest: &Manifest{Files: files, layout: l}, root: root, sums: make([]Checksum, l.NumChunks())}
+	s := &Source{Manifest: &Manifest{Files: files, layout: l}, root: root, open: open, sums: make([]Checksum, l.NumChunks())}
 	hashes := make([]byte, l.NumChunks()*sha256.Size)
 	err = s.Manifest.EachChunk(runtime.GOMAXPROCS(0), func(i int, buf []byte) error {
 		if _, err := s.ReadAt(buf, l.ChunkOffset(i)); err != nil {
@@ -132,7 +143,7 @@ func (s *Source) ReadChunk(i int, buf []byte) ([]byte, error) {
 // ReadAt reads from the stream of all the build's files, unchecked. All of p must lie inside it.
 func (s *Source) ReadAt(p []byte, offset int64) (int, error) {
 	for extent, part := range s.Manifest.Extents(p, offset) {
-		f, err := os.Open(filepath.Join(s.root, s.Manifest.Files[extent.File].Path))
+		f, err := s.open(filepath.Join(s.root, s.Manifest.Files[extent.File].Path))
 		if err != nil {
 			return 0, err
 		}

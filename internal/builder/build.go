@@ -167,15 +167,9 @@ func makeOutput(
 	if err := runCommand(ctx, space, tree, service, commit, log); err != nil {
 		return nil, err
 	}
-	path, err := tree.find(src.Output)
+	output, err := tree.cut(src.Output)
 	if err != nil {
 		return nil, err
-	}
-	output, err := artifact.Cut(path)
-	if _, fromDisk := errors.AsType[syscall.Errno](err); fromDisk {
-		return nil, err
-	} else if err != nil {
-		return nil, badCommit("the output %s cannot be shipped: %v", src.Output, err)
 	}
 	for _, warning := range output.Warnings() {
 		fmt.Fprintln(log, "fleetwave: warning:", warning)

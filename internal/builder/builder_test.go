@@ -428,3 +428,19 @@ func FuzzWebhook(f *testing.F) {
 		}
 	})
 }
+
+// A process that has left the build's group can swap a file for a link at any moment. Here the link is to a file with
+// the same bytes, so that only the refusal to follow it can fail the read.
+func TestNoLinkThatIsMadeLaterLeadsOutOfTheCheckout(t *testing.T) {
+	tree, key := checkout{dir: t.TempDir()}, filepath.Join(t.TempDir(), "key.pem")
+	out := filepath.Join(tree.dir, "out")
+	os.WriteFile(key, []byte("secret"), 0o600)
+	os.WriteFile(out, []byte("secret"), 0o644)
+	source, err := tree.cut("out")
+	if err = errors.Join(err, os.Remove(out), os.Symlink(key, out)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := source.ReadChunk(0, nil); err == nil {
+		t.Error("the builder read its own key for the build")
+	}
+}

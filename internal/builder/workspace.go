@@ -9,8 +9,10 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"syscall"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/artifact"
 )
 
 // A workspace is one service's folder: its mirror, and a checkout for each build that has ever run at once.
@@ -156,21 +158,25 @@ func (c checkout) recreate(ctx context.Context) error {
 	return nil
 }
 
-// find returns where the build left its output. The builder can read what the build cannot, its own keys for one, so
-// it follows no link out of the checkout.
-func (c checkout) find(output string) (string, error) {
+// cut takes the build's output. The builder can read what the build cannot, its own keys for one, so it follows no link
+// out of the checkout: not even one that a process which the build left behind makes later.
+func (c checkout) cut(output string) (*artifact.Source, error) {
 	root, err := filepath.EvalSymlinks(c.dir)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	path, err := filepath.EvalSymlinks(filepath.Join(root, output))
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", badCommit("the build command succeeded but left nothing at %s: check source.output", output)
+		return nil, badCommit("the build command succeeded but left nothing at %s: check source.output", output)
 	} else if err != nil {
-		return "", badCommit("the output %s cannot be opened: %v", output, err)
+		return nil, badCommit("the output %s cannot be opened: %v", output, err)
 	}
 	if inside, err := filepath.Rel(root, path); err != nil || !filepath.IsLocal(inside) {
-		return "", badCommit("the output %s is a link that leads out of the checkout: have the build command copy it", output)
+		return nil, badCommit("the output %s is a link that leads out of the checkout: have the build command copy it", output)
 	}
-	return path, nil
+	source, err := artifact.CutInside(root, path)
+	if _, fromDisk := errors.AsType[syscall.Errno](err); err != nil && !fromDisk {
+		return nil, badCommit("the output %s cannot be shipped: %v", output, err)
+	}
+	return source, err
 }

@@ -356,3 +356,20 @@ func TestCertificatesRenewThemselvesWithTheSameKey(t *testing.T) {
 		}
 	}
 }
+
+func (s *stage) GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, error) {
+	return s.Sign(&api.Roster{Version: 1 << 20, RevokedKeys: [][]byte{[]byte("the stolen relay")}}), nil
+}
+
+func TestAHostHearsOfARevocationThatItsRelayKeepsFromIt(t *testing.T) {
+	s := newStage(t)
+	s.controller("near")
+	id := s.Identity(&api.Node{Name: "host", Role: api.Role_ROLE_HOST})
+	revoked := id.RosterChanged()
+	go keepRenewed(t.Context(), id, time.Millisecond)
+	select {
+	case <-revoked:
+	case <-time.After(time.Minute):
+		t.Fatal("the host never asked the controllers")
+	}
+}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/clock"
@@ -49,8 +47,7 @@ func Enrol(ctx context.Context, dir, token string, node *api.Node) (*identity.Id
 			return nil, err
 		}
 	}
-	node = proto.CloneOf(node)
-	node.PublicKey = key.Public().(ed25519.PublicKey)
+	request := t.Enrolment(node, key)
 
 	var (
 		roots       atomic.Pointer[[]*x509.Certificate]
@@ -64,7 +61,7 @@ func Enrol(ctx context.Context, dir, token string, node *api.Node) (*identity.Id
 	defer c.Close()
 
 	for {
-		credentials, err := c.Enrol(ctx, &api.EnrolRequest{TokenSecret: t.Secret, Node: node})
+		credentials, err := c.Enrol(ctx, request)
 		switch {
 		case err == nil:
 			id, err := identity.New(key, *roots.Load(), credentials)
@@ -109,18 +106,29 @@ func RenewalDue(id *identity.Identity) bool {
 	return id.Superseded() || id.Expires().Sub(clock.Wall()) < identity.RenewBefore
 }
 
-// KeepRenewed renews the certificate whenever that is due, until the context ends. It also keeps a builder's roster
-// current. A controller needs nobody's help, so its certificate cannot lapse for want of a majority.
+// KeepRenewed renews the certificate whenever that is due, until the context ends. A controller needs nobody's help, so
+// its certificate cannot lapse for want of a majority.
+//
+// It also keeps a builder's roster current, and now and then fetches a host's: a stolen relay would not pass on its own
+// revocation, and could keep its hosts for ever.
 func KeepRenewed(ctx context.Context, id *identity.Identity) {
-	c := New(id)
-	defer c.Close()
-	isBuilder, every := id.Node().Role == api.Role_ROLE_BUILDER, checkExpiryEvery
-	if isBuilder {
-		every = rosterEvery
+	if id.Node().Role == api.Role_ROLE_BUILDER {
+		keepRenewed(ctx, id, rosterEvery)
+	} else {
+		keepRenewed(ctx, id, checkExpiryEvery)
 	}
-	for retry := firstRenewalPause; ctx.Err() == nil; {
-		if isBuilder {
+}
+
+func keepRenewed(ctx context.Context, id *identity.Identity, every time.Duration) {
+	c, role := New(id), id.Node().Role
+	defer c.Close()
+	// Hosts start in thousands, so they do not ask at once.
+	for retry, again := firstRenewalPause, false; ctx.Err() == nil; {
+		if role == api.Role_ROLE_BUILDER {
 			c.RefreshRoster(ctx) // The builder's own calls report an outage.
+		} else if role == api.Role_ROLE_HOST && again {
+			c.RefreshRoster(ctx)
+			c.Close()
 		}
 		if RenewalDue(id) {
 			if err := c.renew(ctx); err != nil && ctx.Err() == nil {
@@ -128,15 +136,16 @@ func KeepRenewed(ctx context.Context, id *identity.Identity) {
 			}
 			c.Close()
 		}
-		wait := every
+		wait := every/2 + rand.N(every)
 		if id.Superseded() {
 			wait, retry = retry/2+rand.N(retry), min(2*retry, maxRenewalPause)
 		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(wait):
+			again = !id.Superseded()
 		case <-id.Learnt():
-			retry = firstRenewalPause
+			retry, again = firstRenewalPause, false
 			awaitTurn(ctx, id)
 		}
 	}

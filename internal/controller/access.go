@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -26,9 +28,14 @@ var (
 	builders    = []api.Role{api.Role_ROLE_BUILDER}
 	controllers = []api.Role{api.Role_ROLE_CONTROLLER}
 	members     = slices.Concat(viewers, builders, controllers, []api.Role{api.Role_ROLE_RELAY, api.Role_ROLE_STORE, api.Role_ROLE_HOST})
+	trusted     = slices.Concat(admins, builders, controllers)
 	// A caller with no certificate, or with one of a retired root, has no role.
 	anybody = slices.Concat(members, []api.Role{api.Role_ROLE_UNSPECIFIED})
 )
+
+// maxSmallRequestBytes is for callers that are not trusted. What they send is worked on while the ledger is locked, and
+// some of it is kept there.
+const maxSmallRequestBytes = 16 << 10
 
 // mayCall is the whole of authorisation. A call that is not listed is open to nobody.
 var mayCall = map[string][]api.Role{
@@ -99,22 +106,22 @@ func termOf(ctx context.Context) *term { return ctx.Value(termKey{}).(*term) }
 
 // handler serves the API: it authorises each call, and then answers it or passes it to the leader.
 func (c *controller) handler() http.Handler {
-	limit := connect.WithReadMaxBytes(fleet.MaxRequestBytes)
-	mux := http.NewServeMux()
-	mux.Handle(apiconnect.NewControlHandler(control{c}, limit))
-	mux.Handle(apiconnect.NewStatusHandler(statusService{}, limit, statusboard.Uncompressed))
-	mux.Handle(apiconnect.NewMembershipHandler(membership{}, limit))
-	mux.Handle(apiconnect.NewBuildingHandler(building{}, limit))
-	forwarder := newForwarder(c)
+	large, small, forwarder := c.routes(fleet.MaxRequestBytes), c.routes(maxSmallRequestBytes), newForwarder(c)
+	denials := rate.Sometimes{First: 100, Interval: time.Second}
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who, forwarded, err := c.authorise(r)
 		if err != nil {
-			c.Log.Warn("denied a call", "call", r.URL.Path, "from", r.RemoteAddr, "err", err)
+			denials.Do(func() {
+				c.Log.Warn("denied a call", "call", fleet.Clip(r.URL.Path, 100), "from", r.RemoteAddr, "err", err)
+			})
 			writeError(w, r, err)
 			return
 		}
-		ctx := context.WithValue(r.Context(), callerKey{}, who)
+		ctx, mux := context.WithValue(r.Context(), callerKey{}, who), small
+		if slices.Contains(trusted, who.GetRole()) {
+			mux = large
+		}
 		switch t := c.termForCall(ctx); {
 		case t != nil:
 			mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, termKey{}, t)))
@@ -128,6 +135,15 @@ func (c *controller) handler() http.Handler {
 	})
 }
 
+func (c *controller) routes(maxRequestBytes int) *http.ServeMux {
+	limit, mux := connect.WithReadMaxBytes(maxRequestBytes), http.NewServeMux()
+	mux.Handle(apiconnect.NewControlHandler(control{c}, limit))
+	mux.Handle(apiconnect.NewStatusHandler(statusService{}, limit, statusboard.Uncompressed))
+	mux.Handle(apiconnect.NewMembershipHandler(membership{}, limit))
+	mux.Handle(apiconnect.NewBuildingHandler(building{}, limit))
+	return mux
+}
+
 func (c *controller) authorise(r *http.Request) (who *api.Node, forwarded bool, err error) {
 	who = wire.Caller(r.Context())
 	if named := r.Header.Values(onBehalfHeader); len(named) > 0 && who.GetRole() == api.Role_ROLE_CONTROLLER {
@@ -136,7 +152,7 @@ func (c *controller) authorise(r *http.Request) (who *api.Node, forwarded bool, 
 	allowed, known := mayCall[r.URL.Path]
 	switch {
 	case !known:
-		return nil, false, wire.Refusal(connect.CodeUnimplemented, fmt.Errorf("a controller has no call %s", r.URL.Path))
+		return nil, false, wire.Refusal(connect.CodeUnimplemented, fmt.Errorf("a controller has no call %.100s", r.URL.Path))
 	case who != nil && c.Identity.Revoked(who.PublicKey):
 		return nil, false, wire.Refusal(connect.CodeUnauthenticated, fmt.Errorf("the key of %s has been revoked: enrol again", who.Name))
 	case !slices.Contains(allowed, who.GetRole()):

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync"
@@ -43,11 +44,17 @@ func (l *link) isRelay() bool { return l.conn.Peer().Role == api.Role_ROLE_RELAY
 func (c *controller) acceptLinks(ctx context.Context, listener *wire.Listener) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	// One connection for each peer bounds the messages that it can have in memory here.
+	latest := map[string]*wire.Conn{}
 	for {
 		conn, err := listener.AcceptConn()
 		if err != nil {
 			return
 		}
+		if old := latest[conn.Peer().Name]; old != nil {
+			old.Close()
+		}
+		latest[conn.Peer().Name] = conn
 		running.Go(func() {
 			l := &link{conn: conn, wake: make(chan struct{}, 1), asks: make(chan struct{}, maxOpenAsks)}
 			err := c.serveLink(ctx, l)
@@ -207,7 +214,7 @@ func (c *controller) hear(l *link) error {
 		return nil
 	}
 
-	if m.Asks != nil && len(m.Asks.Wanted) <= maxWantedPerAsk {
+	if m.Asks != nil && len(m.Asks.Wanted) <= maxWantedPerAsk && len(m.Asks.Root) == sha256.Size {
 		select {
 		case l.asks <- struct{}{}:
 			go t.grant(l, m.Asks)

@@ -4,19 +4,28 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/consensus"
+	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/ledger"
+	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
 const (
 	defaultTokenLife = time.Hour
-	// maxEnrolmentsPerEntry lets a whole fleet enrol in a few hundred entries.
-	maxEnrolmentsPerEntry = 1000
+	// maxEnrolmentBytes lets a whole fleet enrol in a few hundred entries, each far below maxCommandBytes.
+	maxEnrolmentBytes = 128 << 10
+
+	// A node may change its address moveBurst times, and then once every moveEvery. Each move is an entry in the log
+	// and, for a server, a new roster that every host saves.
+	moveBurst, moveEvery = 5, time.Minute
 )
 
 // membership is the Membership service.
@@ -34,6 +43,12 @@ func tokenHash(secret []byte) []byte {
 }
 
 func (membership) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Credentials, error) {
+	if !identity.HoldsKey(req) {
+		return nil, refusal(&ledger.Rejection{Kind: ledger.Denied, Message: "the request is not signed by the key that it names"})
+	}
+	if err := identity.CheckNode(req.Node); err != nil {
+		return nil, wire.Refusal(connect.CodeInvalidArgument, err)
+	}
 	t := termOf(ctx)
 	e := &enrolment{&api.Enrolment{TokenHash: tokenHash(req.TokenSecret), Node: req.Node}, make(chan ledger.Enrolled, 1)}
 
@@ -68,10 +83,10 @@ func (t *term) keepEnrolling() {
 		case e := <-t.enrolments:
 			batch = append(batch, e)
 		}
-		for more := true; more && len(batch) < maxEnrolmentsPerEntry; {
+		for size, more := 0, true; more && size < maxEnrolmentBytes; {
 			select {
 			case e := <-t.enrolments:
-				batch = append(batch, e)
+				batch, size = append(batch, e), size+proto.Size(e)
 			default:
 				more = false
 			}
@@ -101,12 +116,6 @@ func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Creden
 	if who == nil {
 		return nil, refusal(&ledger.Rejection{Kind: ledger.Denied, Message: "only a node that has enrolled can renew"})
 	}
-	if req.Address != "" && req.Address != who.Address && who.Role != api.Role_ROLE_UNSPECIFIED {
-		moved := &api.Node{Name: who.Name, Address: req.Address}
-		if _, err := t.order(ctx, &api.Command{Kind: &api.Command_MoveNode{MoveNode: moved}}); err != nil {
-			return nil, err
-		}
-	}
 	n, err := read(ctx, func(t *term) (*api.Node, uint64, error) {
 		switch n := t.state.Node(who.Name); {
 		case n == nil && who.Role == api.Role_ROLE_ADMIN && t.state.Roster().Keys == nil:
@@ -117,10 +126,32 @@ func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Creden
 			return n, t.state.DecidedIndex(), nil
 		}
 	})
+	if err == nil && req.Address != "" && req.Address != n.Address && who.Role != api.Role_ROLE_UNSPECIFIED {
+		n = proto.CloneOf(n)
+		n.Address = req.Address
+		err = t.move(ctx, n)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return t.credentials(n)
+}
+
+func (t *term) move(ctx context.Context, n *api.Node) error {
+	if err := identity.CheckNode(n); err != nil {
+		return wire.Refusal(connect.CodeInvalidArgument, err)
+	}
+	t.machine.Lock()
+	if t.moves[n.Name] == nil {
+		t.moves[n.Name] = rate.NewLimiter(rate.Every(moveEvery), moveBurst)
+	}
+	allowed := t.moves[n.Name].Allow()
+	t.machine.Unlock()
+	if !allowed {
+		return wire.Refusal(connect.CodeResourceExhausted, fmt.Errorf("%s has changed its address too often: wait %v", n.Name, moveEvery))
+	}
+	_, err := t.order(ctx, &api.Command{Kind: &api.Command_MoveNode{MoveNode: &api.Node{Name: n.Name, Address: n.Address}}})
+	return err
 }
 
 func (t *term) credentials(n *api.Node) (*api.Credentials, error) {

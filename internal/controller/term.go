@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -46,6 +47,7 @@ type term struct {
 	orders   map[*rollout.Proposal]chan<- outcome
 	bulletin *bulletin
 	links    map[string]*link
+	moves    map[string]*rate.Limiter // by node
 	secured  uint64
 	// moved is closed, and replaced, whenever more has been secured.
 	moved chan struct{}
@@ -82,7 +84,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.state, leader: leader,
 		step: make(chan struct{}, 1), secure: make(chan struct{}, 1), enrolments: make(chan *enrolment),
 		orders: map[*rollout.Proposal]chan<- outcome{}, bulletin: newBulletin(c.Identity),
-		links: map[string]*link{}, moved: make(chan struct{}), totals: startTotals(c.machine.state),
+		links: map[string]*link{}, moves: map[string]*rate.Limiter{}, moved: make(chan struct{}), totals: startTotals(c.machine.state),
 	}
 }
 
@@ -216,10 +218,14 @@ func (t *term) keepSecuring() {
 func (t *term) await(ctx context.Context, ready func() bool) error {
 	tick := time.NewTicker(5 * rollout.StepEvery)
 	defer tick.Stop()
-	for {
+	// net/http outlives a handler's panic, and the lock must too.
+	look := func() (bool, <-chan struct{}) {
 		t.machine.Lock()
-		ok, moved := t.leader.Begun() && ready(), t.moved
-		t.machine.Unlock()
+		defer t.machine.Unlock()
+		return t.leader.Begun() && ready(), t.moved
+	}
+	for {
+		ok, moved := look()
 		if t.ctx.Err() != nil {
 			// What was seen may be of a later term, whose entries this one knows nothing about.
 			return consensus.ErrDeposed

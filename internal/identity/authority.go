@@ -112,9 +112,9 @@ func (a *Authority) IssueAt(n *api.Node, now time.Time) ([]byte, error) {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 	}
-	// curl and browsers know nothing of roles and go by the address. A host chooses its own, so it gets none that they
-	// would accept.
-	if host, _, err := net.SplitHostPort(n.Address); err == nil && n.Role != api.Role_ROLE_HOST {
+	// curl and browsers know nothing of roles and go by the address. Every role but a controller chooses its own,
+	// and so gets none that they would accept.
+	if host, _, err := net.SplitHostPort(n.Address); err == nil && n.Role == api.Role_ROLE_CONTROLLER {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = []net.IP{ip}
 		} else {

@@ -2,12 +2,15 @@ package identity
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -77,3 +80,19 @@ func (t Token) VerifyController(chain []*x509.Certificate) ([]*x509.Certificate,
 	}
 	return roots, inDate(chain[0])
 }
+
+// Enrolment asks for a certificate for the node and this key. Public keys are no secret, so the request is signed:
+// otherwise the token's holder could ask for another node's credentials, or tie its key to a name that gets revoked.
+func (t Token) Enrolment(node *api.Node, key ed25519.PrivateKey) *api.EnrolRequest {
+	node = proto.CloneOf(node)
+	node.PublicKey = key.Public().(ed25519.PublicKey)
+	return &api.EnrolRequest{TokenSecret: t.Secret, Node: node, Signature: ed25519.Sign(key, enrolmentText(t.Secret))}
+}
+
+// HoldsKey reports whether the request is from the holder of the key that it names.
+func HoldsKey(r *api.EnrolRequest) bool {
+	key := r.GetNode().GetPublicKey()
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, enrolmentText(r.TokenSecret), r.Signature)
+}
+
+func enrolmentText(secret []byte) []byte { return append([]byte("fleetwave enrolment\x00"), secret...) }

@@ -20,6 +20,8 @@ import (
 const (
 	// maxReaders bounds the chunks being read, compressed or sent at once.
 	maxReaders = 8
+	// maxRounds is more than a sound store asks for. Each takes its own readers.
+	maxRounds = 8
 	// maxReceiptBytes has room to list every chunk of the largest build.
 	maxReceiptBytes = 4 << 20
 	// stallTimeout is how long a store may keep talking while it gains nothing, as one with a hung disk would.
@@ -54,7 +56,7 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 
 	// A failed send is not reported: the store's last receipt, or its silence, explains it better.
 	sending.Go(func() { u.conn.Send(offer) })
-	var done int64
+	var done, rounds int64
 	for gained := time.Now(); time.Since(gained) < stallTimeout; {
 		receipt := new(api.Receipt)
 		u.conn.SetReadDeadline(time.Now().Add(fleet.LinkTimeout))
@@ -75,6 +77,9 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 			done, gained = receipt.DoneBytes, time.Now()
 		}
 		if len(receipt.Lacks) > 0 {
+			if rounds++; rounds > maxRounds {
+				return fmt.Errorf("it asked for chunks more than %d times", maxRounds)
+			}
 			sending.Go(func() {
 				if err := u.deliver(ctx, receipt.Lacks); err != nil {
 					abort(err)

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -167,7 +168,7 @@ func TestOversizedAndTruncatedMessages(t *testing.T) {
 func TestAnnouncingALargeMessageCostsTheReaderLittle(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	readFrame(strings.NewReader("\x04\x00\x00\x00abc"), new([headerBytes]byte), &api.Signed{}, 64<<20)
+	readFrame(strings.NewReader("\x04\x00\x00\x00abc"), new([headerBytes]byte), &api.Signed{}, 64<<20, maxParts)
 	runtime.ReadMemStats(&after)
 	if took := after.TotalAlloc - before.TotalAlloc; took > 16<<20 {
 		t.Errorf("it took %d bytes", took)
@@ -275,14 +276,27 @@ func TestCurlWorksWithAnIdentitysFolder(t *testing.T) {
 		t.Skip("needs curl")
 	}
 	b, dir := newBench(t), t.TempDir()
-	b.server.HTTP(http.HandlerFunc(echoCaller))
+	controller := b.Identity(&api.Node{Name: "controller", Role: api.Role_ROLE_CONTROLLER, Address: "127.0.0.1:1"})
+	server, err := Listen("127.0.0.1:0", controller)
+	b.ok(err)
+	defer server.Close()
+	server.HTTP(http.HandlerFunc(echoCaller))
 	b.ok(b.host.SaveTo(dir))
 	for flag, want := range map[string]string{"--http1.1": "HTTP/1.1", "--http2": "HTTP/2.0", "--no-alpn": "HTTP/1.1"} {
 		got, err := exec.Command("curl", "-sS", "--noproxy", "*", flag, "--cacert", filepath.Join(dir, identity.RootsFile),
 			"--cert", filepath.Join(dir, identity.CertificateFile), "--key", filepath.Join(dir, identity.KeyFile),
-			"https://"+b.to.Address).CombinedOutput()
+			"https://"+server.Addr().String()).CombinedOutput()
 		if err != nil || string(got) != want+" from [host], 0 bytes" {
 			t.Errorf("%s: %s %v", flag, got, err)
 		}
+	}
+}
+
+func TestASmallMessageCannotUnpackIntoALargeOne(t *testing.T) {
+	b := newBench(t)
+	dialled, accepted := b.pair()
+	go dialled.Send(&api.ToLeader{Summary: &api.Summary{Tallies: slices.Repeat([]*api.Tally{{}}, maxParts+1)}})
+	if err := accepted.Receive(new(api.ToLeader), 64<<20); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("got %v", err)
 	}
 }

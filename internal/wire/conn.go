@@ -10,7 +10,9 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -19,6 +21,8 @@ const (
 	// A frame is a big-endian length, and then that many bytes.
 	headerBytes = 4
 	recordBytes = 16 << 10
+	// maxParts bounds a message from anyone but a controller. A part takes two bytes to send, and can take a hundred to hold.
+	maxParts = 1 << 20
 )
 
 // ErrTooLarge means that the peer announced a message above the reader's limit. The connection is of no further use.
@@ -118,10 +122,14 @@ func (c *Conn) Send(m proto.Message) error {
 
 // Receive reads one message of at most maxBytes into m. It returns io.EOF if the peer hung up between messages.
 func (c *Conn) Receive(m proto.Message, maxBytes int) error {
-	return readFrame(c.Conn, &c.header, m, maxBytes)
+	parts := maxParts
+	if c.Peer().GetRole() == api.Role_ROLE_CONTROLLER {
+		parts = maxBytes
+	}
+	return readFrame(c.Conn, &c.header, m, maxBytes, parts)
 }
 
-func readFrame(r io.Reader, header *[headerBytes]byte, m proto.Message, maxBytes int) error {
+func readFrame(r io.Reader, header *[headerBytes]byte, m proto.Message, maxBytes, maxParts int) error {
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return err
 	}
@@ -143,5 +151,25 @@ func readFrame(r io.Reader, header *[headerBytes]byte, m proto.Message, maxBytes
 			return fmt.Errorf("a %s of %d bytes was cut short: %w", proto.MessageName(m).Name(), size, err)
 		}
 	}
+	if len(body) > 2*maxParts && countParts(body, m.ProtoReflect().Descriptor()) > maxParts {
+		return fmt.Errorf("%w: a %s of over %d parts", ErrTooLarge, proto.MessageName(m).Name(), maxParts)
+	}
 	return proto.Unmarshal(body, m)
+}
+
+// countParts counts the fields of an encoded message at every depth, as far as it is well formed.
+func countParts(body []byte, of protoreflect.MessageDescriptor) (parts int) {
+	for ; len(body) > 0; parts++ {
+		number, kind, size := protowire.ConsumeField(body)
+		if size < 0 {
+			break
+		}
+		if field := of.Fields().ByNumber(number); kind == protowire.BytesType && field != nil && field.Message() != nil {
+			_, _, tag := protowire.ConsumeTag(body)
+			inner, _ := protowire.ConsumeBytes(body[tag:])
+			parts += countParts(inner, field.Message())
+		}
+		body = body[size:]
+	}
+	return parts
 }

@@ -186,7 +186,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		const limit = 64
 		r := bytes.NewReader(data)
-		readFrame(r, new([headerBytes]byte), &api.HostToRelay{}, limit)
+		readFrame(r, new([headerBytes]byte), &api.HostToRelay{}, limit, 4)
 		if read := len(data) - r.Len(); read > headerBytes+limit {
 			t.Errorf("read %d bytes", read)
 		}
