@@ -172,7 +172,8 @@ func (c *checkup) controllers(ctx context.Context) (leader *api.DescribeResponse
 	voters := cmp.Or(len(leader.GetVoters()), len(nodes))
 	switch majority := voters/2 + 1; {
 	case leader == nil && voting < majority:
-		c.find(problem, "majority", "%d of %d controllers vote, and %d must: hosts keep running, but nothing can change", voting, voters, majority)
+		c.find(problem, "majority", "%d of %d controllers vote, and %d must: hosts keep running, but nothing can change; "+
+			"start the others or, if they are gone for good, see `fleetwave restore --help`", voting, voters, majority)
 	case leader == nil:
 		c.find(problem, "majority", "no controller leads: if that lasts, check that they can reach each other")
 	case voting <= majority:

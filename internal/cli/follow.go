@@ -161,7 +161,11 @@ func (a *app) sayEnding(r *api.Rollout, view *progress) error {
 func describeEnding(r *api.Rollout) string {
 	took := between(r.Accepted, r.Ending.Ended)
 	if r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
-		return fmt.Sprintf("Rolled back after %s, to %s: %s", took, describeRelease(r.Previous), r.Ending.Reason)
+		text := fmt.Sprintf("Rolled back after %s, to %s: %s", took, describeRelease(r.Previous), r.Ending.Reason)
+		if r.Ending.Cause == api.Cause_CAUSE_DEADLINE {
+			text += "\nThe build may be shipped again. First see what `fleetwave doctor` finds."
+		}
+		return text
 	}
 	text := fmt.Sprintf("Succeeded in %s: %d of %s healthy on %s.",
 		took, r.Ending.HealthyCount, count(r.HostCount, "host"), describeRelease(r.Release))

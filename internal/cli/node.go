@@ -130,6 +130,9 @@ func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token string) (*
 			"region", is.Region, "rack", is.Rack, "labels", is.Labels)
 	}
 	if asked.Address != "" && asked.Address != is.Address {
+		if err := identity.CheckNode(&api.Node{Name: is.Name, Address: asked.Address}); err != nil {
+			return nil, usageError("--advertise: %w", err)
+		}
 		// A node must start without a majority, so this failure is not fatal.
 		c := client.New(id)
 		defer c.Close()

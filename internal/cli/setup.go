@@ -55,6 +55,9 @@ func (a *app) tokenCommand() *cobra.Command {
 	)
 	create := a.order("create", "Print a token with which nodes or operators can join",
 		func(ctx context.Context, key string, _ []string) error {
+			if roleName == "agent" {
+				roleName = "host"
+			}
 			role, err := identity.ParseRole(roleName)
 			if err != nil {
 				return usageError("%w", err)

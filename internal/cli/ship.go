@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,6 +56,10 @@ func (a *app) shipCommand() *cobra.Command {
 				return fateOf(err, key)
 			}
 			view.begin(rollout)
+			// The saved roster may be behind.
+			if a.lacking() != "" && a.client.RefreshRoster(ctx) == nil && a.lacking() != "" {
+				view.line("Warning: %s.", a.lacking())
+			}
 			return a.follow(ctx, rollout, uploaded, detach, view)
 		})
 	a.serviceFlag(c, &request.Service, "the `service` that it is for")
@@ -64,6 +69,18 @@ func (a *app) shipCommand() *cobra.Command {
 	c.Flags().BoolVar(&request.DespiteFreeze, "despite-freeze", false, "go ahead although the service is frozen")
 	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once the stores have the build")
 	return required(c, "service")
+}
+
+// lacking says why no rollout can succeed with the servers that have enrolled, if that is so.
+func (a *app) lacking() string {
+	stores := a.id.Servers(api.Role_ROLE_STORE)
+	switch {
+	case !slices.ContainsFunc(stores, func(n *api.Node) bool { return n.Region != stores[0].Region }):
+		return "a build is ready only in stores of two regions, so start `fleetwave store` in another"
+	case len(a.id.Servers(api.Role_ROLE_RELAY)) == 0:
+		return "no host can hear of this until you start `fleetwave relay`"
+	}
+	return ""
 }
 
 // register makes the program at path known to the fleet, and returns its name and the way to upload it.

@@ -173,6 +173,10 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 				patience *= doubtFactor
 			}
 			if time.Since(began) >= patience || !pause(ctx, min(firstPause<<min(round, 10), maxPause)) {
+				if !telling.answered && !c.pinned {
+					telling.err = fmt.Errorf("no controller answers, so check that they run and that their ports are open (%w)",
+						telling.err)
+				}
 				return nil, telling.verdict(inDoubt)
 			}
 		}

@@ -62,7 +62,8 @@ func checkAddress(address string) error {
 	if err == nil {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
-	if err != nil || len(address) > maxAddressBytes || net.ParseIP(host) == nil && fleet.CheckName("", host) != nil {
+	if err != nil || len(address) > maxAddressBytes || net.ParseIP(host).IsUnspecified() ||
+		net.ParseIP(host) == nil && fleet.CheckName("", host) != nil {
 		return fmt.Errorf("address %q must be HOST:PORT, where other nodes can reach this one", address)
 	}
 	return nil

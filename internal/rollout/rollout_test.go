@@ -32,6 +32,14 @@ func wantSuccess(t *testing.T, e *api.Ending) {
 	wantCause(t, e, api.Cause_CAUSE_UNSPECIFIED)
 }
 
+func TestProofsUnderTheFormerSecretCountUntilItIsRetired(t *testing.T) {
+	r := newRig(t, 3, threeWaves())
+	r.leader.SetSecrets([]byte("new"), secret)
+	wantSuccess(t, r.ending(r.ship("v1")))
+	r.leader.SetSecrets([]byte("new"), nil)
+	wantCause(t, r.ending(r.ship("v2")), api.Cause_CAUSE_DEADLINE)
+}
+
 func TestWavesSpreadOverRegionsAndRacksAndBakeInFull(t *testing.T) {
 	r := newRig(t, 120, threeWaves())
 	v1 := r.ship("v1")

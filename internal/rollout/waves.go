@@ -206,7 +206,11 @@ func (l *Leader) aboutTheRest(v view) string {
 	if rest.IsEmpty() {
 		return ""
 	}
+	// A host that is heard can say what is wrong.
 	host := rest.Minimum()
+	if heard := roaring.And(rest, v.present); !heard.IsEmpty() {
+		host = heard.Minimum()
+	}
 	return fmt.Sprintf("; of the rest %d are silent and %d are fetching (%s: %s)",
 		count(roaring.AndNot(rest, v.present)), count(roaring.AndNot(roaring.And(rest, v.present), v.holding)),
 		l.state.Host(host).Name, l.whyNotHealthy(v, host))

@@ -52,6 +52,8 @@ func Listen(address string, id *identity.Identity) (*Server, error) {
 	tcp, err := net.Listen("tcp", address)
 	if errors.Is(err, syscall.EADDRINUSE) {
 		return nil, fmt.Errorf("%w: stop the program that has the port (`ss -ltnp` names it), or choose another", err)
+	} else if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return nil, fmt.Errorf("%w: give --listen an address of this machine, or leave it out", err)
 	} else if err != nil {
 		return nil, err
 	}
