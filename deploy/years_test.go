@@ -179,7 +179,16 @@ func TestRotateTheKeysUnderLoad(t *testing.T) {
 	fleet.Halt(controllers[0])
 	restart(t, fleet, controllers[1])
 	fleet.Do(t, "keys", "rotate")
-	restart(t, fleet, controllers[0])
+
+	// All controllers die before the new keys can have spread, and one has never heard of them.
+	for _, c := range controllers {
+		_ = fleet.Signal(c.Name, os.Kill) // One is down already.
+	}
+	for _, c := range controllers {
+		if err := fleet.Restart(c); err != nil {
+			t.Fatal(err)
+		}
+	}
 	retire()
 
 	// Whoever missed both rotations comes back unprompted.

@@ -20,3 +20,4 @@ One line each: what was wrong, how it was found, and the fix.
 - A store that lost its disk while a controller was being vouched for could be renewed by the deposed leader, and a shown entry lost. Found by spin (`journal/models.md`). The stores are now read after the peers are fenced.
 - A controller that had been added but not promoted restarted Raft every 4 s and said that it was catching up. Found by `controllers.txtar`. It now waits, and says that it has no vote.
 - An agent took 153 MB with 1 MiB chunks, a rack of 40 and 32 cores. Found by forcing those in the lab ([depot.md](depot.md)). It now sets a soft limit on its heap.
+- A log command from a newer version was applied as a tick of the clock, so an old controller would have diverged in silence. Found by reading, for [upgrades.md](upgrades.md). It now stops.

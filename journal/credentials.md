@@ -11,7 +11,7 @@ judge a caller with no controller at hand, and with a bad clock.
 - Role, name, region, rack, labels, number and address are in the certificate, as one URI that openssl prints legibly.
   Nobody looks a peer up. The price is that labels are fixed at enrolment.
 - One Ed25519 key both issues certificates and signs goals. The signed text starts with the message's type name, so a
-  signature on one kind of thing is none on another. A folder can trust several roots. Nothing rotates them yet.
+  signature on one kind of thing is none on another. [key-rotation.md](key-rotation.md) says how it is replaced.
 - Certificates last a year, and renew after three months. Short ones were not tried: they would make every node depend on
   a recent majority and on its clock, and a host that was off for a week could not return unprompted. A host that is off
   for more than nine months may have to enrol again.

@@ -1,0 +1,15 @@
+#!/bin/sh
+# ci-ship.sh PATH SERVICE PIPELINE_ID ships a build from CI, and exits as `fleetwave ship` does: 0 if it succeeded, 3 if it
+# was rolled back, 4 if it was refused. A second run with the same id follows the first one's rollout.
+set -eu
+FLEETWAVE_IDENTITY=$(mktemp -d)
+export FLEETWAVE_IDENTITY
+trap 'rm -rf "$FLEETWAVE_IDENTITY"' EXIT
+printf %s "$FLEETWAVE_CREDENTIALS" | base64 -d | tar -C "$FLEETWAVE_IDENTITY" -xz
+
+for _ in 1 2 3; do
+	fleetwave ship "$1" --service "$2" --key "$2-$3" && exit
+	code=$?
+	[ $code = 5 ] || break # 5 is an unknown fate, which the same key makes it safe to ask about
+done
+exit $code

@@ -1,0 +1,100 @@
+package deploy
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/agent"
+	"github.com/fleetwave/fleetwave/internal/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
+)
+
+const scriptTimeout = 3 * time.Minute
+
+func commandsOf(t *testing.T, document string) (script string) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(read(t, document), -1) {
+		script += block[1]
+	}
+	return script
+}
+
+// follow runs a script in an empty folder. Every command must succeed.
+func follow(t *testing.T, script, program string, env ...string) string {
+	dir := t.TempDir()
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	bash := exec.CommandContext(ctx, "bash", "-euxo", "pipefail", "-c", script)
+	bash.Dir, bash.WaitDelay, bash.SysProcAttr = dir, time.Second, &syscall.SysProcAttr{Setpgid: true}
+	bash.Env = append(env, "HOME="+dir, "PATH="+filepath.Dir(program)+":"+os.Getenv("PATH"))
+	output, err := bash.CombinedOutput()
+	if err != nil {
+		_ = syscall.Kill(-bash.Process.Pid, syscall.SIGKILL)
+		t.Errorf("%v\n%s", err, output)
+		hosts, _ := filepath.Glob(dir + "/data/web*")
+		for _, host := range hosts {
+			keepertest.Eventually(t, "the programs stop", func() bool { return agent.StopPrograms(host) == nil })
+		}
+		t.FailNow()
+	}
+	return string(output)
+}
+
+func TestTheGuideWordForWord(t *testing.T) {
+	t.Parallel()
+	devtest.Need(t, "/usr/sbin/nginx", "wrk", "curl")
+	program := filepath.Join(t.TempDir(), "fleetwave")
+	devtest.Run(t, "go", "build", "-o", program, "../cmd/fleetwave")
+	address := keepertest.Address()
+	output := follow(t, commandsOf(t, "../docs/GUIDE.md"), program, "NET="+address[:strings.LastIndex(address, ".")])
+
+	served := regexp.MustCompile(`[1-9]\d* requests in .*`).FindString(output)
+	if served == "" || regexp.MustCompile(`Socket errors|Non-2xx`).MatchString(output) ||
+		!strings.Contains(output, "\nship exited with 3\n") {
+		t.Fatal(output)
+	}
+	t.Log(served)
+}
+
+func TestTheAPIExamplesAndTheCIRecipe(t *testing.T) {
+	t.Parallel()
+	devtest.Need(t, "curl", "jq")
+	fleet := devtest.Start(t)
+	env := []string{"FLEETWAVE_IDENTITY=" + fleet.Admin(), "CONTROLLER=" + fleet.Of(api.Role_ROLE_CONTROLLER)[0].Address}
+	follow(t, commandsOf(t, "../docs/API.md"), fleet.Program, env...)
+
+	recipe, _ := filepath.Abs("ci-ship.sh")
+	follow(t, `
+		fleetwave login ci --identity ci --token "$(fleetwave token create --role deploy --name ci)"
+		export FLEETWAVE_CREDENTIALS=$(tar -C ci -cz . | base64 -w0)
+		echo from CI >out
+		"$RECIPE" out nap 1
+		"$RECIPE" out nap 1
+		test $(fleetwave history nap --json | jq '[.rollouts[] | select(.ordered_by == "ci")] | length') = 1
+		"$RECIPE" out nope 2 || code=$?
+		test $code = 4`, fleet.Program, append(env, "RECIPE="+recipe)...)
+}
+
+func TestEveryAlertHasItsPageAndEveryMetricItsLine(t *testing.T) {
+	runbook := strings.ToLower(read(t, "../docs/RUNBOOK.md"))
+	for _, link := range regexp.MustCompile(`RUNBOOK.md#(\S+)`).FindAllStringSubmatch(read(t, "alerts.yml"), -1) {
+		if !strings.Contains(runbook, "## "+strings.ReplaceAll(link[1], "-", " ")+"\n") {
+			t.Errorf("there is no %s", link[0])
+		}
+	}
+	sources, _ := filepath.Glob("../internal/*/metrics.go")
+	for _, source := range sources {
+		for _, call := range regexp.MustCompile(`p\.(?:Gauge|Counter|Histogram)\("(\w+)"`).FindAllStringSubmatch(read(t, source), -1) {
+			if !strings.Contains(runbook, "`"+call[1]) {
+				t.Errorf("the runbook does not explain the metric %s", call[1])
+			}
+		}
+	}
+}

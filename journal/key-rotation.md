@@ -1,0 +1,50 @@
+# Rotating the fleet's keys
+
+## The problem
+
+One key issues certificates and signs goals, and one secret makes the hosts' proof keys. Every controller has both, and so
+does the folder of every controller that was ever removed. They had to become replaceable, with nobody locked out, in a
+fleet where some hosts are always switched off.
+
+## Options
+
+These were reasoned about. Only the last was built.
+
+- **Three steps: trust the new root, use it, drop the old.** Each waits for every node, and among 120,000 there is always
+  one that is off. It also needs a record of who has renewed, which is a log entry for each host.
+- **A root that is kept offline, and a signing key under it.** It moves the problem up a level, and gives a ten-minute
+  installation a key ceremony.
+- **Each root endorses the next.** Servers show all the roots in the handshake, and rosters, seals and marks carry them.
+  Anybody can teach anybody, so "trust" is not a step. Goals and grants go without, because every host gets them often, and
+  always behind a roster.
+
+## How it works
+
+- **The private keys** travel in the roster, encrypted with HPKE to each controller's own key. Fetching them from the leader
+  would have lost them with the leader. This way they are as durable as the decision, they survive a restore as the roster
+  does, and a controller that was down finds them when it catches up.
+- **A host that missed the retirement** has a certificate that counts for nothing. But the log knows its public key, and the
+  handshake proves that it holds that key. So it may make one call, `Renew`. Whoever has the old root can make any
+  certificate, but not for a key in the log that they also hold. Two things in `Renew` trusted the certificate and had to
+  change: it moved a node's address before it checked the key, and it renewed any admin that the log had not heard of.
+- **Servers are waited for.** Renewing needs a leader, and electing one may need the late controller or store. The leader
+  shakes hands with each before it retires a key.
+- **Goals** get a new epoch, so relays and hosts replace them. **Proofs** count under both secrets until the retirement.
+- **Three things stay good under a retired key** (`Identity.Recall`). A goal on the host's own disk, because a cut-off host
+  must still start its last good build. The seal of a build that is being fetched, because a goal names its hash; an upload
+  needs a new one. And a store's mark, because its fence is signed once in a term: refusing it would strand a bare majority.
+  So a stolen store together with a retired key can invent a mark, and make a bare majority wait.
+- **A roster under newer keys outranks any version.** Otherwise a thief could sign version 2^63, and the node would never
+  hear of the retirement.
+
+## What it does not do
+
+Until the retirement the thief is a controller. A node that the thief reaches first can be given a successor of the
+thief's own, and is lost. Nodes' own keys do not change: a stolen one is revoked. Servers show about 500 bytes for each root
+in every handshake, so there can be 30.
+
+## Tests
+
+`TestRotateTheKeysUnderLoad` rotates twice on twelve real processes: between two waves, with a bare majority, just before all
+controllers are killed, and with a host and an operator away for both. `keys.txtar` adds a controller in the middle, and restores a backup from before.
+Nothing has been tried at scale. A retirement makes every host connect again at the same moment.

@@ -1,0 +1,36 @@
+# Upgrades: what an old program does with new bytes
+
+## The problem
+
+Nodes are upgraded one at a time, so for a while old ones meet what new ones write. Each format was read with that in mind.
+
+| What | Its version | An old reader |
+|---|---|---|
+| the six streams | in the ALPN name | fails the handshake, and says to compare versions |
+| the API | `fleetwave.v1` | the leader refuses an order with a field that it does not know |
+| log entries | none | stops, and asks to be upgraded |
+| snapshots, backups | a number, a mark | refuses them, as it does a snapshot with an unknown field |
+| manifests, a host's memory | a first line | does not use them |
+| the keeper's socket | `KeeperState.version` | is the keeper, so the agent must speak every earlier version |
+| a depot's records, a witness's mark, build logs | the data folder's | does not start |
+
+## What was wrong
+
+A log command from a newer version was not refused. Protobuf skips a field that it does not know, so the command had no kind,
+and a command with no kind is a tick of the clock. An old follower would have gone on without it, in silence, and might
+later have led. The ledger did have a message for unknown commands, but nothing could reach it.
+
+Now a controller stops at any unknown field or value, however deep. That alone would be a way to stop the fleet, because
+clients' requests go into the log whole: one stray field from a builder, and every controller stops at that entry for ever.
+So the leader makes the same check first, and refuses.
+
+Several files in a data folder have no version, and are taken for damaged if they do not parse. Rather than give each a
+header, a version that changes any must leave a file called `format-2`, and this one will not start beside it.
+
+## What is not covered
+
+A new version that gives an old command a new meaning is not noticed: it must add a field. Messages between the other roles
+still skip unknown fields, so a host that is too old ignores a new key of `run`.
+
+`TestUpgradeOneNodeAtATimeUnderLoad` replaces the binary and restarts twelve nodes in turn. Its second binary differs only
+in its version string, because there is no earlier release yet.
