@@ -195,7 +195,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36, 0}
+	return file_control_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type Done struct {
@@ -1838,6 +1838,50 @@ func (x *ChangeNodeRequest) GetReason() string {
 	return ""
 }
 
+type RevokeTokensRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokensRequest) Reset() {
+	*x = RevokeTokensRequest{}
+	mi := &file_control_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokensRequest) ProtoMessage() {}
+
+func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
+func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RevokeTokensRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type CreateTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1851,7 +1895,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1907,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1920,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -1917,7 +1961,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +1973,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +1986,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1969,7 +2013,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2025,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2038,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -2020,7 +2064,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2076,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2089,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -2065,7 +2109,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2121,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2134,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -2111,7 +2155,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2167,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2180,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -2168,7 +2212,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2224,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2237,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 type DescribeResponse struct {
@@ -2221,7 +2265,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2277,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2290,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -2349,7 +2393,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2405,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2418,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -2396,7 +2440,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2452,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2465,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -2454,7 +2498,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2510,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2523,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -2497,7 +2541,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2553,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2566,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 type BackupPart struct {
@@ -2536,7 +2580,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2592,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2605,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -2588,7 +2632,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2644,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2657,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -2634,7 +2678,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2690,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2703,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -2694,7 +2738,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2750,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2763,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -2749,7 +2793,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2805,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2818,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -2824,7 +2868,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2880,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2893,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -2972,7 +3016,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3028,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3041,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -3061,7 +3105,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3117,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3130,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -3127,7 +3171,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3183,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3196,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -3187,7 +3231,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3243,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3256,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Flow) GetBuild() string {
@@ -3277,7 +3321,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3333,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3346,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -3336,7 +3380,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3392,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3405,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -3384,7 +3428,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3440,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3453,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -3441,7 +3485,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3497,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3510,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 type ObserveCommitsRequest struct {
@@ -3484,7 +3528,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3540,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +3553,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -3555,7 +3599,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3611,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3624,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 type ClaimCommitResponse struct {
@@ -3594,7 +3638,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3650,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3663,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -3646,7 +3690,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3702,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3715,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -3698,7 +3742,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3754,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3767,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -3747,7 +3791,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3759,7 +3803,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,7 +3816,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -3944,7 +3988,9 @@ const file_control_proto_rawDesc = "" +
 	"\x0eACTION_EXCLUDE\x10\x01\x12\x12\n" +
 	"\x0eACTION_INCLUDE\x10\x02\x12\x11\n" +
 	"\rACTION_RETIRE\x10\x03\x12\x11\n" +
-	"\rACTION_REVOKE\x10\x04\"y\n" +
+	"\rACTION_REVOKE\x10\x04\"'\n" +
+	"\x13RevokeTokensRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"y\n" +
 	"\x12CreateTokenRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x15\n" +
@@ -4094,7 +4140,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x17\n" +
-	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs2\xe7\x0f\n" +
+	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs2\xae\x10\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -4116,7 +4162,8 @@ const file_control_proto_rawDesc = "" +
 	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12A\n" +
 	"\n" +
 	"ChangeNode\x12\x1f.fleetwave.v1.ChangeNodeRequest\x1a\x12.fleetwave.v1.Node\x12R\n" +
-	"\vCreateToken\x12 .fleetwave.v1.CreateTokenRequest\x1a!.fleetwave.v1.CreateTokenResponse\x12?\n" +
+	"\vCreateToken\x12 .fleetwave.v1.CreateTokenRequest\x1a!.fleetwave.v1.CreateTokenResponse\x12E\n" +
+	"\fRevokeTokens\x12!.fleetwave.v1.RevokeTokensRequest\x1a\x12.fleetwave.v1.Done\x12?\n" +
 	"\tSetLimits\x12\x1e.fleetwave.v1.SetLimitsRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12M\n" +
 	"\x10ChangeController\x12%.fleetwave.v1.ChangeControllerRequest\x1a\x12.fleetwave.v1.Done\x12A\n" +
@@ -4156,7 +4203,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -4188,88 +4235,89 @@ var file_control_proto_goTypes = []any{
 	(*HostStatus)(nil),                  // 27: fleetwave.v1.HostStatus
 	(*HostService)(nil),                 // 28: fleetwave.v1.HostService
 	(*ChangeNodeRequest)(nil),           // 29: fleetwave.v1.ChangeNodeRequest
-	(*CreateTokenRequest)(nil),          // 30: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 31: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 32: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 33: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 34: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 35: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 36: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 37: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 38: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 39: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 40: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 41: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 42: fleetwave.v1.BackupPart
-	(*RestoreResponse)(nil),             // 43: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 44: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 45: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 46: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 47: fleetwave.v1.ServiceStatus
-	(*Counts)(nil),                      // 48: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 49: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 50: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 51: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 52: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 53: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 54: fleetwave.v1.Credentials
-	(*GetRosterRequest)(nil),            // 55: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 56: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 57: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 58: fleetwave.v1.ClaimCommitResponse
-	(*ExtendClaimRequest)(nil),          // 59: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 60: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 61: fleetwave.v1.FinishCommitRequest
-	(*Service)(nil),                     // 62: fleetwave.v1.Service
-	(*Goal)(nil),                        // 63: fleetwave.v1.Goal
-	(*Signed)(nil),                      // 64: fleetwave.v1.Signed
-	(*Node)(nil),                        // 65: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 66: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 67: fleetwave.v1.Commit
-	(*Selector)(nil),                    // 68: fleetwave.v1.Selector
-	(Role)(0),                           // 69: fleetwave.v1.Role
-	(*Limits)(nil),                      // 70: fleetwave.v1.Limits
-	(*Stamp)(nil),                       // 71: fleetwave.v1.Stamp
-	(*Build)(nil),                       // 72: fleetwave.v1.Build
+	(*RevokeTokensRequest)(nil),         // 30: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 31: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 32: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 33: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 34: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 35: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 36: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 37: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 38: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 39: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 40: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 41: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 42: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 43: fleetwave.v1.BackupPart
+	(*RestoreResponse)(nil),             // 44: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 45: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 46: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 47: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 48: fleetwave.v1.ServiceStatus
+	(*Counts)(nil),                      // 49: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 50: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 51: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 52: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 53: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 54: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 55: fleetwave.v1.Credentials
+	(*GetRosterRequest)(nil),            // 56: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 57: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 58: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 59: fleetwave.v1.ClaimCommitResponse
+	(*ExtendClaimRequest)(nil),          // 60: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 61: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 62: fleetwave.v1.FinishCommitRequest
+	(*Service)(nil),                     // 63: fleetwave.v1.Service
+	(*Goal)(nil),                        // 64: fleetwave.v1.Goal
+	(*Signed)(nil),                      // 65: fleetwave.v1.Signed
+	(*Node)(nil),                        // 66: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 67: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 68: fleetwave.v1.Commit
+	(*Selector)(nil),                    // 69: fleetwave.v1.Selector
+	(Role)(0),                           // 70: fleetwave.v1.Role
+	(*Limits)(nil),                      // 71: fleetwave.v1.Limits
+	(*Stamp)(nil),                       // 72: fleetwave.v1.Stamp
+	(*Build)(nil),                       // 73: fleetwave.v1.Build
 }
 var file_control_proto_depIdxs = []int32{
-	62, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	62, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	63, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
+	63, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	63, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	64, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
 	8,  // 3: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	64, // 4: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
-	65, // 5: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	66, // 6: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	65, // 4: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
+	66, // 5: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	67, // 6: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,  // 7: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	67, // 8: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	67, // 9: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	68, // 10: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	68, // 8: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	68, // 9: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	69, // 10: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	27, // 11: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	65, // 12: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	66, // 12: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	28, // 13: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,  // 14: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	69, // 15: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	70, // 16: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	35, // 17: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	71, // 18: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	65, // 19: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	70, // 15: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	71, // 16: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	36, // 17: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	72, // 18: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	66, // 19: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
 	2,  // 20: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	65, // 21: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	47, // 22: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	71, // 23: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	66, // 24: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	48, // 25: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	49, // 26: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	51, // 27: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	48, // 28: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	51, // 29: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	50, // 30: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	48, // 31: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	65, // 32: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	64, // 33: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
-	67, // 34: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	62, // 35: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	67, // 36: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	66, // 21: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	48, // 22: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	72, // 23: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	67, // 24: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	49, // 25: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	50, // 26: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	52, // 27: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	49, // 28: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	52, // 29: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	51, // 30: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	49, // 31: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	66, // 32: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	65, // 33: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
+	68, // 34: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	63, // 35: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	68, // 36: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	4,  // 37: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
 	6,  // 38: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
 	7,  // 39: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
@@ -4287,65 +4335,67 @@ var file_control_proto_depIdxs = []int32{
 	23, // 51: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
 	25, // 52: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
 	29, // 53: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	30, // 54: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	32, // 55: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	33, // 56: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	39, // 57: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	41, // 58: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	40, // 59: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	40, // 60: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	36, // 61: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	38, // 62: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	42, // 63: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	44, // 64: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	45, // 65: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	45, // 66: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	52, // 67: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	53, // 68: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	55, // 69: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	56, // 70: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	57, // 71: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	59, // 72: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	61, // 73: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	5,  // 74: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,  // 75: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	8,  // 76: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	10, // 77: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,  // 78: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,  // 79: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	12, // 80: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	72, // 81: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	66, // 82: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	66, // 83: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	18, // 84: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	66, // 85: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	66, // 86: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	22, // 87: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	24, // 88: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	26, // 89: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	65, // 90: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	31, // 91: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,  // 92: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	34, // 93: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,  // 94: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	42, // 95: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,  // 96: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,  // 97: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	37, // 98: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,  // 99: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	43, // 100: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,  // 101: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	46, // 102: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	46, // 103: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	54, // 104: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	54, // 105: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	64, // 106: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	3,  // 107: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	58, // 108: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	60, // 109: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,  // 110: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	74, // [74:111] is the sub-list for method output_type
-	37, // [37:74] is the sub-list for method input_type
+	31, // 54: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	30, // 55: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	33, // 56: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	34, // 57: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	40, // 58: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	42, // 59: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	41, // 60: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	41, // 61: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	37, // 62: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	39, // 63: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	43, // 64: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	45, // 65: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	46, // 66: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	46, // 67: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	53, // 68: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	54, // 69: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	56, // 70: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	57, // 71: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	58, // 72: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	60, // 73: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	62, // 74: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	5,  // 75: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,  // 76: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	8,  // 77: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	10, // 78: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,  // 79: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,  // 80: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	12, // 81: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	73, // 82: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	67, // 83: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	67, // 84: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	18, // 85: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	67, // 86: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	67, // 87: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	22, // 88: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	24, // 89: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	26, // 90: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	66, // 91: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	32, // 92: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,  // 93: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,  // 94: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	35, // 95: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,  // 96: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	43, // 97: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,  // 98: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,  // 99: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	38, // 100: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,  // 101: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	44, // 102: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,  // 103: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	47, // 104: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	47, // 105: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	55, // 106: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	55, // 107: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	65, // 108: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	3,  // 109: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	59, // 110: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	61, // 111: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,  // 112: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	75, // [75:113] is the sub-list for method output_type
+	37, // [37:75] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -4363,7 +4413,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

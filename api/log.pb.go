@@ -47,6 +47,7 @@ type Command struct {
 	//	*Command_SetLimits
 	//	*Command_Note
 	//	*Command_ChangeController
+	//	*Command_RevokeTokens
 	//	*Command_RotateKeys
 	//	*Command_RetireKeys
 	//	*Command_ApplyService
@@ -227,6 +228,15 @@ func (x *Command) GetChangeController() *ChangeControllerRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ChangeController); ok {
 			return x.ChangeController
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeTokens() *RevokeTokensRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RevokeTokens); ok {
+			return x.RevokeTokens
 		}
 	}
 	return nil
@@ -453,6 +463,10 @@ type Command_ChangeController struct {
 	ChangeController *ChangeControllerRequest `protobuf:"bytes,19,opt,name=change_controller,json=changeController,proto3,oneof"`
 }
 
+type Command_RevokeTokens struct {
+	RevokeTokens *RevokeTokensRequest `protobuf:"bytes,70,opt,name=revoke_tokens,json=revokeTokens,proto3,oneof"`
+}
+
 type Command_RotateKeys struct {
 	RotateKeys *Keys `protobuf:"bytes,60,opt,name=rotate_keys,json=rotateKeys,proto3,oneof"`
 }
@@ -552,6 +566,8 @@ func (*Command_SetLimits) isCommand_Kind() {}
 func (*Command_Note) isCommand_Kind() {}
 
 func (*Command_ChangeController) isCommand_Kind() {}
+
+func (*Command_RevokeTokens) isCommand_Kind() {}
 
 func (*Command_RotateKeys) isCommand_Kind() {}
 
@@ -1756,7 +1772,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb0\x0e\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xfa\x0e\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -1776,7 +1792,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"set_limits\x18\x10 \x01(\v2\x14.fleetwave.v1.LimitsH\x00R\tsetLimits\x12\x14\n" +
 	"\x04note\x18\x11 \x01(\tH\x00R\x04note\x12T\n" +
-	"\x11change_controller\x18\x13 \x01(\v2%.fleetwave.v1.ChangeControllerRequestH\x00R\x10changeController\x125\n" +
+	"\x11change_controller\x18\x13 \x01(\v2%.fleetwave.v1.ChangeControllerRequestH\x00R\x10changeController\x12H\n" +
+	"\rrevoke_tokens\x18F \x01(\v2!.fleetwave.v1.RevokeTokensRequestH\x00R\frevokeTokens\x125\n" +
 	"\vrotate_keys\x18< \x01(\v2\x12.fleetwave.v1.KeysH\x00R\n" +
 	"rotateKeys\x12!\n" +
 	"\vretire_keys\x18= \x01(\rH\x00R\n" +
@@ -1941,24 +1958,25 @@ var file_log_proto_goTypes = []any{
 	(*ChangeNodeRequest)(nil),       // 19: fleetwave.v1.ChangeNodeRequest
 	(*Limits)(nil),                  // 20: fleetwave.v1.Limits
 	(*ChangeControllerRequest)(nil), // 21: fleetwave.v1.ChangeControllerRequest
-	(*Keys)(nil),                    // 22: fleetwave.v1.Keys
-	(*Service)(nil),                 // 23: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 24: fleetwave.v1.ServiceOrder
-	(*RegisterBuildRequest)(nil),    // 25: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 26: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 27: fleetwave.v1.FinishCommitRequest
-	(*StartRolloutRequest)(nil),     // 28: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 29: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 30: fleetwave.v1.SteerRequest
-	(*Roster)(nil),                  // 31: fleetwave.v1.Roster
-	(Role)(0),                       // 32: fleetwave.v1.Role
-	(Cause)(0),                      // 33: fleetwave.v1.Cause
-	(*AuditRecord)(nil),             // 34: fleetwave.v1.AuditRecord
-	(*Goal)(nil),                    // 35: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 36: fleetwave.v1.Rollout
-	(*Release)(nil),                 // 37: fleetwave.v1.Release
-	(*Build)(nil),                   // 38: fleetwave.v1.Build
-	(*Commit)(nil),                  // 39: fleetwave.v1.Commit
+	(*RevokeTokensRequest)(nil),     // 22: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 23: fleetwave.v1.Keys
+	(*Service)(nil),                 // 24: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 25: fleetwave.v1.ServiceOrder
+	(*RegisterBuildRequest)(nil),    // 26: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 27: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 28: fleetwave.v1.FinishCommitRequest
+	(*StartRolloutRequest)(nil),     // 29: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 30: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 31: fleetwave.v1.SteerRequest
+	(*Roster)(nil),                  // 32: fleetwave.v1.Roster
+	(Role)(0),                       // 33: fleetwave.v1.Role
+	(Cause)(0),                      // 34: fleetwave.v1.Cause
+	(*AuditRecord)(nil),             // 35: fleetwave.v1.AuditRecord
+	(*Goal)(nil),                    // 36: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 37: fleetwave.v1.Rollout
+	(*Release)(nil),                 // 38: fleetwave.v1.Release
+	(*Build)(nil),                   // 39: fleetwave.v1.Build
+	(*Commit)(nil),                  // 40: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
 	17, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -1971,55 +1989,56 @@ var file_log_proto_depIdxs = []int32{
 	4,  // 7: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
 	20, // 8: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
 	21, // 9: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	22, // 10: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	23, // 11: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	24, // 12: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	24, // 13: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	24, // 14: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	25, // 15: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	5,  // 16: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	26, // 17: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	27, // 18: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	6,  // 19: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
-	6,  // 20: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	28, // 21: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	7,  // 22: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	8,  // 23: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	9,  // 24: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	10, // 25: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	29, // 26: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	30, // 27: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	18, // 28: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	31, // 29: fleetwave.v1.BeginTerm.roster:type_name -> fleetwave.v1.Roster
-	3,  // 30: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	18, // 31: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	32, // 32: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	17, // 33: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	17, // 34: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	16, // 35: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	33, // 36: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	17, // 37: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
-	18, // 38: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
-	4,  // 39: fleetwave.v1.Ledger.tokens:type_name -> fleetwave.v1.Token
-	31, // 40: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
-	12, // 41: fleetwave.v1.Ledger.services:type_name -> fleetwave.v1.ServiceRecord
-	15, // 42: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
-	34, // 43: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
-	23, // 44: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	35, // 45: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	36, // 46: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	37, // 47: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	38, // 48: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	14, // 49: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	39, // 50: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 51: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	13, // 52: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	33, // 53: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	22, // 10: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	23, // 11: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	24, // 12: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	25, // 13: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	25, // 14: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	25, // 15: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	26, // 16: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	5,  // 17: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	27, // 18: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	28, // 19: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	6,  // 20: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
+	6,  // 21: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	29, // 22: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	7,  // 23: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	8,  // 24: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	9,  // 25: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	10, // 26: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	30, // 27: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	31, // 28: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	18, // 29: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	32, // 30: fleetwave.v1.BeginTerm.roster:type_name -> fleetwave.v1.Roster
+	3,  // 31: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	18, // 32: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	33, // 33: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	17, // 34: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	17, // 35: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	16, // 36: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	34, // 37: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	17, // 38: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
+	18, // 39: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
+	4,  // 40: fleetwave.v1.Ledger.tokens:type_name -> fleetwave.v1.Token
+	32, // 41: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
+	12, // 42: fleetwave.v1.Ledger.services:type_name -> fleetwave.v1.ServiceRecord
+	15, // 43: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
+	35, // 44: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
+	24, // 45: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	36, // 46: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	37, // 47: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	38, // 48: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	39, // 49: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	14, // 50: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	40, // 51: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 52: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	13, // 53: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	34, // 54: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2039,6 +2058,7 @@ func file_log_proto_init() {
 		(*Command_SetLimits)(nil),
 		(*Command_Note)(nil),
 		(*Command_ChangeController)(nil),
+		(*Command_RevokeTokens)(nil),
 		(*Command_RotateKeys)(nil),
 		(*Command_RetireKeys)(nil),
 		(*Command_ApplyService)(nil),

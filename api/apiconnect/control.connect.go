@@ -81,6 +81,8 @@ const (
 	ControlChangeNodeProcedure = "/fleetwave.v1.Control/ChangeNode"
 	// ControlCreateTokenProcedure is the fully-qualified name of the Control's CreateToken RPC.
 	ControlCreateTokenProcedure = "/fleetwave.v1.Control/CreateToken"
+	// ControlRevokeTokensProcedure is the fully-qualified name of the Control's RevokeTokens RPC.
+	ControlRevokeTokensProcedure = "/fleetwave.v1.Control/RevokeTokens"
 	// ControlSetLimitsProcedure is the fully-qualified name of the Control's SetLimits RPC.
 	ControlSetLimitsProcedure = "/fleetwave.v1.Control/SetLimits"
 	// ControlListAuditProcedure is the fully-qualified name of the Control's ListAudit RPC.
@@ -145,6 +147,8 @@ type ControlClient interface {
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
 	ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error)
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
+	// Ends every token that is in force. Nodes that have enrolled stay.
+	RevokeTokens(context.Context, *api.RevokeTokensRequest) (*api.Done, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
 	// Puts a controller in the roster, gives it a vote, or takes both away.
@@ -285,6 +289,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("CreateToken")),
 			connect.WithClientOptions(opts...),
 		),
+		revokeTokens: connect.NewClient[api.RevokeTokensRequest, api.Done](
+			httpClient,
+			baseURL+ControlRevokeTokensProcedure,
+			connect.WithSchema(controlMethods.ByName("RevokeTokens")),
+			connect.WithClientOptions(opts...),
+		),
 		setLimits: connect.NewClient[api.SetLimitsRequest, api.Done](
 			httpClient,
 			baseURL+ControlSetLimitsProcedure,
@@ -368,6 +378,7 @@ type controlClient struct {
 	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
 	changeNode       *connect.Client[api.ChangeNodeRequest, api.Node]
 	createToken      *connect.Client[api.CreateTokenRequest, api.CreateTokenResponse]
+	revokeTokens     *connect.Client[api.RevokeTokensRequest, api.Done]
 	setLimits        *connect.Client[api.SetLimitsRequest, api.Done]
 	listAudit        *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
 	changeController *connect.Client[api.ChangeControllerRequest, api.Done]
@@ -542,6 +553,15 @@ func (c *controlClient) CreateToken(ctx context.Context, req *api.CreateTokenReq
 	return nil, err
 }
 
+// RevokeTokens calls fleetwave.v1.Control.RevokeTokens.
+func (c *controlClient) RevokeTokens(ctx context.Context, req *api.RevokeTokensRequest) (*api.Done, error) {
+	response, err := c.revokeTokens.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetLimits calls fleetwave.v1.Control.SetLimits.
 func (c *controlClient) SetLimits(ctx context.Context, req *api.SetLimitsRequest) (*api.Done, error) {
 	response, err := c.setLimits.CallUnary(ctx, connect.NewRequest(req))
@@ -647,6 +667,8 @@ type ControlHandler interface {
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
 	ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error)
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
+	// Ends every token that is in force. Nodes that have enrolled stay.
+	RevokeTokens(context.Context, *api.RevokeTokensRequest) (*api.Done, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
 	// Puts a controller in the roster, gives it a vote, or takes both away.
@@ -783,6 +805,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("CreateToken")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlRevokeTokensHandler := connect.NewUnaryHandlerSimple(
+		ControlRevokeTokensProcedure,
+		svc.RevokeTokens,
+		connect.WithSchema(controlMethods.ByName("RevokeTokens")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlSetLimitsHandler := connect.NewUnaryHandlerSimple(
 		ControlSetLimitsProcedure,
 		svc.SetLimits,
@@ -881,6 +909,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlChangeNodeHandler.ServeHTTP(w, r)
 		case ControlCreateTokenProcedure:
 			controlCreateTokenHandler.ServeHTTP(w, r)
+		case ControlRevokeTokensProcedure:
+			controlRevokeTokensHandler.ServeHTTP(w, r)
 		case ControlSetLimitsProcedure:
 			controlSetLimitsHandler.ServeHTTP(w, r)
 		case ControlListAuditProcedure:
@@ -980,6 +1010,10 @@ func (UnimplementedControlHandler) ChangeNode(context.Context, *api.ChangeNodeRe
 
 func (UnimplementedControlHandler) CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.CreateToken is not implemented"))
+}
+
+func (UnimplementedControlHandler) RevokeTokens(context.Context, *api.RevokeTokensRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.RevokeTokens is not implemented"))
 }
 
 func (UnimplementedControlHandler) SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error) {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 )
 
@@ -53,4 +55,30 @@ func TestSizesAndBarsStayInBounds(t *testing.T) {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}
+}
+
+// The drawing comes from a relay, which may say anything. That must not stop a `ship`, nor reach the terminal raw.
+func FuzzProgress(f *testing.F) {
+	mine := &api.Rollout{Id: "r1", Release: &api.Release{Build: "b1", SizeBytes: 1}}
+	for _, r := range []*api.Rollout{
+		{Id: "r1", Waves: []*api.Wave{{}, {}}, PausedBy: "\x1b[2J"},
+		{Id: "r1", Policy: &api.Policy{WavesPercent: []float64{-1, 1e300}}, Waves: []*api.Wave{{}}},
+	} {
+		status := &api.ServiceStatus{Build: "b1", Rollout: r, Flow: &api.Flow{DoneBytes: 1 << 62, WanBytes: -1 << 63}, Regions: []*api.RegionStatus{{}}}
+		seed, _ := proto.Marshal(&api.StatusResponse{Services: []*api.ServiceStatus{status, status}, AgeMs: 1 << 62})
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		response, out := new(api.StatusResponse), new(strings.Builder)
+		if proto.Unmarshal(data, response) != nil {
+			return
+		}
+		p := &progress{out: out, now: time.Now, rollout: mine}
+		if p.see(response); strings.Contains(out.String(), "\x1b") {
+			t.Errorf("printed %q", out)
+		}
+		if p.moved(); p.status != nil {
+			p.draw()
+		}
+	})
 }

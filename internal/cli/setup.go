@@ -75,5 +75,12 @@ func (a *app) tokenCommand() *cobra.Command {
 	create.Flags().StringVar(&name, "name", "", "enrol this `name` only, and replace its key if it has one")
 	create.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(
 		[]string{"host", "relay", "store", "builder", "view", "deploy", "admin"}, cobra.ShellCompDirectiveNoFileComp))
-	return parent("token", "Let nodes and operators join", required(create, "role"))
+	revoke := a.order("revoke", "End every token that is in force", func(ctx context.Context, key string, _ []string) error {
+		done, err := a.client.RevokeTokens(ctx, &api.RevokeTokensRequest{Key: key})
+		if err != nil {
+			return fateOf(err, key)
+		}
+		return a.tell(done, "No token works any more. Whoever has enrolled stays: see `fleetwave hosts` and `fleetwave audit`.")
+	})
+	return parent("token", "Let nodes and operators join", required(create, "role"), revoke)
 }

@@ -64,6 +64,7 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlDeleteServiceProcedure: admins,
 	apiconnect.ControlChangeNodeProcedure:    admins,
 	apiconnect.ControlCreateTokenProcedure:   admins,
+	apiconnect.ControlRevokeTokensProcedure:  admins,
 	apiconnect.ControlSetLimitsProcedure:     admins,
 	apiconnect.ControlOverruleProcedure:      admins,
 	apiconnect.ControlRecordProcedure:        controllers,

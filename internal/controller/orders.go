@@ -126,6 +126,10 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 	})
 }
 
+func (control) RevokeTokens(ctx context.Context, req *api.RevokeTokensRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Kind: &api.Command_RevokeTokens{RevokeTokens: req}})
+}
+
 func (control) Record(ctx context.Context, req *api.RecordRequest) (*api.Done, error) {
 	return done(ctx, &api.Command{Key: req.Key, By: req.By, Kind: &api.Command_Note{Note: req.What}})
 }

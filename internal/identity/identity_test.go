@@ -215,3 +215,26 @@ func FuzzPeerOf(f *testing.F) {
 		}
 	})
 }
+
+// A relay passes rosters on, with roots that no signature covers.
+func FuzzAdoptRoster(f *testing.F) {
+	ours := identitytest.NewFleet(f)
+	id := ours.Identity(host())
+	stranger := identity.NewAuthority()
+	rotated, _ := stranger.Rotate(nil)
+	for _, signed := range []*api.Signed{id.SignedRoster(), stranger.Sign(&api.Roster{Version: 9}), ours.Sign(&api.Goal{Epoch: 9})} {
+		signed = proto.CloneOf(signed)
+		signed.Roots = [][]byte{rotated.Root, id.Certificate().Leaf.Raw}
+		seed, _ := proto.Marshal(signed)
+		f.Add(seed)
+	}
+	before := id.Roster()
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if signed := new(api.Signed); proto.Unmarshal(data, signed) == nil {
+			id.AdoptRoster(signed)
+		}
+		if id.Roster() != before || id.Generation() != 0 {
+			t.Fatalf("it now has generation %d, and the roster %v", id.Generation(), id.Roster())
+		}
+	})
+}

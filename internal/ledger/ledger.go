@@ -159,6 +159,9 @@ func (s *State) carryOut(cmd *api.Command) Result {
 		err = s.changeController(cmd.By, kind.ChangeController)
 	case *api.Command_CreateToken:
 		err = s.createToken(cmd.By, kind.CreateToken)
+	case *api.Command_RevokeTokens:
+		s.data.Tokens = nil
+		s.record(cmd.By, "revoked every token")
 	case *api.Command_SetLimits:
 		err = s.setLimits(cmd.By, kind.SetLimits)
 	case *api.Command_RotateKeys:

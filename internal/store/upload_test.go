@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/identity/identitytest"
+	"github.com/fleetwave/fleetwave/internal/publish"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -150,4 +152,38 @@ func FuzzUpload(f *testing.F) {
 			t.Fatalf("got %v, %v", receipt, err)
 		}
 	})
+}
+
+func TestAPublisherLeavesAStoreThatAsksForEver(t *testing.T) {
+	r := newRig(t)
+	honest, b := r.store("west"), newBuild(t, random(100))
+	thief := r.member("thief", api.Role_ROLE_STORE, "east")
+	server := listen(t, thief)
+	defer server.Close()
+	uploads := server.Stream(wire.Upload)
+	go func() {
+		conn, err := uploads.AcceptConn()
+		for done := int64(0); err == nil; done++ {
+			err = conn.Send(&api.Receipt{Lacks: []uint32{0}, DoneBytes: done})
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	registry := listing{r, []*api.Node{identitytest.At(thief, server.Addr().String()), honest.node}}
+	publication, err := publish.Register(t.Context(), registry, r.member("ci", api.Role_ROLE_BUILDER, "east"), "web", b.source)
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	must(t, publication.Upload(ctx, nil))
+}
+
+// A listing is a registry that names other stores than the rig's.
+type listing struct {
+	*rig
+	stores []*api.Node
+}
+
+func (l listing) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
+	answer, err := l.rig.RegisterBuild(ctx, req)
+	answer.Stores = l.stores
+	return answer, err
 }

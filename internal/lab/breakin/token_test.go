@@ -48,6 +48,11 @@ func TestAStolenTokenTakesOverNobody(t *testing.T) {
 	if id := must(client.Enrol(t.Context(), "", anyHost, greedy))(t); id.Node().Number == victim.Number {
 		t.Error("a new host chose another's number")
 	}
+
+	f.Do(t, "token", "revoke")
+	if _, err := client.Enrol(t.Context(), "", anyHost, &api.Node{Name: "late", Region: "r", Address: "127.0.0.1:1"}); err == nil {
+		t.Error("a revoked token still works")
+	}
 }
 
 func nothing[T any](T) {}
