@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
@@ -112,6 +113,7 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 		if out.Rollouts++; r.outcome() == scenario.RolledBack {
 			out.RolledBack++
 		}
+		st.sayTrain(r)
 	}
 	known, _ := st.w.state.Service(st.service.Name)
 	var sound []time.Duration
@@ -133,6 +135,18 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 	} else {
 		out.MergeToHealthy = result.SpreadOf(sound)
 	}
+}
+
+// sayTrain shows where a commit's time went.
+func (st *step) sayTrain(r *shown) {
+	c := st.service.branch[st.service.place(r.Release.Commit)]
+	since := func(at *api.Stamp) time.Duration { return (fleet.Millis(at.GetFleetMs()) - c.mergedAt).Round(100 * ms) }
+	var waves []time.Duration
+	for _, wave := range r.Waves {
+		waves = append(waves, since(wave.Opened))
+	}
+	st.w.log.Info("train", "commit", r.ToSeq, "merged", (c.mergedAt - st.began).Round(100*ms), "then_left", since(r.Accepted),
+		"waves", waves, "ended", since(r.Ending.GetEnded()), "outcome", r.outcome(), "because", r.ChosenBecause)
 }
 
 // retried is when the build of a rollout was next rolled out. What happens to it from then on is another story.

@@ -250,6 +250,7 @@ func (m *Machine) call(o *Machine) {
 	if f := m.fleet; o.core != nil && !o.frozen && !m.isLinkedTo(o) && !o.isLinkedTo(m) {
 		near := &link{owner: m, control: f.stream(m, o), data: f.stream(m, o)}
 		near.other = &link{owner: o, control: f.stream(o, m), data: f.stream(o, m), other: near}
+		near.control.isControl, near.other.control.isControl = true, true
 		near.open()
 		o.do(near.other.open)
 	}

@@ -14,6 +14,8 @@ const (
 	hopDelay    = 30 * time.Microsecond
 	firstWindow = 10 * packetBytes
 	minRTO      = 200 * time.Millisecond
+	// burstBytes is the most that a socket puts on a link at once. A longer segment stands for a train of such bursts.
+	burstBytes = 128 << 10
 	// A queue that is longer than this would drop packets. Here the sender slows down as if it had.
 	queueLimit = 40 * time.Millisecond
 )
@@ -51,6 +53,7 @@ type stream struct {
 	roundTrip time.Duration
 	// segmentBytes is the most that travels as one event. More is faster to simulate, and less true.
 	segmentBytes int
+	isControl    bool // it has only short messages
 
 	unsent            []message
 	window, threshold int
@@ -116,7 +119,8 @@ type segment struct {
 	completes []func()
 	hop       int
 	congested bool
-	next      func() // travel, bound once
+	endsAt    time.Duration // when its last byte will have made the hops so far
+	next      func()        // travel, bound once
 }
 
 func (g *segment) travel() {
@@ -124,9 +128,16 @@ func (g *segment) travel() {
 	case hop < len(g.path):
 		w := g.path[hop]
 		wait, left := w.carry(w.clock.now, int(float64(g.bytes)*wireFactor)+headerBytes)
-		g.congested = g.congested || wait > queueLimit
+		met := wait
+		if hop == 0 && g.segmentBytes > burstBytes {
+			// Its own machine queues only a burst of each train.
+			met = wait * burstBytes / time.Duration(g.segmentBytes)
+		}
+		if g.congested = g.congested || met > queueLimit; g.isControl {
+			wait, left = met, left-wait+met
+		}
 		g.hop++
-		w.clock.Send(g.path[min(hop+1, len(g.path)-1)].clock, left+w.delay, g.next)
+		w.clock.Send(g.path[min(hop+1, len(g.path)-1)].clock, g.movesOn(w, wait, left)+w.delay, g.next)
 		if hop == 1 {
 			g.local--
 			g.pump()
@@ -140,6 +151,15 @@ func (g *segment) travel() {
 	default:
 		g.acknowledged()
 	}
+}
+
+// movesOn is how long the segment stays on a wire. The front of a train goes on to the next while the rest follows.
+func (g *segment) movesOn(w *wire, wait, left time.Duration) time.Duration {
+	ends := max(g.endsAt-w.clock.now, left)
+	if g.endsAt = w.clock.now + ends + w.delay; g.bytes <= burstBytes || g.hop == len(g.path) {
+		return ends
+	}
+	return wait + (left-wait)*burstBytes/time.Duration(g.bytes)
 }
 
 func (g *segment) acknowledged() {
