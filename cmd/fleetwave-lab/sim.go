@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/sim"
 )
+
+// simGCPercent trades memory for time: nearly all that a run allocates is events, which die at once.
+const simGCPercent = 200
 
 func simCommand() *cobra.Command {
 	var out string
@@ -19,6 +23,7 @@ func simCommand() *cobra.Command {
 	c.Flags().Uint64Var(&seed, "seed", 0, "use this seed in place of the file's")
 	c.Flags().IntVar(&res.RackHosts, "rack-hosts", 0, "simulate at most `N` hosts of each rack (default: all, or 8 in a fleet of over 2,000)")
 	c.Flags().IntVar(&res.Pieces, "pieces", 0, "cut a build into at most `N` pieces (default: as the product does, or 1,536 in a fleet of over 2,000)")
+	c.Flags().IntVar(&res.DeltaPieces, "delta-pieces", 0, "the same, for a service that ships only deltas (default: as --pieces, or 192 in a fleet of over 2,000)")
 	c.MarkFlagRequired("out")
 	c.RunE = func(_ *cobra.Command, args []string) error {
 		s, err := scenario.Load(args[0])
@@ -31,6 +36,7 @@ func simCommand() *cobra.Command {
 		if err := os.MkdirAll(out, 0o755); err != nil {
 			return err
 		}
+		debug.SetGCPercent(simGCPercent)
 		r, events, err := sim.Run(s, res, progress())
 		if err != nil {
 			return err

@@ -44,6 +44,9 @@ func (st *step) watchStaging() {
 func (st *step) stopMeter() {
 	if st.metering {
 		st.metering, st.stoppedAt, st.traffic = false, st.w.Now(), st.w.traffic().Since(st.traffic)
+		if st.Ship != nil {
+			st.sayRegions()
+		}
 	}
 }
 
@@ -81,7 +84,6 @@ func (st *step) measureShip(record *result.Record, out *result.Step) {
 	out.Floor = result.Of(float64(st.w.ShipFloor(st.service.Name, st.build.size)))
 	out.Transfer = st.transfer(st.build.size)
 	finished := st.finished()
-	st.sayRegions()
 	out.SetFinished(finished, max(len(st.w.HostsOf(st.service.Name)), len(finished)))
 	if st.allStaged > 0 {
 		out.AllStaged = result.Seconds(st.allStaged)

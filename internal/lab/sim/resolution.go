@@ -15,22 +15,36 @@ type Resolution struct {
 	RackHosts int
 	// Pieces is the most pieces that a build is cut into.
 	Pieces int
+	// DeltaPieces is the same for a service whose builds all travel as deltas. Its time goes on disks, and not on hops.
+	DeltaPieces int
 }
 
 const (
 	// A fleet of up to this many hosts is simulated as it is.
 	exactHosts = 2000
 	// A rack of eight is all doors, and so has the same links to other racks as any larger one.
-	defaultRackHosts = 8
-	defaultPieces    = 1536
-	unlimited        = 1 << 30
+	defaultRackHosts   = 8
+	defaultPieces      = 1536
+	defaultDeltaPieces = 192
+	unlimited          = 1 << 30
 )
 
 func (r Resolution) orDefault(s *scenario.Scenario) Resolution {
 	if len(s.Fleet.Hosts()) <= exactHosts {
-		return Resolution{cmp.Or(r.RackHosts, unlimited), cmp.Or(r.Pieces, unlimited)}
+		return Resolution{cmp.Or(r.RackHosts, unlimited), cmp.Or(r.Pieces, unlimited), cmp.Or(r.DeltaPieces, r.Pieces, unlimited)}
 	}
-	return Resolution{cmp.Or(r.RackHosts, defaultRackHosts), cmp.Or(r.Pieces, defaultPieces)}
+	return Resolution{cmp.Or(r.RackHosts, defaultRackHosts), cmp.Or(r.Pieces, defaultPieces), cmp.Or(r.DeltaPieces, defaultDeltaPieces)}
+}
+
+func (r Resolution) piecesOf(s *scenario.Scenario, service string) int {
+	whole := func(c scenario.Content) bool { return c.Kind == scenario.Fresh || c.Kind == scenario.File }
+	if slices.ContainsFunc(s.Steps, func(st scenario.Step) bool {
+		_, name, _ := st.Head()
+		return name == service && (st.Ship != nil && whole(st.Ship.Content) || st.Commits != nil && whole(st.Commits.Content))
+	}) {
+		return r.Pieces
+	}
+	return r.DeltaPieces
 }
 
 // fold returns the scenario with smaller racks. A fault strikes the same share of the hosts as before.

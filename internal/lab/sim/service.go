@@ -114,17 +114,16 @@ func (svc *service) next(content scenario.Content, behaviour scenario.Behaviour,
 func (svc *service) fresh(size int64) *payload {
 	w, chunk := svc.w, int64(artifact.ChunkBytesFor(size))
 	pieces := max(1, (size+chunk-1)/chunk)
-	if pieces > int64(w.res.Pieces) {
-		w.note("builds of %s are cut into %d pieces in place of %d", svc.Name, w.res.Pieces, pieces)
-		pieces = int64(w.res.Pieces)
+	// Small pieces cross a link as several segments, as they do in life. Large ones would take too many events.
+	if bytes := int(size / min(pieces, int64(w.res.Pieces))); bytes > artifact.MaxChunkBytes/4 {
+		w.swarm.SegmentBytes = max(w.swarm.SegmentBytes, bytes+segmentSlack)
+	}
+	if most := int64(w.res.piecesOf(w.Scenario, svc.Name)); pieces > most {
+		w.note("builds of %s are cut into %d pieces in place of %d", svc.Name, most, pieces)
+		pieces = most
 	}
 	number := len(w.builds) + 1
-	p := &payload{number: number, lineage: number, size: size, chunkBytes: int(max(1, size/pieces)), rewritten: make([]int, pieces)}
-	// Small pieces cross a link as several segments, as they do in life. Large ones would take too many events.
-	if p.chunkBytes > artifact.MaxChunkBytes/4 {
-		w.swarm.SegmentBytes = max(w.swarm.SegmentBytes, p.chunkBytes+segmentSlack)
-	}
-	return p
+	return &payload{number: number, lineage: number, size: size, chunkBytes: int(max(1, size/pieces)), rewritten: make([]int, pieces)}
 }
 
 // segmentSlack is room for what goes with a piece.
