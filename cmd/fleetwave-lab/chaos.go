@@ -12,7 +12,8 @@ import (
 
 func chaosCommand() *cobra.Command {
 	c := &cobra.Command{
-		Use: "chaos --out DIR", Short: "Strike real processes with random faults under load, and check the history", Args: cobra.NoArgs,
+		Use: "chaos --out DIR", Short: "Strike real processes with random faults under load, and check the history",
+		Args: cobra.NoArgs,
 	}
 	flags := addBedFlags(c)
 	minutes := c.Flags().Float64("minutes", 5, "how long the faults go on")

@@ -14,7 +14,9 @@ import (
 )
 
 func plantedCommand() *cobra.Command {
-	c := &cobra.Command{Use: "planted [BUG|PROMISE...]", Short: "Show that the checks catch planted bugs; run it in the repository, as root"}
+	c := &cobra.Command{
+		Use: "planted [BUG|PROMISE...]", Short: "Show that the checks catch planted bugs; run it in the repository, as root",
+	}
 	out := c.Flags().String("out", "out/planted", "the `DIR` for each bug's run")
 	jobs := c.Flags().Int("jobs", 2, "how many to run at once")
 	c.RunE = func(cmd *cobra.Command, names []string) error {

@@ -37,7 +37,8 @@ var (
 	}
 	// The last two can outlive the bakes, and so become a stable build that hosts cannot keep alive.
 	unsound = []scenario.Behaviour{
-		{Kind: scenario.CrashOnStart}, {Kind: scenario.CrashOnStart, Regions: []string{"ap-south"}}, {Kind: scenario.NeverReady},
+		{Kind: scenario.CrashOnStart}, {Kind: scenario.CrashOnStart, Regions: []string{"ap-south"}},
+		{Kind: scenario.NeverReady},
 		{Kind: scenario.CrashAfter, S: 0.3}, {Kind: scenario.UnhealthyAfter, S: 0.1},
 		{Kind: scenario.CrashAfter, S: 6}, {Kind: scenario.UnhealthyAfter, S: 5, Regions: []string{"ap-south"}},
 	}
@@ -130,7 +131,9 @@ func (o *operator) thaw(ctx context.Context) error {
 // steer aborts or promotes the running rollout, or pauses it for a while.
 func (o *operator) steer(ctx context.Context) {
 	id := o.running()
-	action := pick(o.rng, []api.SteerRequest_Action{api.SteerRequest_ACTION_PAUSE, api.SteerRequest_ACTION_PROMOTE, api.SteerRequest_ACTION_ABORT})
+	action := pick(o.rng, []api.SteerRequest_Action{
+		api.SteerRequest_ACTION_PAUSE, api.SteerRequest_ACTION_PROMOTE, api.SteerRequest_ACTION_ABORT,
+	})
 	if id == "" {
 		return
 	}
@@ -138,7 +141,8 @@ func (o *operator) steer(ctx context.Context) {
 	if action == api.SteerRequest_ACTION_PAUSE {
 		testbed.Sleep(ctx, between(o.rng, 0, 3))
 		testbed.Order(context.WithoutCancel(ctx), func(key string) (*api.Rollout, error) {
-			return o.bed.API.Steer(context.WithoutCancel(ctx), &api.SteerRequest{Key: key, Rollout: id, Action: api.SteerRequest_ACTION_RESUME})
+			return o.bed.API.Steer(context.WithoutCancel(ctx),
+				&api.SteerRequest{Key: key, Rollout: id, Action: api.SteerRequest_ACTION_RESUME})
 		})
 	}
 }
@@ -160,7 +164,8 @@ func (o *operator) finish(ctx context.Context) error {
 	}
 	err = testbed.Retry(ctx, recoveryTimeout, "a sound build of "+o.Name+" to succeed after the healing", func() error {
 		last := o.Rollouts(0)[len(o.Rollouts(0))-1]
-		isOurs := o.HasSource() && last.Release.Commit == o.head || !o.HasSource() && last.Id == o.shipments[len(o.shipments)-1].State().Rollout
+		isOurs := o.HasSource() && last.Release.Commit == o.head ||
+			!o.HasSource() && last.Id == o.shipments[len(o.shipments)-1].State().Rollout
 		if !isOurs || testbed.Outcome(last.Rollout) != scenario.Succeeded {
 			return fmt.Errorf("the last rollout is %s, and its ending {%v}", last.Id, last.Ending)
 		}

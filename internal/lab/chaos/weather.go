@@ -40,7 +40,10 @@ type kind struct {
 	roles  []scenario.Role
 }
 
-const host, agent, controller, store, relay, builder = scenario.Host, scenario.Agent, scenario.Controller, scenario.Store, scenario.Relay, scenario.Builder
+const (
+	host, agent, controller = scenario.Host, scenario.Agent, scenario.Controller
+	store, relay, builder   = scenario.Store, scenario.Relay, scenario.Builder
+)
 
 var kinds = []kind{
 	{scenario.Kill, 8, false, []scenario.Role{host, agent, agent, controller, controller, controller, store, relay, builder}},
@@ -148,9 +151,12 @@ func (w *weather) draw(ctx context.Context) (*scenario.Fault, []scenario.Node) {
 	if rng.IntN(25) == 0 {
 		length = between(rng, 20, 45)
 	}
-	f := &scenario.Fault{Do: k.do, Target: scenario.Target{Role: pick(rng, k.roles), Count: 1}, For: new(scenario.Seconds(length.Seconds()))}
+	f := &scenario.Fault{
+		Do: k.do, Target: scenario.Target{Role: pick(rng, k.roles), Count: 1}, For: new(scenario.Seconds(length.Seconds())),
+	}
 	role := f.Target.Role
-	losesData := slices.Contains([]string{scenario.Wipe, scenario.OldDisk, scenario.Corrupt}, f.Do) && (role == controller || role == store)
+	losesData := slices.Contains([]string{scenario.Wipe, scenario.OldDisk, scenario.Corrupt}, f.Do) &&
+		(role == controller || role == store)
 	switch draw := rng.IntN(6); {
 	case role == controller && draw < 3:
 		f.Target.Leader = new(true)
@@ -164,7 +170,8 @@ func (w *weather) draw(ctx context.Context) (*scenario.Fault, []scenario.Node) {
 	case scenario.Partition:
 		f.Target, f.OneWay = scenario.Target{}, rng.IntN(3) == 0
 		f.Sides = pick(rng, [][][]string{
-			{regions[:1], regions[1:]}, {regions[1:], regions[:1]}, {regions[:1], regions[1:2]}, {regions[:1], regions[1:2], regions[2:]},
+			{regions[:1], regions[1:]}, {regions[1:], regions[:1]}, {regions[:1], regions[1:2]},
+			{regions[:1], regions[1:2], regions[2:]},
 		})
 		return f, nil
 	case scenario.Join:

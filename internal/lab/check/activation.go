@@ -56,7 +56,8 @@ func (r *record) onlyGoalsAreActivated() {
 				}
 			}
 			if why != "" {
-				r.broken(promise, "%s %s build %s of %s between %v and %v, %s", h.Name, a.verb, short(a.Build), h.service, a.from, a.until, why)
+				r.broken(promise, "%s %s build %s of %s between %v and %v, %s",
+					h.Name, a.verb, short(a.Build), h.service, a.from, a.until, why)
 			}
 		}
 	}
@@ -151,15 +152,18 @@ func (r *record) hostsDoNotFlip() {
 			var tried, left *process
 			for _, p := range h.processes {
 				switch {
-				case p.forked < o.seen || p.started > o.running || r.mayBeCutOff(h, p.forked-loneliness, p.started) && p.Build != o.build():
+				case p.forked < o.seen || p.started > o.running ||
+					r.mayBeCutOff(h, p.forked-loneliness, p.started) && p.Build != o.build():
 				case tried != nil && r.struck(h.Name, tried.forked, p.started, damages...):
 					tried, left = nil, nil
 				case p.Build == o.build() && left != nil:
-					r.broken("P4", "%s gave up on rollout %s at %v, and started its build again at %v", h.Name, o.Id, left.started, p.started)
+					r.broken("P4", "%s gave up on rollout %s at %v, and started its build again at %v",
+						h.Name, o.Id, left.started, p.started)
 				case p.Build == o.build():
 					tried = p
 				case tried != nil && !r.mayHaveFailed(h, o, p.started):
-					r.broken("P4", "%s left the sound build of rollout %s for %s at %v", h.Name, o.Id, short(p.Build), p.started)
+					r.broken("P4", "%s left the sound build of rollout %s for %s at %v",
+						h.Name, o.Id, short(p.Build), p.started)
 				case tried != nil:
 					left = p
 				}
@@ -190,12 +194,15 @@ func (r *record) rollbacksAreFast() {
 				continue
 			}
 			needsDownload := r.struck(h.Name, 0, back, damages...) ||
-				!slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == o.Previous.Build && p.started < from })
+				!slices.ContainsFunc(h.processes, func(p *process) bool {
+					return p.Build == o.Previous.Build && p.started < from
+				})
 			limit := millis(o.Policy.GetRollbackDeadlineMs())
 			if due := r.stretch(from, min(back, until), limit, func(t moment) bool {
 				return r.inTouch(h, t) && (!needsDownload || len(r.tickAt(t).faults) == 0)
 			}); due != never {
-				r.broken("P5", "rollout %s was undone at %v, and %s was due back by %v, but got there at %v", o.Id, from, h.Name, due, back)
+				r.broken("P5", "rollout %s was undone at %v, and %s was due back by %v, but got there at %v",
+					o.Id, from, h.Name, due, back)
 			}
 		}
 	}
@@ -228,12 +235,14 @@ func (r *record) cutOffHostsRecover() {
 			due := r.stretch(p.at, back, recovery, func(t moment) bool {
 				faults := r.tickAt(t).faults
 				cutOff := r.tickAt(t).leaderless || slices.ContainsFunc(faults, func(f *fault) bool {
-					return (f.Spec.Do == scenario.Isolate || f.Spec.Do == scenario.Partition) && f.Spec.CutsOff(&r.Scenario.Fleet, f.Nodes, h.Node)
+					return (f.Spec.Do == scenario.Isolate || f.Spec.Do == scenario.Partition) &&
+						f.Spec.CutsOff(&r.Scenario.Fleet, f.Nodes, h.Node)
 				})
 				return cutOff && !slices.ContainsFunc(faults, func(f *fault) bool { return f.on(h.Name) && f.is(upsets) })
 			})
 			if due != never && r.hasGoodBuild(h, p.at) && !r.struck(h.Name, 0, due, damages...) {
-				r.broken("P8", "%s was cut off with nothing running from %v, and served its last good build only at %v", h.Name, p.at, back)
+				r.broken("P8", "%s was cut off with nothing running from %v, and served its last good build only at %v",
+					h.Name, p.at, back)
 			}
 		}
 	}
@@ -244,7 +253,8 @@ func (r *record) hasGoodBuild(h *instance, t moment) bool {
 	var newest *api.Release
 	for _, o := range r.rolloutsOf(h.service) {
 		if o.succeeded() && o.ordered < t {
-			if newest = o.Release; o.withdrawn != never || o.ended+settling > t || r.mayBeCutOff(h, o.ended, o.ended+settling) {
+			if newest = o.Release; o.withdrawn != never || o.ended+settling > t ||
+				r.mayBeCutOff(h, o.ended, o.ended+settling) {
 				newest = nil
 			}
 		}

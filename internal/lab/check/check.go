@@ -42,7 +42,8 @@ var rules = []func(*record){
 }
 
 // The simulator records what programs and their clients saw, and no more.
-var rulesWithoutCalls = []func(*record){(*record).bytesAreRight, (*record).requestsNeverFail, (*record).nodesDoNotStopByThemselves}
+var rulesWithoutCalls = []func(*record){(*record).bytesAreRight, (*record).requestsNeverFail,
+	(*record).nodesDoNotStopByThemselves}
 
 // Judge adds its verdict on a history, as history.Read gives it, to a result.
 func Judge(events []history.Event, into *result.Result) {
@@ -68,7 +69,8 @@ func Judge(events []history.Event, into *result.Result) {
 		}
 	}
 	into.Checked = &result.Checked{
-		Rollouts: len(r.rollouts), Faults: len(r.faults), Calls: len(r.calls), Readings: len(r.readings), Commits: len(r.merges),
+		Rollouts: len(r.rollouts), Faults: len(r.faults), Calls: len(r.calls), Readings: len(r.readings),
+		Commits: len(r.merges),
 	}
 	for _, h := range r.instances {
 		into.Checked.Starts += len(h.processes)

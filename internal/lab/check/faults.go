@@ -61,7 +61,9 @@ func (r *record) roleStruck(role scenario.Role, from, until moment, kinds ...str
 
 // stopped reports whether a whole host, programs and all, may have been down or frozen in a range of time.
 func (r *record) stopped(host string, from, until moment) bool {
-	return slices.ContainsFunc(r.faults, func(f *fault) bool { return f.during(from, until) && f.Spec.StopsHost() && f.on(host) })
+	return slices.ContainsFunc(r.faults, func(f *fault) bool {
+		return f.during(from, until) && f.Spec.StopsHost() && f.on(host)
+	})
 }
 
 // silent reports whether a node surely could not be heard at a moment.
@@ -129,7 +131,8 @@ func (r *record) followControllers() {
 			vouchable := k.reachesAll(c, controllers) ||
 				!damaged[c.Name] && peers(c, controllers, k.sound) >= majority && k.reachesAll(c, stores)
 			switch {
-			case r.struck(c.Name, t, t+tickLength, restarts...), r.struck(c.Name, t, t+tickLength, scenario.DiskFull, scenario.Corrupt),
+			case r.struck(c.Name, t, t+tickLength, restarts...),
+				r.struck(c.Name, t, t+tickLength, scenario.DiskFull, scenario.Corrupt),
 				upAt[c.Name] > t && !(vouchable && k.sound(c)):
 				upAt[c.Name] = t + tickLength + vouching
 			case upAt[c.Name] <= t && k.sound(c):
@@ -191,7 +194,9 @@ func (r *record) inTouch(h *instance, t moment) bool {
 		}
 		witnessed := len(k.up) == len(r.Scenario.Fleet.Controllers) && k.reachesAll(c, k.up) ||
 			slices.ContainsFunc(stores, func(s node) bool { return k.sound(s) && k.joined(c, s) })
-		if !witnessed || !slices.ContainsFunc(relays, func(n node) bool { return k.sound(n) && k.joined(c, n) && k.joined(h.node, n) }) {
+		if !witnessed || !slices.ContainsFunc(relays, func(n node) bool {
+			return k.sound(n) && k.joined(c, n) && k.joined(h.node, n)
+		}) {
 			return false
 		}
 	}
@@ -204,6 +209,8 @@ func (r *record) mayBeCutOff(h *instance, from, until moment) bool {
 		r.roleStruck(scenario.Controller, from, until, hinders...) || r.roleStruck(scenario.Relay, from, until, hinders...) ||
 		r.ever(from, until, func(t moment) bool {
 			k := r.tickAt(t)
-			return !k.governed || slices.ContainsFunc(k.faults, func(f *fault) bool { return f.Spec.Do == scenario.Partition })
+			return !k.governed || slices.ContainsFunc(k.faults, func(f *fault) bool {
+				return f.Spec.Do == scenario.Partition
+			})
 		})
 }

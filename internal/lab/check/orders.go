@@ -76,7 +76,8 @@ func (r *record) onlyOrdersAreCarriedOut() {
 	for _, order := range r.orders("Rollback") {
 		for _, o := range r.rollouts {
 			if o.Id == order.answer() && o.undone() > order.done.returned {
-				r.broken("P5", "the rollback of %s was confirmed at %v, but was not shown until %v", o.Id, order.done.returned, o.undone())
+				r.broken("P5", "the rollback of %s was confirmed at %v, but was not shown until %v",
+					o.Id, order.done.returned, o.undone())
 			}
 		}
 	}
@@ -102,7 +103,8 @@ func (r *record) explain(method, what string, needs func(*rollout) bool, fits fu
 		if i := slices.IndexFunc(inDoubt, func(order *order) bool { return fits(o, order.attempts[0]) }); i >= 0 {
 			inDoubt = slices.Delete(inDoubt, i, i+1)
 		} else {
-			r.broken("P8", "rollout %s %s, but every %s that could have done that was refused or did something else", o.Id, what, method)
+			r.broken("P8", "rollout %s %s, but every %s that could have done that was refused or did something else",
+				o.Id, what, method)
 		}
 	}
 }
@@ -114,17 +116,20 @@ func (r *record) noMajorityNoChange() {
 	}
 	for _, o := range slices.Concat(r.orders("StartRollout"), r.orders("Rollback"), r.orders("ApplyService")) {
 		if o.done != nil && leaderless(o.invoked, o.done.returned) {
-			r.broken("P8", "%s carried out %s between %v and %v, when there was no majority", o.done.Server, o.done.Method, o.invoked, o.done.returned)
+			r.broken("P8", "%s carried out %s between %v and %v, when there was no majority",
+				o.done.Server, o.done.Method, o.invoked, o.done.returned)
 		}
 		// A writer sits on the controller's own machine, so no fault of the network delays the answer.
 		c := o.attempts[0]
-		if !strings.HasPrefix(c.Client, history.WriterPrefix) || c.Fate == history.Refused && c.returned <= c.invoked+promptly {
+		if !strings.HasPrefix(c.Client, history.WriterPrefix) ||
+			c.Fate == history.Refused && c.returned <= c.invoked+promptly {
 			continue
 		}
 		from, until := c.invoked-failover, min(c.returned, c.invoked+promptly)
 		if leaderless(from, until) && c.returned < r.healed && !r.struck(c.Server, from, c.returned, restarts...) &&
 			!r.struck(c.Server, from, c.returned, scenario.Pause, scenario.SlowDisk) {
-			r.broken("P8", "%s had no majority when it was asked at %v, and answered at %v: %s: %s", c.Server, c.invoked, c.returned, c.Fate, c.Error)
+			r.broken("P8", "%s had no majority when it was asked at %v, and answered at %v: %s: %s",
+				c.Server, c.invoked, c.returned, c.Fate, c.Error)
 		}
 	}
 }
@@ -161,7 +166,8 @@ func (r *record) writesAreLinearizable() {
 			if _, seen := firstRead[mark]; !seen {
 				firstRead[mark] = g.returned
 			}
-			operations = append(operations, porcupine.Operation{Call: int64(g.invoked), Return: int64(g.returned), Output: mark})
+			operations = append(operations, porcupine.Operation{Call: int64(g.invoked), Return: int64(g.returned),
+				Output: mark})
 		}
 		for _, mark := range sortedKeys(writes[service]) {
 			// Marks are never used twice. So a write had happened by the time that it was read, and one in doubt that
@@ -174,12 +180,14 @@ func (r *record) writesAreLinearizable() {
 			if read && by < o.invoked {
 				r.broken("P8", "the write of %s to %s was refused, but it was read at %v", mark, service, by)
 			} else if read || o.done != nil {
-				operations = append(operations, porcupine.Operation{Call: int64(o.invoked), Return: int64(by), Input: write(mark)})
+				operations = append(operations,
+					porcupine.Operation{Call: int64(o.invoked), Return: int64(by), Input: write(mark)})
 			}
 		}
 		switch verdict, info := porcupine.CheckOperationsVerbose(register, operations, searchLimit); verdict {
 		case porcupine.Illegal:
-			r.broken("P10", "no order of the %d reads and writes of %s explains their answers, from about %v", len(operations), service, stuck(info))
+			r.broken("P10", "no order of the %d reads and writes of %s explains their answers, from about %v",
+				len(operations), service, stuck(info))
 		case porcupine.Unknown:
 			r.broken("P10", "the reads and writes of %s could not be put in order within %v", service, searchLimit)
 		}

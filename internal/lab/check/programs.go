@@ -28,9 +28,11 @@ func (r *record) bytesAreRight() {
 			switch want, known := made[p.Build]; {
 			case p.badPayload != nil && r.struck(h.Name, p.forked-verifiedBefore, moment(p.badPayload.At), scenario.Corrupt):
 			case p.badPayload != nil:
-				r.broken("P2", "%s started build %s at %v with a wrong payload: %s", h.Name, short(p.Build), p.started, p.badPayload.Process.Detail)
+				r.broken("P2", "%s started build %s at %v with a wrong payload: %s",
+					h.Name, short(p.Build), p.started, p.badPayload.Process.Detail)
 			case known && p.Program != want:
-				r.broken("P2", "%s started program %s at %v as build %s, which is program %s", h.Name, p.Program, p.started, short(p.Build), want)
+				r.broken("P2", "%s started program %s at %v as build %s, which is program %s",
+					h.Name, p.Program, p.started, short(p.Build), want)
 			}
 		}
 	}
@@ -53,7 +55,8 @@ func (r *record) requestsNeverFail() {
 			if first {
 				lastGood = moment(p.PreviousSent)
 			}
-			if r.stopped(h.Name, lastGood, p.at) || r.badBuildFailed(h, last, lastGood, p.at) || r.nothingToRun(h.service, p.at) {
+			if r.stopped(h.Name, lastGood, p.at) || r.badBuildFailed(h, last, lastGood, p.at) ||
+				r.nothingToRun(h.service, p.at) {
 				r.result.ProbeFailuresExcused++
 			} else if r.result.ProbeFailures++; first {
 				r.broken("P3", "a request to %s on %s failed at %v with no excuse: %s", h.service, h.Name, p.at, p.Error)
@@ -66,11 +69,14 @@ func (r *record) requestsNeverFail() {
 // since the last good answer.
 func (r *record) badBuildFailed(h *instance, last *process, lastGood, now moment) bool {
 	return slices.ContainsFunc(h.processes, func(p *process) bool {
-		return p.failed <= now && (p == last || p.ready != never && p.ready >= lastGood-switching) && badOn(r.programs[p.Program], h)
+		return p.failed <= now && (p == last || p.ready != never && p.ready >= lastGood-switching) &&
+			badOn(r.programs[p.Program], h)
 	})
 }
 
 // nothingToRun reports whether a service's only good build had been taken back.
 func (r *record) nothingToRun(service string, t moment) bool {
-	return slices.ContainsFunc(r.rolloutsOf(service), func(o *rollout) bool { return o.Previous == nil && o.undone() <= t+hearing })
+	return slices.ContainsFunc(r.rolloutsOf(service), func(o *rollout) bool {
+		return o.Previous == nil && o.undone() <= t+hearing
+	})
 }

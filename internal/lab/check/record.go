@@ -230,7 +230,8 @@ func (h *instance) logged(e history.Event) {
 	switch what := e.Process.What; {
 	case what == history.Started:
 		h.processes = append(h.processes, &process{
-			Process: e.Process, forked: moment(e.Process.Forked), started: at, ready: never, failed: never, told: never, serving: never,
+			Process: e.Process, forked: moment(e.Process.Forked), started: at, ready: never, failed: never, told: never,
+			serving: never,
 		})
 	case p == nil:
 	case what == history.Ready:

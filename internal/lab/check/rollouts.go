@@ -81,7 +81,8 @@ func (r *record) gatherRollouts() {
 			if m.Withdrawal.GetCommitted() != nil {
 				o.withdrawn = min(o.withdrawn, c.returned)
 			}
-			if o.Ending == nil && len(m.Waves) >= len(o.Waves) || m.Ending != nil && (o.Ending == nil || m.Withdrawal != nil) {
+			if o.Ending == nil && len(m.Waves) >= len(o.Waves) ||
+				m.Ending != nil && (o.Ending == nil || m.Withdrawal != nil) {
 				o.Rollout = m
 			}
 		}
@@ -96,7 +97,9 @@ func (r *record) gatherRollouts() {
 			}
 		}
 	}
-	slices.SortStableFunc(r.rollouts, func(a, b *rollout) int { return cmp.Compare(a.Accepted.GetFleetMs(), b.Accepted.GetFleetMs()) })
+	slices.SortStableFunc(r.rollouts, func(a, b *rollout) int {
+		return cmp.Compare(a.Accepted.GetFleetMs(), b.Accepted.GetFleetMs())
+	})
 	for _, o := range r.rollouts {
 		if i := r.place(o.Release.GetCommit()); i >= 0 {
 			o.ordered = moment(r.merges[i].Began)
@@ -126,16 +129,19 @@ func (r *record) endingsNeverChange() {
 		}
 		for _, s := range o.sightings {
 			if s.Ending != nil && !proto.Equal(s.Ending, o.Ending) {
-				r.broken("P1", "rollout %s has two endings: %s showed {%v} at %v, and another answer {%v}", o.Id, s.Server, s.Ending, s.returned, o.Ending)
+				r.broken("P1", "rollout %s has two endings: %s showed {%v} at %v, and another answer {%v}",
+					o.Id, s.Server, s.Ending, s.returned, o.Ending)
 				break
 			}
 		}
 		if o.running > o.ended {
-			r.broken("P1", "rollout %s was shown as ended at %v, and as running to a read that began at %v", o.Id, o.ended, o.running)
+			r.broken("P1", "rollout %s was shown as ended at %v, and as running to a read that began at %v",
+				o.Id, o.ended, o.running)
 		}
 		for _, s := range r.readings {
 			if s.Rollout == o.Id && s.Outcome != "" && o.Ending != nil && s.Outcome != outcome(o.Rollout) {
-				r.broken("P1", "%s showed %s rollout %s as %s at %v, but its ending is %s", s.Server, s.Client, o.Id, s.Outcome, s.at, outcome(o.Rollout))
+				r.broken("P1", "%s showed %s rollout %s as %s at %v, but its ending is %s",
+					s.Server, s.Client, o.Id, s.Outcome, s.at, outcome(o.Rollout))
 				break
 			}
 		}
@@ -158,7 +164,8 @@ func (r *record) endingsComeInTime() {
 			}
 		}
 		if min(o.ended, r.finished) > due+hearing {
-			r.broken("P1", "rollout %s was accepted by %v and was due to end by %v, but its ending was first shown at %v", o.Id, o.seen, due, o.ended)
+			r.broken("P1", "rollout %s was accepted by %v and was due to end by %v, but its ending was first shown at %v",
+				o.Id, o.seen, due, o.ended)
 		}
 	}
 }
@@ -176,7 +183,8 @@ func (r *record) rejectedBuildsStayBarred() {
 		}
 		for _, later := range r.rolloutsOf(o.Service) {
 			if later != o && later.build() == o.build() && later.Accepted.GetFleetMs() >= since.FleetMs {
-				r.broken("P5", "build %s was rejected in rollout %s, and accepted again as rollout %s", short(o.build()), o.Id, later.Id)
+				r.broken("P5", "build %s was rejected in rollout %s, and accepted again as rollout %s",
+					short(o.build()), o.Id, later.Id)
 			}
 		}
 	}
@@ -190,7 +198,9 @@ func (r *record) onlyBadBuildsAreBlamed() {
 			continue
 		}
 		if !slices.ContainsFunc(r.hostsOf(o.Service), func(h *instance) bool {
-			return r.stretch(o.ordered, o.ended, deadSilence-failover, func(t moment) bool { return !r.inTouch(h, t) }) != never
+			return r.stretch(o.ordered, o.ended, deadSilence-failover, func(t moment) bool {
+				return !r.inTouch(h, t)
+			}) != never
 		}) {
 			r.broken("P10", "rollout %s blamed a sound build at %v: %s", o.Id, o.ended, o.Ending.Reason)
 		}
@@ -205,7 +215,8 @@ func (r *record) confirmedFactsStay() {
 				r.broken("P10", "rollout %s is two different rollouts: see %s's answer at %v", o.Id, s.Server, s.returned)
 			}
 			if s.isRead() && s.invoked > o.withdrawn && s.Withdrawal == nil {
-				r.broken("P10", "rollout %s was shown as withdrawn at %v, but %s knew nothing of that at %v", o.Id, o.withdrawn, s.Server, s.returned)
+				r.broken("P10", "rollout %s was shown as withdrawn at %v, but %s knew nothing of that at %v",
+					o.Id, o.withdrawn, s.Server, s.returned)
 			}
 		}
 	}
@@ -219,7 +230,8 @@ func (r *record) confirmedFactsStay() {
 		for _, o := range r.rolloutsOf(request.Service) {
 			if o.seen < c.invoked && o.Accepted.GetFleetMs() > listed[len(listed)-1].Accepted.GetFleetMs() &&
 				!slices.ContainsFunc(listed, func(m *api.Rollout) bool { return m.Id == o.Id }) {
-				r.broken("P10", "rollout %s was shown at %v, and is not in %s's list at %v", o.Id, o.seen, c.Server, c.returned)
+				r.broken("P10", "rollout %s was shown at %v, and is not in %s's list at %v",
+					o.Id, o.seen, c.Server, c.returned)
 			}
 		}
 	}
@@ -228,7 +240,9 @@ func (r *record) confirmedFactsStay() {
 	}
 	// The lab asks for every rollout that it has heard of until it has been told the ending.
 	for _, s := range r.readings {
-		if s.Rollout != "" && s.at < r.healed && !slices.ContainsFunc(r.rollouts, func(o *rollout) bool { return o.Id == s.Rollout }) {
+		if s.Rollout != "" && s.at < r.healed && !slices.ContainsFunc(r.rollouts, func(o *rollout) bool {
+			return o.Id == s.Rollout
+		}) {
 			r.broken("P10", "%s showed rollout %s at %v, and no controller ever knew of it", s.Server, s.Rollout, s.at)
 		}
 	}
@@ -246,7 +260,8 @@ func (r *record) epochsNeverGoBack() {
 		for _, g := range r.goals[service.Name] {
 			epoch := g.Goal.GetEpoch()
 			if other := goals[epoch]; other != nil && !proto.Equal(other, g.Goal) {
-				r.broken("P10", "epoch %d of %s names two goals: see %s's answer at %v", epoch, service.Name, g.Server, g.returned)
+				r.broken("P10", "epoch %d of %s names two goals: see %s's answer at %v",
+					epoch, service.Name, g.Server, g.returned)
 			}
 			goals[epoch], all = g.Goal, append(all, shown{g.returned, epoch})
 		}
@@ -257,11 +272,13 @@ func (r *record) epochsNeverGoBack() {
 			}
 			all = append(all, shown{s.at, s.Epoch})
 			if g := goals[s.Epoch]; g != nil && g.Stable.GetBuild() != s.StableBuild {
-				r.broken("P10", "epoch %d of %s names two goals: see %s's status at %v", s.Epoch, service.Name, s.Server, s.at)
+				r.broken("P10", "epoch %d of %s names two goals: see %s's status at %v",
+					s.Epoch, service.Name, s.Server, s.at)
 			}
 			key := [2]string{s.Client, s.Server}
 			if before, ok := last[key]; ok && s.Epoch < before.Epoch && !r.struck(s.Server, before.at, s.at, restarts...) {
-				r.broken("P10", "%s went back from epoch %d of %s to %d at %v", s.Server, before.Epoch, service.Name, s.Epoch, s.at)
+				r.broken("P10", "%s went back from epoch %d of %s to %d at %v",
+					s.Server, before.Epoch, service.Name, s.Epoch, s.at)
 			}
 			last[key] = s
 		}
@@ -285,7 +302,8 @@ func (r *record) nodesDoNotStopByThemselves() {
 		if x := e.Exit; r.struck(x.Node, 0, moment(e.At), scenario.Corrupt, scenario.DiskFull) {
 			r.note(x.Node + " ended by itself after a fault of its disk, and was started again")
 		} else {
-			r.broken("P10", "%s ended by itself at %v (%s), and was started again: see its log", x.Node, moment(e.At), x.Status)
+			r.broken("P10", "%s ended by itself at %v (%s), and was started again: see its log",
+				x.Node, moment(e.At), x.Status)
 		}
 	}
 }

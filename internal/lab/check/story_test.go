@@ -103,7 +103,8 @@ func (s *story) accepts(t float64, id, build string) *api.Rollout {
 }
 
 func (s *story) ship(t float64, build string) *story {
-	return s.call(t, "StartRollout", history.OK, &api.StartRolloutRequest{Key: build, Build: build}, s.accepts(t, build, build))
+	return s.call(t, "StartRollout", history.OK, &api.StartRolloutRequest{Key: build, Build: build},
+		s.accepts(t, build, build))
 }
 
 func (s *story) ends(t float64, id string, e *api.Ending) *story {
@@ -151,11 +152,13 @@ func (s *story) runs(t float64, build string, hosts ...string) *story {
 }
 
 func (s *story) fails(t float64) *story {
-	return s.add(t, history.Event{Probe: &history.Probe{Host: h1, Service: "web", Error: "refused", PreviousSent: at(t - 0.1)}})
+	return s.add(t, history.Event{Probe: &history.Probe{Host: h1, Service: "web", Error: "refused",
+		PreviousSent: at(t - 0.1)}})
 }
 
 func (s *story) fault(from, until float64, do string, role scenario.Role, nodes ...string) *story {
-	f := history.Fault{ID: len(s.events), Began: at(from), Spec: scenario.Fault{Do: do, Target: scenario.Target{Role: role}}, Nodes: nodes}
+	f := history.Fault{ID: len(s.events), Began: at(from),
+		Spec: scenario.Fault{Do: do, Target: scenario.Target{Role: role}}, Nodes: nodes}
 	undone := f
 	undone.Undone, undone.Began = true, at(until)
 	return s.add(from, history.Event{Fault: &f}).add(until, history.Event{Fault: &undone})
@@ -166,7 +169,8 @@ func (s *story) noMajority(from, until float64) *story {
 }
 
 func (s *story) goal(t float64, active string, g *api.Goal) *story {
-	return s.call(t, "GetService", history.OK, &api.GetServiceRequest{Service: "web"}, &api.GetServiceResponse{Goal: g, ActiveRollout: active})
+	return s.call(t, "GetService", history.OK, &api.GetServiceRequest{Service: "web"},
+		&api.GetServiceResponse{Goal: g, ActiveRollout: active})
 }
 
 func (s *story) reads(t float64, r history.Reading) *story {
@@ -183,11 +187,14 @@ func (s *story) put(t float64, mark string, fate history.Fate) *story {
 }
 
 func (s *story) get(t float64, mark string) *story {
-	return s.call(t, "GetService", history.OK, &api.GetServiceRequest{Service: "register"}, &api.GetServiceResponse{Service: marked(mark)})
+	return s.call(t, "GetService", history.OK, &api.GetServiceRequest{Service: "register"},
+		&api.GetServiceResponse{Service: marked(mark)})
 }
 
 func (s *story) merges(t float64, commit string) *story {
-	return s.add(t, history.Event{Merge: &history.Merge{Began: at(t), Service: "web", Step: 1, Commit: commit, Program: commit, Sound: true}})
+	return s.add(t, history.Event{Merge: &history.Merge{
+		Began: at(t), Service: "web", Step: 1, Commit: commit, Program: commit, Sound: true,
+	}})
 }
 
 // train rolls a commit out with success.

@@ -33,16 +33,19 @@ func (r *record) successesAreExact() {
 			counts := !r.struck(h.Name, 0, never, scenario.Join) || len(h.processes) > 0 && h.processes[0].started < o.ordered
 			healthy := r.baked(h, o)
 			if counts && !healthy && !missing[h.Name] {
-				r.broken("P6", "rollout %s succeeded at %v without naming %s, which was not healthy on it through the bake", o.Id, o.ended, h.Name)
+				r.broken("P6", "rollout %s succeeded at %v without naming %s, which was not healthy on it through the bake",
+					o.Id, o.ended, h.Name)
 			}
-			least, most, proven = least+count(counts), most+count(h.booted < o.seen), proven+count(healthy && h.booted < o.seen)
+			least, most, proven = least+count(counts), most+count(h.booted < o.seen),
+				proven+count(healthy && h.booted < o.seen)
 		}
 		hosts, healthy := int(o.HostCount), int(o.Ending.HealthyCount)
 		switch {
 		case hosts < least || hosts > most:
 			r.broken("P6", "rollout %s counted %d hosts, but the service had between %d and %d", o.Id, hosts, least, most)
 		case healthy+len(missing) != hosts || healthy > proven:
-			r.broken("P6", "rollout %s has %d healthy and %d missing of %d, and at most %d were healthy", o.Id, healthy, len(missing), hosts, proven)
+			r.broken("P6", "rollout %s has %d healthy and %d missing of %d, and at most %d were healthy",
+				o.Id, healthy, len(missing), hosts, proven)
 		case healthy*1000 < hosts*995:
 			r.broken("P6", "rollout %s succeeded with %d of %d hosts, which is under 99.5%%", o.Id, healthy, hosts)
 		}
@@ -79,7 +82,9 @@ func (r *record) baked(h *instance, o *rollout) bool {
 				until = min(until, f.placed)
 			}
 		}
-		return r.ever(max(p.ready+bake, r.decidedAfter(o)-freshness), until, func(t moment) bool { return !r.silent(h.Name, t) })
+		return r.ever(max(p.ready+bake, r.decidedAfter(o)-freshness), until, func(t moment) bool {
+			return !r.silent(h.Name, t)
+		})
 	})
 }
 
@@ -96,7 +101,8 @@ func (r *record) hostsReachTheGoal() {
 		}
 		last := goals[len(goals)-1]
 		if last.ActiveRollout != "" {
-			r.broken("P6", "%s did not come to rest: rollout %s was running at %v", service.Name, last.ActiveRollout, last.returned)
+			r.broken("P6", "%s did not come to rest: rollout %s was running at %v",
+				service.Name, last.ActiveRollout, last.returned)
 			continue
 		}
 		var want *api.Release
@@ -110,11 +116,14 @@ func (r *record) hostsReachTheGoal() {
 			continue
 		}
 		if got := last.Goal.GetStable().GetBuild(); got != want.GetBuild() {
-			r.broken("P10", "the goal of %s is build %s, but the newest success that stands is %s", service.Name, short(got), short(want.GetBuild()))
+			r.broken("P10", "the goal of %s is build %s, but the newest success that stands is %s",
+				service.Name, short(got), short(want.GetBuild()))
 		}
 		for _, h := range r.hostsOf(service.Name) {
-			if want != nil && h.last != nil && !badOn(r.programOf(want), h) && (h.last.Error != "" || h.last.Build != want.Build) {
-				r.broken("P6", "%s was never brought to build %s of %s: its last answer was %q", h.Name, short(want.Build), h.service, short(h.last.Build)+h.last.Error)
+			if want != nil && h.last != nil && !badOn(r.programOf(want), h) &&
+				(h.last.Error != "" || h.last.Build != want.Build) {
+				r.broken("P6", "%s was never brought to build %s of %s: its last answer was %q",
+					h.Name, short(want.Build), h.service, short(h.last.Build)+h.last.Error)
 			}
 		}
 	}
@@ -122,7 +131,9 @@ func (r *record) hostsReachTheGoal() {
 
 // barred reports whether the build of a success was withdrawn in another rollout.
 func (r *record) barred(o *rollout) bool {
-	return slices.ContainsFunc(r.rollouts, func(other *rollout) bool { return other.build() == o.build() && other.withdrawn != never })
+	return slices.ContainsFunc(r.rollouts, func(other *rollout) bool {
+		return other.build() == o.build() && other.withdrawn != never
+	})
 }
 
 // P7: no wave opens for a build that is not ready, a ready build is whole on the disks of two regions, and so is the goal
@@ -143,7 +154,8 @@ func (r *record) readyMeansTwoRegions() {
 			}
 		}
 		for _, c := range r.calls {
-			if b, ok := c.response.(*api.Build); ok && b.Id == o.build() && b.Ready == nil && c.invoked > first && !r.storesDamaged(c.returned) {
+			if b, ok := c.response.(*api.Build); ok && b.Id == o.build() && b.Ready == nil && c.invoked > first &&
+				!r.storesDamaged(c.returned) {
 				r.broken("P7", "build %s was started at %v, but was not ready at %v", short(b.Id), first, c.invoked)
 				break
 			}
@@ -168,7 +180,8 @@ func (r *record) storesDamaged(by moment) bool {
 // madeAfter is a moment at which no store can have had a build yet.
 func (r *record) madeAfter(build string) moment {
 	for _, c := range r.calls {
-		if c.Method == "RegisterBuild" && parse(c.Request, &api.RegisterBuildRequest{}).(*api.RegisterBuildRequest).Build == build {
+		if c.Method == "RegisterBuild" && parse(c.Request,
+			&api.RegisterBuildRequest{}).(*api.RegisterBuildRequest).Build == build {
 			return c.invoked
 		}
 	}
@@ -181,7 +194,9 @@ func (r *record) madeAfter(build string) moment {
 
 // needed reports whether the stores had to keep a build at some moment.
 func (r *record) needed(build string, t moment) bool {
-	return slices.ContainsFunc(r.rollouts, func(o *rollout) bool { return o.build() == build && o.undone() > t && o.ended+settling > t })
+	return slices.ContainsFunc(r.rollouts, func(o *rollout) bool {
+		return o.build() == build && o.undone() > t && o.ended+settling > t
+	})
 }
 
 // P9: every merged commit is known, and every sound one is in a success within two thirds of a deadline, as 30 minutes
@@ -214,7 +229,9 @@ func (r *record) commitsArrive() {
 		limit := moment(r.Scenario.Service(m.Service).Deadline.Duration()) * 2 / 3
 		held := r.heldByOperators(m.Service)
 		due := r.stretch(m.at, arrived, limit, func(t moment) bool {
-			return !held(t) && !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool { return f.Spec.Do != scenario.ClockSkew && f.Spec.Do != scenario.Join })
+			return !held(t) && !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool {
+				return f.Spec.Do != scenario.ClockSkew && f.Spec.Do != scenario.Join
+			})
 		})
 		if due != never || arrived == never && r.healed != never {
 			r.broken("P9", "commit %d of step %d was merged at %v and was due by %v, but was first in a success at %v",

@@ -4,17 +4,26 @@ package planted
 var Bugs = []Bug{
 	{
 		Name: "deadline-restarts", Promise: "P1", What: "each new leader starts the deadline afresh",
-		Edits: []Edit{{"internal/rollout/waves.go", "if l.time() >= ledger.GiveUpAt(r) &&", "if l.time() >= max(ledger.GiveUpAt(r), l.began+fleet.TimeAllowed(r.Policy)) &&"}},
+		Edits: []Edit{{
+			"internal/rollout/waves.go", "if l.time() >= ledger.GiveUpAt(r) &&",
+			"if l.time() >= max(ledger.GiveUpAt(r), l.began+fleet.TimeAllowed(r.Policy)) &&",
+		}},
 		Check: scenario("wrong-clocks"),
 	},
 	{
 		Name: "skip-the-hash", Promise: "P2", What: "a build that is on disk is started without being read back",
-		Edits: []Edit{{"internal/switchover/advance.go", "if c == nil || c.err != nil || c.running || m.now-c.ended > verifiedFor {", "if false {"}},
+		Edits: []Edit{{
+			"internal/switchover/advance.go", "if c == nil || c.err != nil || c.running || m.now-c.ended > verifiedFor {",
+			"if false {",
+		}},
 		Check: scenario("liars"),
 	},
 	{
 		Name: "break-before-make", Promise: "P3", What: "the old program is stopped before the new one is ready",
-		Edits: []Edit{{"internal/switchover/advance.go", "case p.Phase == api.Program_PHASE_SERVING || p.Phase", "case p.Phase"}},
+		Edits: []Edit{{
+			"internal/switchover/advance.go", "case p.Phase == api.Program_PHASE_SERVING || p.Phase",
+			"case p.Phase",
+		}},
 		Check: []string{"run", "scenarios/host-faults.yaml"},
 	},
 	{
@@ -24,7 +33,10 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "candidate-when-cut-off", Promise: "P5", What: "a cut-off host that reboots starts its candidate",
-		Edits: []Edit{{"internal/switchover/advance.go", "m.want, m.excepted = good, true", "m.want, m.excepted = target, true"}},
+		Edits: []Edit{{
+			"internal/switchover/advance.go", "m.want, m.excepted = good, true",
+			"m.want, m.excepted = target, true",
+		}},
 		Check: scenario("reboot-cut-off"),
 	},
 	{
@@ -46,7 +58,8 @@ var Bugs = []Bug{
 		Name: "count-a-host-twice", Promise: "P6", What: "a healthy host's proof also counts for a dead one",
 		Edits: []Edit{
 			{"internal/rollout/waves.go", "; healthy < need {", "; healthy+1 < need || healthy == 0 {"},
-			{"internal/rollout/proof.go", "\tenough, allAnswered :=", "\tif rest := roaring.AndNot(v.counted, v.present); count(rest) == 1 {\nproven.Or(rest)\n}\nenough, allAnswered :="},
+			{"internal/rollout/proof.go", "\tenough, allAnswered :=",
+				"\tif rest := roaring.AndNot(v.counted, v.present); count(rest) == 1 {\nproven.Or(rest)\n}\nenough, allAnswered :="},
 		},
 		Check: scenario("dead-host"),
 	},
@@ -61,7 +74,7 @@ var Bugs = []Bug{
 			{"internal/controller/requests.go", "if errors.Is(out.err, consensus.ErrNotProposed) {", "if out.err != nil {"},
 			{"internal/controller/forward.go", "if connected.Load() {", "if false {"},
 		},
-		Check: scenario("leader-deaf"),
+		Check: scenario("orders-in-flight"),
 	},
 	{
 		Name: "fix-never-ships", Promise: "P9", What: "after a bad commit the train takes no later one",
@@ -70,7 +83,10 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "drop-the-boot-guard", Promise: "P10", What: "a controller trusts its own disk",
-		Edits: []Edit{{"internal/consensus/verdict.go", "\tif v.floor.below(markOf(mark)) {", "\tif genesis.below(v.floor) {\nreturn verdict{by: byEveryPeer, term: term}\n}\nif v.floor.below(markOf(mark)) {"}},
+		Edits: []Edit{{
+			"internal/consensus/verdict.go", "\tif v.floor.below(markOf(mark)) {",
+			"\tif genesis.below(v.floor) {\nreturn verdict{by: byEveryPeer, term: term}\n}\nif v.floor.below(markOf(mark)) {",
+		}},
 		Check: scenario("bare-majority"),
 	},
 }

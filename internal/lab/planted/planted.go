@@ -41,7 +41,8 @@ func (b Bug) Overlay(root, dir string) (string, error) {
 			return "", err
 		}
 		if n := strings.Count(string(text), e.Old); n != 1 {
-			return "", fmt.Errorf("%s has %q %d times: bring the bug %s up to date in internal/lab/planted", e.File, e.Old, n, b.Name)
+			return "", fmt.Errorf("%s has %q %d times: bring the bug %s up to date in internal/lab/planted",
+				e.File, e.Old, n, b.Name)
 		}
 		replace[original] = filepath.Join(dir, strings.ReplaceAll(e.File, "/", "_"))
 		if err := os.WriteFile(replace[original], []byte(strings.Replace(string(text), e.Old, e.New, 1)), 0o644); err != nil {

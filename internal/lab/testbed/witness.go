@@ -64,7 +64,8 @@ func (b *Bed) Write(ctx context.Context, people scenario.Readers) {
 				service := b.Scenario.Services[rng.IntN(len(b.Scenario.Services))].Name
 				switch draw := rng.IntN(10); {
 				case draw < 3 || len(writes) == 0:
-					writes = append(writes[max(len(writes)-keptWrites, 0):], registerWrite(register, fmt.Sprint(name, "/", n)))
+					writes = append(writes[max(len(writes)-keptWrites, 0):],
+						registerWrite(register, fmt.Sprint(name, "/", n)))
 					c.ApplyService(ctx, writes[len(writes)-1])
 				case draw < 4:
 					c.ApplyService(ctx, writes[rng.IntN(len(writes))])
@@ -117,7 +118,8 @@ func (b *Bed) copies(build string) *history.Copies {
 	for _, n := range b.Nodes(scenario.Store) {
 		n.Locked(func(*machine.Machine) error {
 			return filepath.WalkDir(n.DataDir, func(path string, entry fs.DirEntry, err error) error {
-				if err == nil && entry.Name() == program.PayloadFile && strings.Contains(path, build) && program.Check(filepath.Dir(path)) == nil {
+				if err == nil && entry.Name() == program.PayloadFile && strings.Contains(path, build) &&
+					program.Check(filepath.Dir(path)) == nil {
 					found.Whole = append(found.Whole, n.Name)
 					return fs.SkipAll
 				}
