@@ -36,6 +36,7 @@ type holding struct {
 	begunAs *api.Stage // what the depot was last told
 	base    string     // what peers were last told
 	whole   bool       // what Changed last told
+	since   swarm.Time // when that changed
 
 	opening bool
 	stale   bool // the depot may have another copy by now
@@ -89,7 +90,7 @@ func (n *Node) tendHoldings(now swarm.Time, onDisk []string) {
 
 func (n *Node) holding(id string) *holding {
 	if n.holdings[id] == nil {
-		n.holdings[id] = &holding{id: id}
+		n.holdings[id] = &holding{id: id, since: n.now()}
 	}
 	return n.holdings[id]
 }
@@ -178,7 +179,10 @@ func (n *Node) chunkChanged(c *depot.Copy, chunk int) {
 
 func (n *Node) noteWholeness(h *holding) {
 	if whole := h.copy.IsWhole(); whole != h.whole {
-		h.whole = whole
+		if h.whole = whole; whole && h.stage != nil {
+			n.Log.Info("has a build", "build", fleet.Short(h.id), "took", (n.now() - h.since).Round(time.Millisecond))
+		}
+		h.since = n.now()
 		signal(n.changed)
 	}
 }
