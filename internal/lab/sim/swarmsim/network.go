@@ -16,6 +16,8 @@ const (
 	minRTO      = 200 * time.Millisecond
 	// burstBytes is the most that a socket puts on a link at once. A longer segment stands for a train of such bursts.
 	burstBytes = 128 << 10
+	// horizon is how far ahead a link commits itself.
+	horizon = 2 * time.Second
 	// A queue that is longer than this would drop packets. Here the sender slows down as if it had.
 	queueLimit = 40 * time.Millisecond
 )
@@ -28,6 +30,7 @@ type wire struct {
 	loss   float64
 	cut    bool
 	freeAt time.Duration
+	held   []*segment // that wait beyond the horizon
 	// carried counts bytes as a kernel would, and longest is the worst wait that a packet has met.
 	carried int64
 	longest time.Duration
@@ -35,6 +38,31 @@ type wire struct {
 
 func newWire(clock *Clock, mbit float64, delay time.Duration) *wire {
 	return &wire{clock: clock, rate: mbit * 1e6 / 8, delay: delay}
+}
+
+// holdsBack keeps a segment whose turn is beyond the horizon, and sends it on when that nears. If its time were fixed
+// now, a crawling link that is mended would go on crawling through all that it had been given.
+func (w *wire) holdsBack(g *segment) bool {
+	if len(w.held) > 0 && w.held[0] == g {
+		w.held = w.held[1:]
+		return false
+	}
+	if len(w.held) == 0 && w.freeAt-w.clock.now <= horizon {
+		return false
+	}
+	if w.held = append(w.held, g); len(w.held) == 1 {
+		w.admit()
+	}
+	return true
+}
+
+func (w *wire) admit() {
+	w.clock.After(w.freeAt-w.clock.now-horizon, func() {
+		next, more := w.held[0], len(w.held) > 1
+		if next.travel(); more {
+			w.admit()
+		}
+	})
 }
 
 // carry queues bytes, and returns how long they wait, and how long it is until they have left.
@@ -127,6 +155,9 @@ func (g *segment) travel() {
 	switch hop := g.hop; {
 	case hop < len(g.path):
 		w := g.path[hop]
+		if w.holdsBack(g) {
+			return
+		}
 		wait, left := w.carry(w.clock.now, int(float64(g.bytes)*wireFactor)+headerBytes)
 		met := wait
 		if hop == 0 && g.segmentBytes > burstBytes {
