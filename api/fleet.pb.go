@@ -1681,7 +1681,9 @@ type Stage struct {
 	Build     string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
 	SizeBytes int64                  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The build that the fleet holds, against which this one is best sent. Empty if there is none.
-	Base          string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
+	Base string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
+	// Set by a host for a good build that it should be running now, as after a rollback. It goes before other services.
+	Urgent        bool `protobuf:"varint,4,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1735,6 +1737,13 @@ func (x *Stage) GetBase() string {
 		return x.Base
 	}
 	return ""
+}
+
+func (x *Stage) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
 }
 
 // What the hosts of one service are to run. It travels signed, and a host keeps the highest epoch on disk.
@@ -2712,12 +2721,13 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12\x18\n" +
 	"\arollout\x18\x05 \x01(\tR\arollout\x12\x16\n" +
-	"\x06commit\x18\x06 \x01(\tR\x06commit\"P\n" +
+	"\x06commit\x18\x06 \x01(\tR\x06commit\"h\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x12\n" +
-	"\x04base\x18\x03 \x01(\tR\x04base\"\x9a\x03\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
+	"\x06urgent\x18\x04 \x01(\bR\x06urgent\"\x9a\x03\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +

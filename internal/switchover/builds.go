@@ -105,8 +105,9 @@ func (m *Machine) Wants() (stages []*api.Stage) {
 	if m.assigned.Fallback != nil && m.record(m.assigned.Release).GetGaveUp() {
 		add(m.stage(m.assigned.Fallback))
 	}
-	if m.assigned.Release != nil {
-		add(m.stage(m.assigned.Release))
+	if r := m.assigned.Release; r != nil {
+		s := m.stage(r)
+		add(&api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: s.Base, Urgent: r.Id == m.goal.Stable.GetId()})
 	}
 	for _, s := range m.goal.Stage {
 		add(s)

@@ -26,6 +26,8 @@ const (
 	// Small answers are written together, until they make batchBytes or have taken batchTime to prepare.
 	batchBytes = 32 << 10
 	batchTime  = 3 * time.Millisecond
+	// encoders is how many cores a store puts to work for one peer.
+	encoders = 4
 	// stallLimit is how long a peer may take to accept one write.
 	stallLimit = time.Minute
 )
@@ -96,6 +98,9 @@ func (n *Node) writePieces(l *link) error {
 func (n *Node) writeAnswers(l *link, owed []upload) error {
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
+	if n.Identity.Node().Role == api.Role_ROLE_STORE {
+		defer encodeAhead(owed)()
+	}
 	for len(owed) > 0 {
 		began := time.Now()
 		for *buf = (*buf)[:0]; len(owed) > 0 && (len(*buf) == 0 || len(*buf) < batchBytes && time.Since(began) < batchTime); {
@@ -114,6 +119,22 @@ func (n *Node) writeAnswers(l *link, owed []upload) error {
 		}
 	}
 	return nil
+}
+
+// encodeAhead has the depot make the deltas that are owed on several cores at once. It keeps them, so the writer finds
+// them ready.
+func encodeAhead(owed []upload) (wait func()) {
+	var workers sync.WaitGroup
+	for first := 1; first <= encoders && first < len(owed) && owed[first].base != ""; first++ {
+		workers.Go(func() {
+			buf := buffers.Get().(*[]byte)
+			defer buffers.Put(buf)
+			for i := first; i < len(owed); i += encoders {
+				*buf = owed[i].appendAnswer((*buf)[:0])
+			}
+		})
+	}
+	return workers.Wait
 }
 
 func (n *Node) readPieces(l *link) error {
