@@ -21,3 +21,6 @@ One line each: what was wrong, how it was found, and the fix.
 - A controller that had been added but not promoted restarted Raft every 4 s and said that it was catching up. Found by `controllers.txtar`. It now waits, and says that it has no vote.
 - An agent took 153 MB with 1 MiB chunks, a rack of 40 and 32 cores. Found by forcing those in the lab ([depot.md](depot.md)). It now sets a soft limit on its heap.
 - A log command from a newer version was applied as a tick of the clock, so an old controller would have diverged in silence. Found by reading, for [upgrades.md](upgrades.md). It now stops.
+- A rack mate that offered every piece and then refused each one kept a host from importing any, for ever. Found by `FuzzAHostilePeerCannotStopADownload`. A peer that refuses is now not relied on for a while.
+- A host received 21.2 Mbit/s under a cap of 20, as answers came in a bunch. Found by `TestLimitsHoldAndChangeLive`. The cap now counts arrivals as well as requests.
+- The simulator's crawling link, once mended, still owed 47 s at its old rate. Found by `TestProgressAfterRandomFaults/19`. Links now commit themselves only 2 s ahead. The model was wrong; the test is unchanged.

@@ -8,10 +8,8 @@ import (
 
 const (
 	// barred is the turn of a node that is not to import.
-	barred = 0xff
-	// progressTicks is how long a Progress note may wait for others to travel with.
-	progressTicks = 4
-	hoardWeight   = 4
+	barred      = 0xff
+	hoardWeight = 4
 	// laggard is how far behind ours a rack must be for us to spare it what we can get elsewhere.
 	laggard = 100 * time.Millisecond
 )
@@ -99,7 +97,7 @@ func (n *Node) survey(now Time, d *download) {
 		d.progress = progress
 		for _, w := range d.watchers {
 			if w.peer.tier != sameRack {
-				w.peer.send(now-now%tick+progressTicks*tick, Note{Kind: Progress, Slot: w.slot, Span: Span{Bits: uint64(progress)}})
+				w.peer.send(now-now%tick+calmBeats*tick, Note{Kind: Progress, Slot: w.slot, Span: Span{Bits: uint64(progress)}})
 			}
 		}
 	}
@@ -156,11 +154,16 @@ func (d *download) waited(now Time, b *border, piece int) time.Duration {
 }
 
 // claim tells the other importers on this side of the border that the pieces are on their way.
-func (d *download) claim(now Time, beyond tier, span Span) {
+func (n *Node) claim(now Time, d *download, beyond tier, span Span) {
+	// The others take this node's lanes only when they run short, so a claim to those can mostly wait.
+	by, b := now, &d.borders[beyond]
+	if !n.isStore() && b.turn[bits.TrailingZeros64(span.Bits)%lanes] == 0 && n.pace.timeFor(d, d.lacks) > regionLead {
+		by = now - now%tick + 2*tick
+	}
 	d.borders[beyond].backlog += bits.OnesCount64(span.Bits)
 	for _, w := range d.watchers {
 		if t := w.peer.tier; t == sameRack && w.standing&isDoor != 0 || t == sameRegion && beyond == far && w.standing&isGateway != 0 {
-			w.peer.send(now, Note{Kind: Claim, Slot: w.slot, Span: span})
+			w.peer.send(by, Note{Kind: Claim, Slot: w.slot, Span: span})
 		}
 	}
 }

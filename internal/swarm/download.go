@@ -20,6 +20,7 @@ const (
 type download struct {
 	*build
 	service *service
+	urgent  bool
 	slot    uint32
 	told    Note // the Watch that peers last had
 
@@ -53,8 +54,9 @@ type source struct {
 	claimed   pieceSet
 	claims    []claim // oldest first
 	standing  uint64
-	trusted   bool // to deliver in good time what it has or has claimed
-	dry       bool // it had nothing for us when last looked at
+	hunger    uint8 // as it was last told
+	trusted   bool  // to deliver in good time what it has or has claimed
+	dry       bool  // it had nothing for us when last looked at
 }
 
 type claim struct {
@@ -82,7 +84,7 @@ func (n *Node) replan(now Time) {
 				n.lastSlot++
 				b.download = &download{build: b, slot: n.lastSlot, startedAt: now, movedAt: now, fedAt: now}
 			}
-			b.download.service = s
+			b.download.service, b.download.urgent = s, stage.Urgent
 			n.downloads = append(n.downloads, b.download)
 		}
 	}
@@ -135,7 +137,7 @@ func (d *download) tell(now Time, note Note) {
 
 func (d *download) addSource(now Time, p *Peer) {
 	// A store is asked for the manifest on the chance that it has it, which saves a round trip.
-	s := &source{peer: p, trusted: true, described: p.isStore() && !d.described}
+	s := &source{peer: p, trusted: true, hunger: allLanes, described: p.isStore() && !d.described}
 	for _, w := range p.watchers {
 		if w.build == d.build {
 			s.standing = w.standing
@@ -239,10 +241,53 @@ func (n *Node) review(now Time) {
 		d.refresh()
 		d.linesStale()
 		n.survey(now, d)
+		for _, s := range d.sources {
+			n.tellHunger(now, d, s)
+		}
 		d.queue = n.pace.queue(d)
 	}
 	if resumed {
 		n.replan(now)
+	}
+}
+
+// tellHunger lets the source know which news can wait: that of lanes which others are to import, and all of it while the
+// source has plenty for us anyway.
+func (n *Node) tellHunger(now Time, d *download, s *source) {
+	if !d.opened {
+		return
+	}
+	hunger := uint8(allLanes)
+	if s.peer.tier != sameRack {
+		for lane, turn := range n.border(d, s.peer.tier).turn {
+			if turn > 0 {
+				hunger &^= 1 << lane
+			}
+		}
+	}
+	offers, enough := 0, max(plenty, plenty*minWindowBytes/d.pieceBytes)
+	if s.hunger == 0 {
+		enough /= 2 // So that it does not change at every tick.
+	}
+	for w := uint32(0); int(w) < len(d.missing) && offers < enough && hunger != 0; w++ {
+		offer := s.has.word(w) & d.missing[w] &^ d.asked.word(w) & (uint64(hunger) * laneBits(0))
+		for _, o := range d.sources {
+			if offer != 0 && o.peer.tier < s.peer.tier {
+				offer &^= o.has.word(w) | o.claimed.word(w)
+			}
+		}
+		offers += bits.OnesCount64(offer)
+	}
+	if offers >= enough {
+		hunger = 0
+	}
+	if hunger != s.hunger {
+		by := n.pace.sometime(now)
+		if hunger&^s.hunger != 0 {
+			by = now
+		}
+		s.hunger = hunger
+		s.peer.send(by, Note{Kind: Hunger, Slot: d.slot, Span: Span{Bits: uint64(hunger)}})
 	}
 }
 

@@ -56,6 +56,7 @@ func (n *Node) Answered(now Time, p *Peer, outcome Outcome, bytes int) {
 	d := a.download
 	n.count(d.build, p, bytes)
 	n.spend(now, p, bytes-int(a.bytes))
+	n.arrivals.spend(now, bytes)
 	if outcome == Stored && a.piece != Manifest {
 		d.weigh(bytes)
 		n.pace.answered(now, p, a, bytes, full)
@@ -74,7 +75,9 @@ func (n *Node) Answered(now Time, p *Peer, outcome Outcome, bytes int) {
 	switch {
 	case outcome == Refused && a.piece == Manifest:
 	case outcome == Refused:
+		// An honest peer has found damage. Any other could go on offering pieces, and so keep them from being imported.
 		s.lose(spanOf(int(a.piece)))
+		p.restUntil, n.reviewAt = max(p.restUntil, now+2*n.pace.starvedAfter()), now
 	case outcome == Undecodable && !d.plain.has(int(a.piece)):
 		d.plain.add(spanOf(int(a.piece)))
 	case outcome == Wrong || outcome == Undecodable:
@@ -158,8 +161,8 @@ func (n *Node) trusts(now Time, d *download, p *Peer) bool {
 	return p.latency <= n.pace.patience(d, p.tier) || now-p.answeredAt > restFactor*p.latency
 }
 
-// fetch fills the windows. Each request goes to the service that has had least, and to its most urgent build that
-// anyone with room can supply.
+// fetch fills the windows. Unless a build is urgent, each request goes to the service that has had least, and to the
+// first of its builds that anyone with room can supply.
 func (n *Node) fetch(now Time) {
 	for _, d := range n.downloads {
 		d.stuck = now < d.pausedUntil
@@ -167,7 +170,7 @@ func (n *Node) fetch(now Time) {
 	for {
 		var next *download
 		for _, d := range n.downloads {
-			if !d.stuck && (next == nil || d.service.spent < next.service.spent) {
+			if !d.stuck && (next == nil || d.precedes(next)) {
 				next = d
 			}
 		}
@@ -176,6 +179,13 @@ func (n *Node) fetch(now Time) {
 		}
 		next.stuck = !n.askOnce(now, next)
 	}
+}
+
+func (d *download) precedes(o *download) bool {
+	if d.urgent != o.urgent {
+		return d.urgent
+	}
+	return d.service.spent < o.service.spent
 }
 
 func (n *Node) askOnce(now Time, d *download) bool {
@@ -213,7 +223,7 @@ func (n *Node) askOnce(now Time, d *download) bool {
 			n.expect(from.peer, ask{download: d, piece: int32(piece), bytes: int32(size), at: now, lastResort: lastResort})
 		}
 		if from.peer.tier != sameRack {
-			d.claim(now, from.peer.tier, span)
+			n.claim(now, d, from.peer.tier, span)
 		}
 		n.charge(d.service, size*bits.OnesCount64(span.Bits))
 		return true

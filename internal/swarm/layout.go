@@ -184,7 +184,12 @@ func join(places []*place, rings int, salt uint64) {
 		key := mix(salt<<8 | ring)
 		slices.SortFunc(places, func(a, b *place) int { return cmp.Compare(mix(a.hash^key), mix(b.hash^key)) })
 		for i, p := range places {
-			link(p, places[(i+1)%len(places)])
+			// In a small group the rings often meet, which would leave some hosts with too few links.
+			step := 1
+			for step < len(places)/2 && slices.Contains(p.neighbours, places[(i+step)%len(places)].node) {
+				step++
+			}
+			link(p, places[(i+step)%len(places)])
 		}
 	}
 }

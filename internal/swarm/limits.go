@@ -57,7 +57,7 @@ func (n *Node) hearSpent(now Time, from *Peer, note Note) {
 func (n *Node) SetLimits(now Time, limits *api.Limits) {
 	n.limits = limits
 	if rate := n.UploadLimit(); rate != n.intake.rate {
-		n.intake = budget{rate: rate}
+		n.intake, n.arrivals = budget{rate: rate}, budget{rate: rate}
 	}
 	for region, b := range n.wan {
 		if rate := n.wanLimit(region); rate != b.rate {

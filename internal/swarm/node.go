@@ -30,8 +30,9 @@ type Node struct {
 	spent     int64 // the most that a service had spent when it was served
 
 	limits *api.Limits
-	intake budget
-	wan    map[string]*budget // by the region at the other end
+	// The cap on a host holds for its requests, and for the answers too, which can come in a bunch.
+	intake, arrivals budget
+	wan              map[string]*budget // by the region at the other end
 
 	pace     pace
 	reviewAt Time // when deadlines are next looked at

@@ -16,6 +16,8 @@ const (
 	Watch Kind = iota + 1
 	// Unwatch ends that.
 	Unwatch
+	// Hunger has a bit for each lane of which the watcher wants news at once. At first that is all of them.
+	Hunger
 	// Each of these three is answered on the data connection, piece by piece and in order, if only by a refusal.
 	AskManifest
 	Ask

@@ -14,10 +14,10 @@ const (
 	// minWindowBytes is what a peer may always owe, or else one piece.
 	minWindowBytes = 64 << 10
 
-	// A rack or a region imports only so far ahead of its hosts. Further would take from the exporters' own hosts.
-	rackLead      = 3 * time.Second
-	regionLead    = 4 * time.Second
-	minLeadPieces = 32
+	// A rack or a region imports only so far ahead of its hosts, in time or in pieces, whichever is more. Further would
+	// take from the exporters' own hosts. Less would leave its own with too little to trade.
+	rackLead, rackLeadPieces     = 3 * time.Second, 200
+	regionLead, regionLeadPieces = 4 * time.Second, 320
 
 	// slack covers the delays that have nothing to do with the network.
 	slack = 60 * time.Millisecond
@@ -31,7 +31,10 @@ const (
 
 	// tick is how often deadlines are looked at, and the longest that news waits. Both happen on multiples of it,
 	// since waking up costs more than anything that is then done.
-	tick = time.Duration(1 << 26) // 67 ms
+	tick      = time.Duration(1 << 26) // 67 ms
+	calmBeats = 6
+	// plenty is how many pieces a source must have for us before we can wait for news of more.
+	plenty = 6
 )
 
 // A pace is what a node has learnt of its network. All its windows and deadlines follow from that.
@@ -63,7 +66,7 @@ func (c *pace) queue(d *download) time.Duration {
 func (n *Node) room(now Time, d *download, s *source, size int) int {
 	p := s.peer
 	room := min((max(p.window, size, minWindowBytes)-p.askedBytes)/size, MaxAsks-len(p.asks))
-	if room <= 0 || now < p.shunUntil || !s.trusted && len(p.asks) > 0 || !n.intake.allows(now) || !p.wan.allows(now) {
+	if room <= 0 || now < p.shunUntil || !s.trusted && len(p.asks) > 0 || !n.intake.allows(now) || !n.arrivals.allows(now) || !p.wan.allows(now) {
 		return 0
 	}
 	// Each tier has room of its own, so that requests which spend their time in a long pipe do not starve the rest.
@@ -80,11 +83,11 @@ func (n *Node) room(now Time, d *download, s *source, size int) int {
 
 // lead is how many pieces may be inside a border, or on their way in, and not yet here.
 func (c *pace) lead(d *download, beyond tier) int {
-	lead := rackLead
+	lead, pieces := rackLead, rackLeadPieces
 	if beyond == far {
-		lead = regionLead
+		lead, pieces = regionLead, regionLeadPieces
 	}
-	return max(c.bytesIn(lead), minLeadPieces*max(d.pieceBytes, minWindowBytes/4)) / d.pieceBytes
+	return max(c.bytesIn(lead), pieces*max(d.pieceBytes, minWindowBytes/16)) / d.pieceBytes
 }
 
 // answered learns from a piece that took from a.at until now. full says that the peer's window held us back.
@@ -131,6 +134,7 @@ func (c *pace) answered(now Time, p *Peer, a ask, bytes int, full bool) {
 // node's own link, and asking others as quickly would only bury it.
 func (c *pace) overdue(now Time, p *Peer, a ask) {
 	p.window = 0
+	c.rate = min(c.rate, float64(c.received-a.received)/(now-a.at).Seconds())
 	if c.received == a.received && c.backedOffAt <= a.at {
 		c.usual[p.tier], c.backedOffAt = min(2*c.usual[p.tier], maxUsual), now
 	}
@@ -154,14 +158,21 @@ func (c *pace) moment(d *download, beyond tier) time.Duration {
 	return c.unhurried(d, c.usual[beyond]+slack)
 }
 
-// announceBy is when news is to leave for a peer that last had some at the given time.
+// beat divides a tick, so that on a quick network news does not wait longer than pieces take.
+func (c *pace) beat() time.Duration {
+	return min(time.Duration(1)<<bits.Len64(uint64(c.usual[sameRack]/4)), tick)
+}
+
+// announceBy is when news is to leave for a peer that waits for it, and last had some at the given time.
 func (c *pace) announceBy(now, last Time) Time {
-	every := min(time.Duration(1)<<bits.Len64(uint64(c.usual[sameRack]/4)), tick)
-	if now-last > 2*every {
+	if now-last > calmBeats*c.beat() {
 		return now
 	}
-	return now - now%every + every
+	return now - now%c.beat() + c.beat()
 }
+
+// sometime is when news that nobody waits for is to leave.
+func (c *pace) sometime(now Time) Time { return now - now%c.beat() + calmBeats*c.beat() }
 
 // starvedAfter is how long a download goes without a piece before it tries what the usual rules forbid.
 func (c *pace) starvedAfter() time.Duration {

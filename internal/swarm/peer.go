@@ -58,6 +58,7 @@ type watcher struct {
 	slot     uint32
 	base     string
 	standing uint64
+	hunger   uint8
 }
 
 // Connected adds a peer.
@@ -112,6 +113,13 @@ func (n *Node) Receive(now Time, p *Peer, note Note) error {
 		if w := p.watcher(note.Slot); w != nil {
 			n.unwatch(w)
 		}
+	case Hunger:
+		if w := p.watcher(note.Slot); w != nil {
+			w.hunger = uint8(note.Bits)
+			if w.hunger != 0 && len(p.outbox) > 0 {
+				p.flushAt = min(p.flushAt, n.pace.announceBy(now, now))
+			}
+		}
 	case AskManifest, Ask, AskPlain:
 		return p.owe(note)
 	case Spent:
@@ -132,7 +140,7 @@ func (n *Node) watch(now Time, p *Peer, note Note) error {
 		if len(p.watchers) == maxWatches {
 			return fmt.Errorf("it watches more than %d builds", maxWatches)
 		}
-		w = &watcher{peer: p, build: n.build(note.Subject.Build), slot: note.Slot}
+		w = &watcher{peer: p, build: n.build(note.Subject.Build), slot: note.Slot, hunger: allLanes}
 		p.watchers = append(p.watchers, w)
 		w.build.watchers = append(w.build.watchers, w)
 		if w.build.described {
@@ -184,12 +192,20 @@ func (p *Peer) owe(note Note) error {
 	return nil
 }
 
-// announce tells a build's watchers that pieces are held or lost. The news waits a little, for other notes to travel
-// with: a write costs far more than the few bytes in it.
+// announce tells a build's watchers that pieces are held or lost. A write costs far more than the few bytes in it, so
+// the news waits for other notes to travel with: a little if the watcher is waiting for it, and otherwise longer.
 func (n *Node) announce(now Time, b *build, kind Kind, span Span) {
 	for _, w := range b.watchers {
-		w.peer.send(n.pace.announceBy(now, w.peer.flushedAt), Note{Kind: kind, Slot: w.slot, Span: span})
+		by := n.pace.sometime(now)
+		if span.Bits&(uint64(w.hunger)*laneBits(0)) != 0 && b.isNewsTo(w.peer, span) || b.lacks == 0 {
+			by = n.pace.announceBy(now, w.peer.flushedAt)
+		}
+		w.peer.send(by, Note{Kind: kind, Slot: w.slot, Span: span})
 	}
+}
+
+func (b *build) isNewsTo(p *Peer, span Span) bool {
+	return b.download == nil || span.Bits&^b.download.source(p).has.word(span.Word) != 0
 }
 
 func (n *Node) announceAll(now Time, b *build, to []*watcher, kind Kind) {
@@ -209,10 +225,10 @@ func (n *Node) announceAll(now Time, b *build, to []*watcher, kind Kind) {
 func (p *Peer) send(by Time, note Note) {
 	p.flushAt = min(p.flushAt, by)
 	// Announcements may pass each other, but nothing else.
-	announcement := func(n Note) bool { return n.Kind == Have || n.Kind == Progress }
+	announcement := func(n Note) bool { return n.Kind == Have || n.Kind == Progress || n.Kind == Claim }
 	for i := len(p.outbox) - 1; i >= 0 && announcement(note) && announcement(p.outbox[i]); i-- {
 		if o := &p.outbox[i]; o.Kind == note.Kind && o.Slot == note.Slot && o.Word == note.Word {
-			if note.Kind == Have {
+			if note.Kind != Progress {
 				note.Bits |= o.Bits
 			}
 			*o = note

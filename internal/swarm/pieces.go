@@ -59,5 +59,7 @@ func allPieces(count int) pieceSet {
 	return set
 }
 
+const allLanes = 1<<lanes - 1
+
 // laneBits has a bit for each piece of the lane, in any word.
 func laneBits(lane int) uint64 { return 0x0101010101010101 << lane }

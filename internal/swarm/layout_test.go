@@ -1,0 +1,107 @@
+package swarm
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// fleetOf makes a region for each pair of a number of racks and their size. The first two regions have a store.
+func fleetOf(shapes ...[2]int) (hosts, stores []*api.Node) {
+	for r, shape := range shapes {
+		region := fmt.Sprint("g", r)
+		for i := range shape[0] * shape[1] {
+			hosts = append(hosts, &api.Node{
+				Name: fmt.Sprint(region, "-h", i), Role: api.Role_ROLE_HOST, Region: region, Rack: fmt.Sprint("r", i/shape[1]),
+			})
+		}
+		if r < 2 {
+			stores = append(stores, &api.Node{Name: "store-" + region, Role: api.Role_ROLE_STORE, Region: region})
+		}
+	}
+	return hosts, stores
+}
+
+func neighboursOf(l *Layout, name string) (names []string) {
+	for _, n := range l.Neighbourhood(name).GetNeighbours() {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+func TestLinksAreMutualAndEveryHostIsFewHopsFromAStore(t *testing.T) {
+	hosts, stores := fleetOf([2]int{300, 40}, [2]int{1, 1}, [2]int{1, 500}, [2]int{30, 1}, [2]int{3, 5})
+	l := NewLayout("search", hosts, stores)
+	hops := map[string]int{}
+	var queue []string
+	for _, h := range hosts {
+		for _, o := range neighboursOf(l, h.Name) {
+			if o == stores[0].Name {
+				hops[h.Name], queue = 1, append(queue, h.Name)
+			} else if o != stores[1].Name && !slices.Contains(neighboursOf(l, o), h.Name) {
+				t.Fatalf("%s counts %s as a neighbour, and not the other way round", h.Name, o)
+			}
+		}
+	}
+	if len(queue) > 2*lanes {
+		t.Errorf("%d hosts are linked to one store", len(queue))
+	}
+	for ; len(queue) > 0; queue = queue[1:] {
+		for _, o := range neighboursOf(l, queue[0]) {
+			if hops[o] == 0 {
+				hops[o], queue = hops[queue[0]]+1, append(queue, o)
+			}
+		}
+	}
+	for _, h := range hosts {
+		if links := len(neighboursOf(l, h.Name)); hops[h.Name] == 0 || hops[h.Name] > 10 || links > 64 {
+			t.Fatalf("%s is %d hops from the store, with %d neighbours", h.Name, hops[h.Name], links)
+		}
+	}
+}
+
+func TestThoseWhoShareABorderHearEachOther(t *testing.T) {
+	hosts, stores := fleetOf([2]int{12, 20}, [2]int{2, 3})
+	l := NewLayout("search", hosts, stores)
+	for _, h := range hosts {
+		place := l.Neighbourhood(h.Name)
+		for _, seats := range [][]string{place.Doors, place.Gateways} {
+			for _, other := range seats {
+				if slices.Contains(seats, h.Name) && other != h.Name && !slices.Contains(neighboursOf(l, h.Name), other) {
+					t.Fatalf("%s cannot hear the claims of %s", h.Name, other)
+				}
+			}
+		}
+	}
+}
+
+func TestTheLayoutIgnoresOrderAndALossMovesFewHosts(t *testing.T) {
+	hosts, stores := fleetOf([2]int{20, 40}, [2]int{20, 40})
+	before := NewLayout("search", hosts, stores)
+	slices.Reverse(hosts)
+	slices.Reverse(stores)
+	reordered, without := NewLayout("search", hosts, stores), NewLayout("search", hosts[1:], stores)
+	moved := 0
+	for _, h := range hosts {
+		if !proto.Equal(before.Neighbourhood(h.Name), reordered.Neighbourhood(h.Name)) {
+			t.Fatalf("the place of %s depends on the order of the lists", h.Name)
+		}
+		if !proto.Equal(before.Neighbourhood(h.Name), without.Neighbourhood(h.Name)) {
+			moved++
+		}
+	}
+	if moved > 100 {
+		t.Errorf("the loss of one host moved %d of %d", moved, len(hosts))
+	}
+}
+
+func BenchmarkLayoutOf120000Hosts(b *testing.B) {
+	hosts, stores := fleetOf(slices.Repeat([][2]int{{375, 40}}, 8)...)
+	for b.Loop() {
+		NewLayout("search", hosts, stores)
+	}
+}
