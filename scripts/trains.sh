@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Compares train policies in the simulator. Run it on each commit that journal/trains.md names.
+# Compares train policies in the simulator. LAB is fleetwave-lab, built at a commit that journal/trains.md names.
 #
-#   scripts/trains.sh staging|faults [LAB]
+#   scripts/trains.sh staging|faults|long [LAB]
 #
 # For each variant of a scenario it prints the medians of five seeds, and the worst p99.
 set -euo pipefail
@@ -36,6 +36,14 @@ faults)
 	variant bad-commits bad-commits ''
 	for after in 2 6 20; do
 		variant "fixed after $after" bad-commits "$stream; s/fixed_after: 6/fixed_after: $after/" "${small[@]}"
+	done
+	;;
+long)
+	# Corvane's times, with which a train carries some twenty commits.
+	long='s/mean_gap_s: 3/mean_gap_s: 5.8/; s/count: 80/count: 160/; s/45: /90: /; s/build_s: 5/build_s: 10/; s/bake_s: 5/bake_s: 40/'
+	for after in 2 10 50; do
+		variant "long bakes, fixed after $after" bad-commits \
+			"$stream; $long; s/deadline_s: 180/deadline_s: 900/; s/fixed_after: 6/fixed_after: $after/" --rack-hosts 1 --pieces 32
 	done
 	;;
 esac
