@@ -47,4 +47,8 @@ in every handshake, so there can be 30.
 
 `TestRotateTheKeysUnderLoad` rotates twice on twelve real processes: between two waves, with a bare majority, just before all
 controllers are killed, and with a host and an operator away for both. `keys.txtar` adds a controller in the middle, and restores a backup from before.
-Nothing has been tried at scale. A retirement makes every host connect again at the same moment.
+With `Open` put back for marks, and then for seals, the first test fails each time.
+
+A retirement makes every host connect again at the same moment. In one run on `fleetwave dev --hosts 20` (60 hosts), with
+`keys retire` during the last bake, the leader heard no host at 13.4 s and all at 14.9 s. The rollout succeeded. Nothing
+larger has been tried.
