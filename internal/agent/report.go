@@ -65,7 +65,8 @@ func (c *control) flows(s *service) (flows []*api.Flow) {
 	return flows
 }
 
+// sameNews leaves out the epoch. No decision waits for it, and every host would answer every goal at once.
 func sameNews(a, b *api.ServiceReport) bool {
-	return a.Service == b.Service && a.Epoch == b.Epoch && a.Trouble == b.Trouble &&
+	return a.Service == b.Service && a.Trouble == b.Trouble &&
 		slices.EqualFunc(a.Facts, b.Facts, func(a, b *api.Fact) bool { return a.Kind == b.Kind && a.Subject == b.Subject })
 }

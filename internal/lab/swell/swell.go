@@ -74,7 +74,7 @@ func (p *Phase) note(what string, value, target float64) {
 }
 
 // AllPhases names the experiments that Config.Phases can choose from, in the order in which they run.
-var AllPhases = []string{"idle", "missing", "leader", "relay", "reconnect"}
+var AllPhases = []string{"idle", "leader", "relay", "reconnect", "missing"}
 
 // Run builds the fleet, enrols it, ships every service, times a rollout, and then runs the chosen phases.
 func Run(ctx context.Context, cfg Config) (*Result, error) {
@@ -104,7 +104,7 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 		run  func(context.Context, *Phase) error
 	}{
 		{"enrol", t.enrol}, {"ship all", t.shipAll}, {"rollout", t.timeRollout}, {"idle", t.idle},
-		{"missing", t.missing}, {"leader", t.killLeader}, {"relay", t.killRelay}, {"reconnect", t.killAllRelays},
+		{"leader", t.killLeader}, {"relay", t.killRelay}, {"reconnect", t.killAllRelays}, {"missing", t.missing},
 	} {
 		if len(cfg.Phases) > 0 && slices.Contains(AllPhases, phase.name) && !slices.Contains(cfg.Phases, phase.name) {
 			continue

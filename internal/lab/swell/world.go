@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -208,10 +209,15 @@ func (w *world) startCrowds() error {
 	if err != nil {
 		return err
 	}
-	for i := range (w.Hosts + maxCrowd - 1) / maxCrowd {
+	crowds := (w.Hosts + maxCrowd - 1) / maxCrowd
+	for i := range crowds {
 		p := &process{name: fmt.Sprint("crowd", i), argv: []string{self}}
 		p.logFile = w.newLog(p.name)
-		p.env = []string{crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), fmt.Sprint("GOMAXPROCS=", serverCores), "GOGC=200"}
+		// The hosts are short of cores and not of memory.
+		p.env = []string{
+			crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), "GOGC=400", "GOMEMLIMIT=3500MiB", "GODEBUG=madvdontneed=0",
+			fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/crowds)),
+		}
 		var ends pipes
 		err := p.start(func(cmd *exec.Cmd) {
 			ends.WriteCloser, _ = cmd.StdinPipe()
