@@ -40,6 +40,7 @@ func (c *control) stepServices() (wake time.Duration) {
 	var keep []string
 	mayCollect := len(c.services) > 0
 	for _, s := range c.services {
+		s.machine.Among(c.link.herd.Load())
 		actions, next := s.machine.Step(clock.Boot())
 		for _, action := range actions {
 			c.carryOut(s, action)

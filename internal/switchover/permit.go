@@ -20,6 +20,9 @@ const (
 
 	askAgainUnanswered = 500 * time.Millisecond
 	askAgainHeldBack   = 200 * time.Millisecond
+	// Thousands of hosts that all ask again are what keeps their answers from coming.
+	askAgainPerHost = 250 * time.Microsecond
+	askAgainAtMost  = silenceForgottenAfter - askAgainUnanswered
 	// Permits that come late, one after another, mean that too many hosts are asking. Each such permit doubles a random
 	// pause before the next ask. The first costs nothing, because a failover causes one too.
 	lateAfter            = fleet.PermitLife / 2
@@ -42,6 +45,7 @@ type permits struct {
 
 	silentSince time.Duration // when the first of the unanswered asks was made
 
+	herd      uint32
 	answered  *ask // until the next step has seen how long it took
 	late      int
 	lateAt    time.Duration
@@ -59,12 +63,13 @@ func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
 	if fleet.Allows(p.grant, m.goal, r.Id) && !m.reached(p.ends-permitMargin) {
 		return p.ends, true
 	}
-	pause := askAgainUnanswered
+	unanswered := min(askAgainUnanswered+time.Duration(p.herd)*askAgainPerHost, askAgainAtMost)
+	if p.late > 1 {
+		unanswered = askAgainAtMost
+	}
+	pause := unanswered
 	if len(p.asks) == 0 {
 		pause = askAgainHeldBack
-	}
-	if p.late > 1 {
-		pause = silenceForgottenAfter - askAgainUnanswered
 	}
 	if p.epoch == m.goal.Epoch && p.release == r.Id && !m.reached(max(p.askedAt+pause, p.quietTill)) {
 		return 0, false
@@ -76,7 +81,7 @@ func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
 	nonce := m.Nonce()
 	p.asks = append(p.asks[max(len(p.asks)+1-maxAsks, 0):], ask{nonce, m.now})
 	p.askedAt, p.epoch, p.release = m.now, m.goal.Epoch, r.Id
-	m.reached(m.now + askAgainUnanswered)
+	m.reached(m.now + unanswered)
 	m.act(Action{
 		Ask: &api.Ask{Nonce: nonce, Activation: &api.Activation{Service: m.goal.Service, Release: r.Id, Epoch: m.goal.Epoch}},
 		Why: "ask for a permit for " + name(r),
@@ -108,6 +113,9 @@ func (p *permits) backOff(now time.Duration) {
 	}
 	p.answered = nil
 }
+
+// Among says how many hosts share the relay.
+func (m *Machine) Among(herd uint32) { m.permits.herd = herd }
 
 // Reconnected says that asks made so far were probably lost, and that a new one would not be.
 func (m *Machine) Reconnected() { m.permits.release = "" }
