@@ -55,7 +55,10 @@ func (r *relay) serveHost(ctx context.Context, conn *wire.Conn) {
 			r.log.Debug("a host left", "host", conn.Peer().Name, "reason", err)
 			return
 		}
-		if r.update(func(now time.Duration) { err = r.core.FromHost(now, h, m) }); err != nil {
+		if r.updateFor(h, func(now time.Duration) { err = r.core.FromHost(now, h, m) }) {
+			r.tell(h, conn)
+		}
+		if err != nil {
 			r.log.Warn("hanging up on a host", "host", conn.Peer().Name, "reason", err)
 			return
 		}

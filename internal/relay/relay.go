@@ -97,18 +97,25 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 
 // update runs one event through the core, and then sets going whichever connections have something new to send.
 // Its clock runs on while the process is frozen, so that reports expire meanwhile.
-func (r *relay) update(event func(now time.Duration)) {
+func (r *relay) update(event func(now time.Duration)) { r.updateFor(nil, event) }
+
+// updateFor leaves it to the caller to tell one host, if that was woken. Most events are a report and its answer, and
+// starting a goroutine for each is a good part of their cost.
+func (r *relay) updateFor(own *tally.Host, event func(now time.Duration)) (woken bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	event(clock.Boot())
 	for _, h := range r.core.Woken() {
-		if conn := r.hosts[h]; conn != nil {
+		if conn := r.hosts[h]; h == own {
+			woken = true
+		} else if conn != nil {
 			r.running.Go(func() { r.tell(h, conn) })
 		}
 	}
 	for l, s := range r.sessions {
 		s.sendBy(r.core.Due(l))
 	}
+	return woken
 }
 
 func (r *relay) directoryVersion() uint64 {
