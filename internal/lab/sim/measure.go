@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
@@ -43,6 +44,9 @@ func (st *step) watchStaging() {
 func (st *step) stopMeter() {
 	if st.metering {
 		st.metering, st.stoppedAt, st.traffic = false, st.w.Now(), st.w.traffic().Since(st.traffic)
+		if st.Ship != nil {
+			st.sayRegions()
+		}
 	}
 }
 
@@ -80,7 +84,6 @@ func (st *step) measureShip(record *result.Record, out *result.Step) {
 	out.Floor = result.Of(float64(st.w.ShipFloor(st.service.Name, st.build.size)))
 	out.Transfer = st.transfer(st.build.size)
 	finished := st.finished()
-	st.sayRegions()
 	out.SetFinished(finished, max(len(st.w.HostsOf(st.service.Name)), len(finished)))
 	if st.allStaged > 0 {
 		out.AllStaged = result.Seconds(st.allStaged)
@@ -112,6 +115,7 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 		if out.Rollouts++; r.outcome() == scenario.RolledBack {
 			out.RolledBack++
 		}
+		st.sayTrain(r)
 	}
 	known, _ := st.w.state.Service(st.service.Name)
 	var sound []time.Duration
@@ -133,6 +137,18 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 	} else {
 		out.MergeToHealthy = result.SpreadOf(sound)
 	}
+}
+
+// sayTrain shows where a commit's time went.
+func (st *step) sayTrain(r *shown) {
+	c := st.service.branch[st.service.place(r.Release.Commit)]
+	since := func(at *api.Stamp) time.Duration { return (fleet.Millis(at.GetFleetMs()) - c.mergedAt).Round(100 * ms) }
+	var waves []time.Duration
+	for _, wave := range r.Waves {
+		waves = append(waves, since(wave.Opened))
+	}
+	st.w.log.Info("train", "commit", r.ToSeq, "merged", (c.mergedAt - st.began).Round(100*ms), "then_left", since(r.Accepted),
+		"waves", waves, "ended", since(r.Ending.GetEnded()), "outcome", r.outcome(), "because", r.ChosenBecause)
 }
 
 // retried is when the build of a rollout was next rolled out. What happens to it from then on is another story.
