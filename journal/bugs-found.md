@@ -24,3 +24,25 @@ One line each: what was wrong, how it was found, and the fix.
 - A rack mate that offered every piece and then refused each one kept a host from importing any, for ever. Found by `FuzzAHostilePeerCannotStopADownload`. A peer that refuses is now not relied on for a while.
 - A host received 21.2 Mbit/s under a cap of 20, as answers came in a bunch. Found by `TestLimitsHoldAndChangeLive`. The cap now counts arrivals as well as requests.
 - The simulator's crawling link, once mended, still owed 47 s at its old rate. Found by `TestProgressAfterRandomFaults/19`. Links now commit themselves only 2 s ahead. The model was wrong; the test is unchanged.
+- An admin's `ChangeController` with no controller in it panicked in the state machine, which would have stopped every controller at every start. Found by reading; `FuzzAnyCommand` now tries every kind of command. It is rejected.
+- A stolen relay could replay an old goal to a host that was new to the service, keep silent, and have it start a withdrawn build. Shown by `TestAStolenRelayReplaysThePastToANewHostInVain`. The cut-off exception now needs an earlier permit ([break-in.md](break-in.md)).
+- A host token and a host's public key fetched that host's proof key. A token could also tie a controller's key to a name, and so get it revoked. Shown by `TestAStolenTokenTakesOverNobody`. An enrolment is now signed by its key.
+- A token for one name could take that name over again until it expired, and no token could be revoked. Shown by `TestATokenForANameTakesOneKey`. It now takes one key, and there is `token revoke`.
+- Any member but a host could renew into a certificate that curl took for a controller's, and any could fill the log with moves. Shown by `TestNobodyRenewsIntoAControllersPlaceOrFillsTheLog`. Only controllers' certificates name an address, and moves are rationed.
+- An operator could send a selector of a million values, to be tried on every host under the ledger's lock, or leave a megabyte in each audit record and receipt. Shown by `TestAnOperatorsRequestsAreSmall` and `TestLongWordsDoNotSwellTheLedger`. Such requests may have 16 kB, and what is kept is clipped.
+- A relay or a store could send 32 million empty parts in one message, on any number of connections. Found by reading; held by `TestASmallMessageCannotUnpackIntoALargeOne`. Parts are counted first, and a peer has one link.
+- A revoked relay kept its hosts, since they heard of revocations only through it. Found by reading; held by `TestAHostHearsOfARevocationThatItsRelayKeepsFromIt`. Hosts ask the controllers about every ten minutes.
+- A store could make a publisher start readers without end. Shown by `TestAPublisherLeavesAStoreThatAsksForEver`. It may ask eight times.
+- A process that a build left behind could swap the output for a link, and have the builder publish its own key. Shown by `TestNoLinkThatIsMadeLaterLeadsOutOfTheCheckout`. Every read stays inside the checkout.
+- The leader cut a relay's prose in the middle of a character. The verdict that quoted it could not be marshalled, so the rollout would never have ended. Shown by `TestARelaysProseCanBeLoggedAndPrinted`. It is clipped and cleaned as it arrives.
+- If a lost build turned up while its train's permits ran out, the leader would have proposed for ever an ending that the ledger refused. Shown by `TestATrainWhoseBuildTurnsUpAtTheLastMomentGoesOn`. Only a verdict stands.
+- A stream of orders put off a verdict past the deadline. Shown by `TestAFloodOfOrdersDoesNotPutOffTheEnding`. At the deadline any ending goes first.
+- A rollback that named no rollout, and waited while a verdict ended the running one, withdrew the success before it. Shown by `TestARollbackThatAVerdictOvertakesUndoesNothingElse`. It is tied to the rollout that runs when it arrives.
+- One host that ignored challenges and kept asking for the fallback's permit held up every success. Shown by `TestOneStolenHostCannotHoldUpASuccess`. The last wave grants none for the fallback.
+- With a bare majority and no store, a rollout could start on top of an unsecured success, and its rollback at the deadline then showed that success. Shown by `TestNoRolloutStartsOnTopOfAnEndingThatMayYetBeLost`. Such an order waits, and is then refused.
+- Withdrawn commits still showed as shipped, and after any operator's rollback, halving shipped the suspects again. Shown by `TestWithdrawnCommitsWaitForTheFixAndAreNotHalved`. They go back in the queue, and wait for a later commit.
+- A lost build was made again only for the head, so a sound commit under a broken head waited for the fix. Shown by `TestALostBuildIsMadeAgainThoughTheHeadIsBroken`. It is now the newest commit that could ship.
+- A build was collected between its upload and its builder's report, if ten more had been registered meanwhile. Shown by `TestABuildOutlastsItsUploadHoweverManyFollowIt`. It is kept until a commit names it.
+- A build stayed ready on the word of a store that had been retired or revoked. Shown by `TestAStoreThatIsShutOutNoLongerMakesABuildReady`. Its word goes with its key.
+- After a restore, host numbers were given out again, and two hosts could share one at a relay. Shown by `TestNoHostNumberIsGivenTwiceAcrossARestore`; held also by `TestTwoHostsCannotShareANumber`. The roster carries a limit, and a relay goes by the directory.
+- Enrolments were batched by count, so a thousand hosts with many labels could pass the limit on an entry, and all be refused for good. Found by reading, and not tested. They are batched by size.

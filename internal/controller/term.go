@@ -128,6 +128,12 @@ func (t *term) takeStep() {
 			}
 		})
 	}
+	for _, p := range effects.Refused {
+		if waiter := t.orders[p]; waiter != nil {
+			waiter <- outcome{err: notProposed{rollout.ErrStuck}}
+		}
+		delete(t.orders, p)
+	}
 	for _, inquiry := range effects.Inquiries {
 		t.work.Go(func() { t.compare(inquiry) })
 	}

@@ -130,3 +130,21 @@ func TestALostBuildIsMadeAgainThoughTheHeadIsBroken(t *testing.T) {
 		t.Errorf("builders were given %q and %q, and only c2 is needed", first, second)
 	}
 }
+
+// A rollback at the deadline is shown unsecured, and with it the service's whole record.
+func TestNoRolloutStartsOnTopOfAnEndingThatMayYetBeLost(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{DeadlineMs: 60_000})
+	r.Publish("v2")
+	v1 := r.ship("v1")
+	r.runUntil("the wave", func() bool { return r.goal.GetCandidate() != nil })
+	r.unsecurable = true
+	wantSuccess(t, r.ending(v1))
+	r.order(ledgertest.Start("v2"))
+	if r.runFor(2 * time.Minute); r.leader.MayShow(r.Svc()) || r.goal.Stable != nil {
+		t.Error("a success was shown that one lost disk would undo")
+	}
+	r.unsecurable = false
+	if r.runFor(time.Minute); r.Svc().Latest() != v1 {
+		t.Error("the order was to be refused, and ran")
+	}
+}

@@ -56,6 +56,8 @@ type Proposal struct {
 // Effects are what a Step asks of the driver.
 type Effects struct {
 	Proposals []*Proposal
+	// Refused are orders that will never be proposed, because of ErrStuck.
+	Refused []*Proposal
 	// Goals are to be signed and sent to every relay.
 	Goals      []*api.Goal
 	Challenges []*api.Challenge
@@ -157,6 +159,12 @@ func (l *Leader) stepService(out *Effects, svc *ledger.Service, lane *lane) {
 	switch {
 	case next.command.GetFail() != nil && l.time() >= ledger.GiveUpAt(svc.Running()):
 		p = &Proposal{Command: next.command}
+	case len(lane.orders) > 0 && lane.orders[0].Command.GetStartRollout() != nil && lane.shown != svc.Goal:
+		// Its rollback at the deadline would be shown unsecured, and with that whatever has come before it.
+		if l.stuck() {
+			out.Refused, lane.orders = append(out.Refused, lane.orders[0]), lane.orders[1:]
+		}
+		return
 	case len(lane.orders) > 0:
 		p = lane.orders[0]
 	case next.command == nil:
