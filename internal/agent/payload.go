@@ -10,6 +10,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/switchover"
 	"github.com/fleetwave/fleetwave/internal/transfer"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // swarmPayload is the Payload of a real host: a depot, filled by the swarm.
@@ -30,7 +31,7 @@ func newSwarmPayload(node *transfer.Node, d *depot.Depot, log *slog.Logger) *swa
 		go func() {
 			d.Get(build)
 			p.counting.Delete(build)
-			p.notify()
+			wait.Nudge(p.changed)
 		}()
 	}
 	return p
@@ -42,7 +43,7 @@ func (p *swarmPayload) run(ctx context.Context) {
 		for {
 			select {
 			case <-p.Node.Changed():
-				p.notify()
+				wait.Nudge(p.changed)
 			case <-ctx.Done():
 				return
 			}
@@ -57,13 +58,6 @@ func (p *swarmPayload) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-	}
-}
-
-func (p *swarmPayload) notify() {
-	select {
-	case p.changed <- struct{}{}:
-	default:
 	}
 }
 

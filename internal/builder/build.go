@@ -14,6 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/artifact"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -42,7 +43,7 @@ func badCommit(format string, args ...any) error { return commitError{fmt.Errorf
 // work is one job: it builds one commit after another.
 func (b *builder) work(ctx context.Context) {
 	trouble := complaint{log: b.log, what: "asking for a commit to build"}
-	for pause, rest := time.Duration(0), minRest; sleep(ctx, pause); {
+	for pause, rest := time.Duration(0), minRest; wait.Sleep(ctx, pause); {
 		b.claiming.Lock()
 		claim, err := call(ctx, b.controllers.ClaimCommit, &api.ClaimCommitRequest{})
 		b.claiming.Unlock()
@@ -83,7 +84,7 @@ func (b *builder) fulfil(ctx context.Context, service *api.Service, commit strin
 	building, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	background.Go(func() {
-		for sleep(building, extendEvery) {
+		for wait.Sleep(building, extendEvery) {
 			if b.hasLost(building, claim) {
 				stop(errClaimLost)
 			}

@@ -26,6 +26,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/metrics"
 	"github.com/fleetwave/fleetwave/internal/publish"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // DefaultJobs lets a builder start on a new commit while it finishes the one before.
@@ -137,7 +138,7 @@ func (b *builder) followServices(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	trouble := complaint{log: b.log, what: "listing the services"}
-	for pause := time.Duration(0); sleep(ctx, pause); pause = listEvery {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = listEvery {
 		list, err := call(ctx, b.controllers.ListServices, &api.ListServicesRequest{})
 		b.figures.led.Store(err == nil)
 		if trouble.note(ctx, err); err != nil {
@@ -195,13 +196,4 @@ func (c *complaint) note(ctx context.Context, err error) {
 		c.log.Info(c.what + " works again")
 		c.loggedAt = time.Time{}
 	}
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

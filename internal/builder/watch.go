@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // maxBatch bounds the commits in one call, and so in one entry of the controllers' log.
@@ -55,10 +56,7 @@ func (b *builder) nudge(branch string) {
 	defer b.mu.Unlock()
 	for _, w := range b.watchers {
 		if w.source.Branch == branch {
-			select {
-			case w.nudged <- struct{}{}:
-			default:
-			}
+			wait.Nudge(w.nudged)
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -248,12 +249,7 @@ func ensureKey(message proto.Message) bool {
 
 // pause sleeps for about d, so that clients that failed together do not return together.
 func pause(ctx context.Context, d time.Duration) (completed bool) {
-	select {
-	case <-time.After(d/2 + mathrand.N(d)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return wait.Sleep(ctx, d/2+mathrand.N(d))
 }
 
 // candidates lists the controllers in the order in which to ask them.

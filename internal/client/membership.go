@@ -17,6 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -136,13 +137,13 @@ func keepRenewed(ctx context.Context, id *identity.Identity, every time.Duration
 			}
 			c.Close()
 		}
-		wait := every/2 + rand.N(every)
+		gap := every/2 + rand.N(every)
 		if id.Superseded() {
-			wait, retry = retry/2+rand.N(retry), min(2*retry, maxRenewalPause)
+			gap, retry = retry/2+rand.N(retry), min(2*retry, maxRenewalPause)
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(wait):
+		case <-time.After(gap):
 			again = !id.Superseded()
 		case <-id.Learnt():
 			retry, again = firstRenewalPause, false
@@ -156,10 +157,7 @@ func keepRenewed(ctx context.Context, id *identity.Identity, every time.Duration
 func awaitTurn(ctx context.Context, id *identity.Identity) {
 	pause(ctx, rosterLag)
 	if id.Roster().GetKeys().GetGeneration() == id.Generation() {
-		select {
-		case <-ctx.Done():
-		case <-time.After(fleet.RenewalDelay(id.Node().Number)):
-		}
+		wait.Sleep(ctx, fleet.RenewalDelay(id.Node().Number))
 	}
 }
 

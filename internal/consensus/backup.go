@@ -14,6 +14,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // A backup is this header, a snapshot, and the SHA-256 of both.
@@ -89,7 +90,7 @@ func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err er
 			return nil, errLed
 		}
 		r.end(errors.New("an operator has ordered a restore"))
-		for n.replica.Load() == r && sleep(n.ctx, retryEvery/10) {
+		for n.replica.Load() == r && wait.Sleep(n.ctx, retryEvery/10) {
 		}
 	}
 	err = n.order(func(e evidence) (verdict, error) {

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // A write that has taken this long counts as failed, until it ends.
@@ -113,7 +115,7 @@ func (d *disk) write(ctx context.Context, do func() error) error {
 			d.log.Error("cannot write the log, and will keep trying", "error", err)
 		}
 		locked(func() { w.err = err })
-		if !sleep(ctx, retryEvery) {
+		if !wait.Sleep(ctx, retryEvery) {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -47,7 +48,7 @@ type link struct {
 }
 
 func (l *link) keep(ctx context.Context, id *identity.Identity, dial dialer, protocol string) {
-	for wait := retryEvery; ; wait = min(2*wait, maxRedialWait) {
+	for pause := retryEvery; ; pause = min(2*pause, maxRedialWait) {
 		dialing, cancel := context.WithTimeout(ctx, maxSilence)
 		c, err := dial(dialing, l.to, protocol)
 		cancel()
@@ -57,7 +58,7 @@ func (l *link) keep(ctx context.Context, id *identity.Identity, dial dialer, pro
 			s.run()
 			l.session.Store(nil)
 		}
-		if !sleep(ctx, wait) {
+		if !wait.Sleep(ctx, pause) {
 			return
 		}
 	}
@@ -255,15 +256,5 @@ func serve(ctx context.Context, c conn, id *identity.Identity, inOrder bool, han
 			reply, err := handle(ctx, call)
 			send(call.Id, reply, err)
 		})
-	}
-}
-
-// sleep reports whether the time passed before the context ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -137,7 +138,7 @@ func (n *Node) run() {
 		}
 		if n.ctx.Err() == nil {
 			n.setWaiting(err.Error())
-			sleep(n.ctx, retryEvery)
+			wait.Sleep(n.ctx, retryEvery)
 		}
 	}
 }

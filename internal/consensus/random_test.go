@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 func fromEnv(name string, otherwise int) int {
@@ -45,7 +47,7 @@ func (r *record) wrong(format string, args ...any) {
 func (r *record) client(ctx context.Context, b *box) {
 	var busy sync.WaitGroup
 	defer busy.Wait()
-	for i := 0; sleep(ctx, 150*time.Millisecond); i++ {
+	for i := 0; wait.Sleep(ctx, 150*time.Millisecond); i++ {
 		term, fsm := b.leading()
 		if term == nil {
 			continue

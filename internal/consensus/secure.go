@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -140,7 +141,7 @@ func (t *Term) keepWitnesses() {
 	for t.ctx.Err() == nil {
 		changed, roster := t.r.id.RosterChanged(), t.r.id.Roster()
 		if t.poll(roster.GetVersion()) != nil {
-			sleep(t.ctx, retryEvery)
+			wait.Sleep(t.ctx, retryEvery)
 			continue
 		}
 		if t.r.id.Roster().GetVersion() != roster.GetVersion() {
@@ -172,14 +173,14 @@ func (t *Term) keepMarked(ctx context.Context, store string, witnesses []string)
 			says, err := examine(t.r.id, reply.GetTestimony())
 			switch {
 			case err != nil:
-				sleep(ctx, retryEvery)
+				wait.Sleep(ctx, retryEvery)
 				continue
 			case says.fence > t.Number:
 				// Another leads, or somebody fenced the stores and then failed. Only a later term can mark them now.
 				_ = t.r.raiseTerm(ctx, says.fence)
 			case says.mark == nil:
 				// A deposed leader's mark would pass for all that there is to know.
-				if !slices.Equal(nonce, says.nonce) && sleep(ctx, roundGap) && t.Confirm(ctx) == nil {
+				if !slices.Equal(nonce, says.nonce) && wait.Sleep(ctx, roundGap) && t.Confirm(ctx) == nil {
 					nonce = says.nonce
 					continue
 				}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -171,7 +172,7 @@ func (b *box) boot() *life {
 	dial := func(ctx context.Context, to *api.Node, protocol string) (conn, error) {
 		there, back := route{b.name, to.Name, protocol}, route{to.Name, b.name, protocol}
 		for _, r := range []route{there, back, there, back} {
-			if !sleep(ctx, w.net.delay(r)) || !w.net.open(ctx, r) {
+			if !wait.Sleep(ctx, w.net.delay(r)) || !w.net.open(ctx, r) {
 				return nil, ctx.Err()
 			}
 		}
@@ -281,7 +282,7 @@ func (w *world) within(d time.Duration) context.Context {
 
 func (w *world) eventually(holds func() bool) bool {
 	for ctx := w.within(ample); !holds(); {
-		if !sleep(ctx, 10*time.Millisecond) {
+		if !wait.Sleep(ctx, 10*time.Millisecond) {
 			return false
 		}
 	}

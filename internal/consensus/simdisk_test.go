@@ -14,6 +14,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const syncTime = 4 * time.Millisecond
@@ -49,7 +50,7 @@ func (d *simDisk) read() (i image) {
 
 func (d *simDisk) write(change func(*image)) (err error) {
 	for hung := true; hung; {
-		if !sleep(d.power, syncTime) {
+		if !wait.Sleep(d.power, syncTime) {
 			return syscall.EIO
 		}
 		d.with(func() {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // simNet is a network in virtual time. As with TCP, what is sent into a cut is not lost but late: it arrives when the
@@ -88,13 +90,13 @@ func (c *simConn) carry(to *simConn) {
 			select {
 			case p = <-c.out:
 			default:
-				if c.power.Err() == nil && sleep(to.ctx, c.net.delay(c.route)) && c.net.open(to.ctx, c.route) {
+				if c.power.Err() == nil && wait.Sleep(to.ctx, c.net.delay(c.route)) && c.net.open(to.ctx, c.route) {
 					to.close()
 				}
 				return
 			}
 		}
-		if early := time.Until(p.due); early > 0 && !sleep(to.ctx, early) || !c.net.open(to.ctx, c.route) {
+		if early := time.Until(p.due); early > 0 && !wait.Sleep(to.ctx, early) || !c.net.open(to.ctx, c.route) {
 			return
 		}
 		select {

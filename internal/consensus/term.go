@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -195,7 +197,7 @@ func (t *Term) poll(roster uint64) error {
 					backed <- struct{}{}
 					return
 				}
-				if !sleep(ctx, retryEvery) {
+				if !wait.Sleep(ctx, retryEvery) {
 					return
 				}
 			}

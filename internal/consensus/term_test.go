@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // The times in these tests are virtual, so a busy machine cannot change them.
@@ -178,7 +179,7 @@ func TestFailover(t *testing.T) {
 				leader := w.mustLead()
 				load, stop := context.WithCancel(t.Context())
 				go func() { // so that the followers' logs differ
-					for sleep(load, 30*time.Millisecond) {
+					for wait.Sleep(load, 30*time.Millisecond) {
 						leader.order("load")
 					}
 				}()

@@ -12,6 +12,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -145,7 +146,7 @@ func (r *replica) insist(to raft.ServerID, term uint64, req request, resp any) e
 			return nil
 		}
 		for ready := false; !ready; {
-			if !sleep(r.ctx, retryEvery) || !r.leads(term) || !r.isMember(string(to)) {
+			if !wait.Sleep(r.ctx, retryEvery) || !r.leads(term) || !r.isMember(string(to)) {
 				return err
 			}
 			// A snapshot is too large to be sent on the off chance.

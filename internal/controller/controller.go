@@ -25,6 +25,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/durable"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/metrics"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -49,9 +50,9 @@ type controller struct {
 	overruling sync.Mutex
 
 	mu sync.Mutex
-	// term is nil unless this controller leads. termChanged is closed when it is replaced.
+	// term is nil unless this controller leads.
 	term        *term
-	termChanged chan struct{}
+	termChanged wait.Signal
 }
 
 // Run is a controller, until ctx ends.
@@ -73,7 +74,7 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 		return err
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	c := &controller{Config: cfg, machine: newMachine(), termChanged: make(chan struct{})}
+	c := &controller{Config: cfg, machine: newMachine()}
 
 	var err error
 	c.raft, err = consensus.Open(consensus.Config{
@@ -114,14 +115,14 @@ func (c *controller) lead(elected *consensus.Term) {
 func (c *controller) setTerm(t *term) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	close(c.termChanged)
-	c.term, c.termChanged = t, make(chan struct{})
+	c.term = t
+	c.termChanged.Fire()
 }
 
 func (c *controller) currentTerm() (t *term, changed <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.term, c.termChanged
+	return c.term, c.termChanged.Next()
 }
 
 // doChores does what a controller needs the leader's help for, whoever that is.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -152,7 +153,7 @@ func (l *link) nextHosts(t *term) []*api.Node {
 	}
 	hosts := l.hostsLeft[:min(len(l.hostsLeft), maxDirectoryPerMessage)]
 	if l.hostsLeft = l.hostsLeft[len(hosts):]; len(l.hostsLeft) > 0 {
-		wake(l.wake)
+		wait.Nudge(l.wake)
 	}
 	return hosts
 }
@@ -186,7 +187,7 @@ func (t *term) detach(l *link) {
 	} else {
 		t.leader.StoreLost(l.name())
 	}
-	wake(t.step)
+	wait.Nudge(t.step)
 }
 
 // hear takes one message. A relay is heard on hosts and a store on builds, and neither on anything else.
@@ -209,7 +210,7 @@ func (c *controller) hear(l *link) error {
 	if !l.isRelay() {
 		if m.Inventory != nil {
 			t.leader.Inventory(l.name(), m.Inventory)
-			wake(t.step)
+			wait.Nudge(t.step)
 		}
 		return nil
 	}
@@ -223,13 +224,13 @@ func (c *controller) hear(l *link) error {
 	}
 	for _, batch := range m.Proofs {
 		t.leader.Proofs(batch)
-		wake(t.step)
+		wait.Nudge(t.step)
 	}
 	if m.Summary != nil {
 		if err := t.leader.Summary(l.name(), m.Summary); err != nil {
 			return fmt.Errorf("the relay sent a bad summary: %w", err)
 		}
-		wake(t.step)
+		wait.Nudge(t.step)
 	}
 	return nil
 }
@@ -248,5 +249,5 @@ func (t *term) grant(l *link, asks *api.AskBatch) {
 	if len(l.grants) < maxOpenAsks {
 		l.grants = append(l.grants, &api.GrantReply{Root: asks.Root, Grant: t.Identity.Authority().Sign(grant)})
 	}
-	wake(l.wake)
+	wait.Nudge(l.wake)
 }

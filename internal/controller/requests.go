@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/consensus"
 	"github.com/fleetwave/fleetwave/internal/ledger"
 	"github.com/fleetwave/fleetwave/internal/rollout"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -94,7 +95,7 @@ func (t *term) submit(cmd *api.Command) outcome {
 		return t.commit(p)
 	}
 
-	wake(t.step)
+	wait.Nudge(t.step)
 	select {
 	case out := <-done:
 		return out

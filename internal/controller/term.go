@@ -16,6 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/consensus"
 	"github.com/fleetwave/fleetwave/internal/ledger"
 	"github.com/fleetwave/fleetwave/internal/rollout"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -49,8 +50,8 @@ type term struct {
 	links    map[string]*link
 	moves    map[string]*rate.Limiter // by node
 	secured  uint64
-	// moved is closed, and replaced, whenever more has been secured.
-	moved chan struct{}
+	// moved fires whenever more has been secured.
+	moved wait.Signal
 	// A majority last stored an entry of this term at backedAt, and that entry set out at proposedAt.
 	backedAt, proposedAt time.Time
 
@@ -84,7 +85,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.state, leader: leader,
 		step: make(chan struct{}, 1), secure: make(chan struct{}, 1), enrolments: make(chan *enrolment),
 		orders: map[*rollout.Proposal]chan<- outcome{}, bulletin: newBulletin(c.Identity),
-		links: map[string]*link{}, moves: map[string]*rate.Limiter{}, moved: make(chan struct{}), totals: startTotals(c.machine.state),
+		links: map[string]*link{}, moves: map[string]*rate.Limiter{}, totals: startTotals(c.machine.state),
 	}
 }
 
@@ -106,13 +107,6 @@ func (t *term) run() {
 		}
 	}
 	t.work.Wait()
-}
-
-func wake(loop chan struct{}) {
-	select {
-	case loop <- struct{}{}:
-	default:
-	}
 }
 
 func (t *term) takeStep() {
@@ -143,7 +137,7 @@ func (t *term) takeStep() {
 	news := t.bulletin.update(t.state, t.leader, effects.Goals)
 	for _, l := range t.links {
 		if l.queueChallenges(effects.Challenges) || news {
-			wake(l.wake)
+			wait.Nudge(l.wake)
 		}
 	}
 }
@@ -153,7 +147,7 @@ func (t *term) compare(inquiry *rollout.Inquiry) {
 	t.machine.Lock()
 	defer t.machine.Unlock()
 	t.leader.Found(inquiry, finding)
-	wake(t.step)
+	wait.Nudge(t.step)
 }
 
 // commit puts a proposal in the log. It gives up only with the term, because the permits that are being held back for
@@ -181,8 +175,8 @@ func (t *term) commit(p *rollout.Proposal) outcome {
 	}
 	t.leader.Settled(p, out.err == nil)
 	t.machine.Unlock()
-	wake(t.secure)
-	wake(t.step)
+	wait.Nudge(t.secure)
+	wait.Nudge(t.step)
 	return out
 }
 
@@ -199,7 +193,7 @@ func (t *term) keepSecuring() {
 		t.machine.Unlock()
 
 		if err := t.raft.Secure(t.ctx, index); err != nil {
-			time.AfterFunc(secureRetry, func() { wake(t.secure) })
+			time.AfterFunc(secureRetry, func() { wait.Nudge(t.secure) })
 			continue
 		}
 		if roster.Version > t.Identity.Roster().GetVersion() {
@@ -212,10 +206,9 @@ func (t *term) keepSecuring() {
 		t.secured = index
 		t.leader.SetSecrets(t.secrets())
 		t.leader.Secured(t.machine.now(), index)
-		close(t.moved)
-		t.moved = make(chan struct{})
+		t.moved.Fire()
 		t.machine.Unlock()
-		wake(t.step)
+		wait.Nudge(t.step)
 	}
 }
 
@@ -228,7 +221,7 @@ func (t *term) await(ctx context.Context, ready func() bool) error {
 	look := func() (bool, <-chan struct{}) {
 		t.machine.Lock()
 		defer t.machine.Unlock()
-		return t.leader.Begun() && ready(), t.moved
+		return t.leader.Begun() && ready(), t.moved.Next()
 	}
 	for {
 		ok, moved := look()

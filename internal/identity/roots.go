@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // A lineage is the roots that a fleet has had, oldest first. A root's place in it is its generation.
@@ -106,10 +107,7 @@ func (id *Identity) Learn(offered []*x509.Certificate) {
 			id.saving.Lock()
 			_ = id.saveRoots() // They are saved again with the certificate, and only that depends on them.
 			id.saving.Unlock()
-			select {
-			case id.learnt <- struct{}{}:
-			default:
-			}
+			wait.Nudge(id.learnt)
 		}
 	}
 }

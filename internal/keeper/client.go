@@ -18,6 +18,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -70,7 +71,7 @@ func (c *Client) run(ctx context.Context) {
 			c.standIn(ctx)
 			continue
 		}
-		sleep(ctx, redialPause)
+		wait.Sleep(ctx, redialPause)
 	}
 }
 
@@ -218,7 +219,7 @@ func Stop(ctx context.Context, dir string) error {
 		} else if err == nil {
 			err = evict(ctx, conn)
 		}
-		if !sleep(ctx, redialPause) {
+		if !wait.Sleep(ctx, redialPause) {
 			return fmt.Errorf("the keeper in %s has not stopped: %w", dir, errors.Join(err, ctx.Err()))
 		}
 	}

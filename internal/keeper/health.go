@@ -18,6 +18,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -42,11 +43,11 @@ func (k *keeper) awaitReady(ctx context.Context, p *program) error {
 		}
 	case p.port == nil && len(p.run.GetHealth().GetCommand()) == 0:
 		// There is nothing to check but that it lives, and every program does so for a moment.
-		sleep(ctx, min(interval, limit/2))
+		wait.Sleep(ctx, min(interval, limit/2))
 	}
 
 	why := errors.New("its check did not finish")
-	for began := time.Now(); ctx.Err() == nil; sleep(ctx, min(max(time.Since(began)/pollFraction, firstPoll), interval)) {
+	for began := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, min(max(time.Since(began)/pollFraction, firstPoll), interval)) {
 		err := k.check(ctx, p)
 		if err == nil && p.port != nil && !p.port.heldBy(p.process.pid) {
 			err = errors.New("its port is not held by its own process group")
@@ -72,7 +73,7 @@ func (k *keeper) awaitReady(ctx context.Context, p *program) error {
 
 // monitor checks a ready program until the context ends.
 func (k *keeper) monitor(ctx context.Context, p *program) {
-	for sleep(ctx, fleet.Millis(p.run.GetHealth().GetIntervalMs())) {
+	for wait.Sleep(ctx, fleet.Millis(p.run.GetHealth().GetIntervalMs())) {
 		err := k.check(ctx, p)
 		k.mu.Lock()
 		fell := ctx.Err() == nil && k.record(p, err)

@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 type keeper struct {
@@ -169,10 +170,7 @@ func (k *keeper) update(change func()) {
 
 func (k *keeper) announce() {
 	if k.agent != nil {
-		select {
-		case k.agent.changed <- struct{}{}:
-		default:
-		}
+		wait.Nudge(k.agent.changed)
 	}
 }
 
@@ -205,7 +203,7 @@ func patience(parent context.Context, limit time.Duration) (context.Context, con
 		slice := limit / slices
 		for left, excused := slices, 0; left > 0; {
 			began := clock.Boot()
-			if !sleep(ctx, slice) {
+			if !wait.Sleep(ctx, slice) {
 				return
 			}
 			if late := clock.Boot() - began - slice; late > max(slice/2, minLateness) && excused < maxExcused {
@@ -217,16 +215,4 @@ func patience(parent context.Context, limit time.Duration) (context.Context, con
 		cancel(fmt.Errorf("no answer within %v", limit))
 	}()
 	return ctx, func() { cancel(nil) }
-}
-
-// sleep reports whether the time passed before the context ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // selfPath is this very binary, even after an upgrade has replaced the file.
@@ -127,7 +128,7 @@ func (p *process) obituary() error {
 	if err == nil {
 		err = errors.New("exited with status 0")
 	}
-	sleep(p.gone, lastWordsWait)
+	wait.Sleep(p.gone, lastWordsWait)
 	if line := p.output.lastLine(); line != "" {
 		return fmt.Errorf("%w, after writing %q", err, line)
 	}

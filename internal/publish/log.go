@@ -15,6 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -38,13 +39,13 @@ var ErrNoLog = errors.New("no store has that build's log: it has not started yet
 func OpenLog(id *identity.Identity, service, commit string) io.WriteCloser {
 	ctx, cancel := context.WithCancel(context.Background())
 	stores := id.Servers(api.Role_ROLE_STORE)
-	l := &logWriter{grew: make(chan struct{}), delivered: make(chan struct{}, len(stores)), cancel: cancel}
+	l := &logWriter{delivered: make(chan struct{}, len(stores)), cancel: cancel}
 	for _, store := range stores {
 		go func() {
 			logs, hangUp := dialLogs(id, store)
 			defer hangUp()
 			for l.copyTo(ctx, logs, service, commit) != nil {
-				if !pause(ctx, logRetry) {
+				if !wait.Sleep(ctx, logRetry) {
 					return
 				}
 			}
@@ -62,7 +63,7 @@ type logWriter struct {
 	text    []byte // only ever appended to
 	tail    []byte // the latest of what did not fit
 	spilled int
-	grew    chan struct{} // closed and replaced on every change
+	grew    wait.Signal
 	closed  bool
 }
 
@@ -76,7 +77,7 @@ func (l *logWriter) Write(p []byte) (int, error) {
 	l.text, l.tail = append(l.text, p[:fits]...), append(l.tail, p[fits:]...)
 	l.spilled += len(p) - fits
 	l.tail = l.tail[max(0, len(l.tail)-logTailBytes):]
-	l.announce()
+	l.grew.Fire()
 	return len(p), nil
 }
 
@@ -90,7 +91,7 @@ func (l *logWriter) Close() error {
 		l.text = fmt.Appendf(l.text, "\n[%d bytes of output left out]\n", lost)
 	}
 	l.text, l.closed = append(l.text, l.tail...), true
-	l.announce()
+	l.grew.Fire()
 	l.mu.Unlock()
 
 	time.AfterFunc(logLinger, l.cancel)
@@ -103,11 +104,6 @@ func (l *logWriter) Close() error {
 	return nil
 }
 
-func (l *logWriter) announce() {
-	close(l.grew)
-	l.grew = make(chan struct{})
-}
-
 // copyTo sends one store the log from its first byte, and goes on until it is closed.
 func (l *logWriter) copyTo(ctx context.Context, logs apiconnect.BuildLogsClient, service, commit string) error {
 	stream, err := logs.WriteLog(ctx)
@@ -117,7 +113,7 @@ func (l *logWriter) copyTo(ctx context.Context, logs apiconnect.BuildLogsClient,
 	err = stream.Send(&api.WriteLogRequest{Service: service, Commit: commit})
 	for sent := 0; err == nil; {
 		l.mu.Lock()
-		text, grew, closed := l.text[sent:min(len(l.text), sent+logMessageBytes)], l.grew, l.closed
+		text, grew, closed := l.text[sent:min(len(l.text), sent+logMessageBytes)], l.grew.Next(), l.closed
 		l.mu.Unlock()
 		if len(text) > 0 {
 			err, sent = stream.Send(&api.WriteLogRequest{Text: text}), sent+len(text)

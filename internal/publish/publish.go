@@ -17,6 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/artifact"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -101,7 +102,7 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 				return fmt.Errorf("uploading build %s to %w", fleet.Short(p.Build), failures[store.Name])
 			}
 		}
-		if time.Since(lastGain) > giveUpAfter || !pause(ctx, retryAfter) {
+		if time.Since(lastGain) > giveUpAfter || !wait.Sleep(ctx, retryAfter) {
 			all := []error{ctx.Err()}
 			for _, name := range slices.Sorted(maps.Keys(failures)) {
 				all = append(all, failures[name])
@@ -126,7 +127,7 @@ func (p *Publication) AwaitReady(ctx context.Context) error {
 			// A store reads the whole build back to answer, so a large one is offered less often.
 			nextOffer = time.Now().Add(max(offerAgainEvery, 2*time.Since(began)))
 		}
-		if !pause(ctx, askReadyEvery) {
+		if !wait.Sleep(ctx, askReadyEvery) {
 			return fmt.Errorf("waiting for build %s to reach stores of two regions: %w", fleet.Short(p.Build), ctx.Err())
 		}
 	}
@@ -172,14 +173,4 @@ func quickest(ctx context.Context, stores []*api.Node) *api.Node {
 		}
 	}
 	return nil
-}
-
-// pause reports whether the time passed before ctx ended.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/statusboard"
 	"github.com/fleetwave/fleetwave/internal/tally"
 	"github.com/fleetwave/fleetwave/internal/uplink"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -135,14 +136,14 @@ func (r *relay) accept(ctx context.Context, hosts *wire.Listener) {
 }
 
 func (r *relay) expire(ctx context.Context) {
-	for sleep(ctx, tally.ExpireEvery) {
+	for wait.Sleep(ctx, tally.ExpireEvery) {
 		r.update(r.core.Expire)
 	}
 }
 
 func (r *relay) plan(ctx context.Context) {
 	var planner tally.Planner
-	for gap := planGap; sleep(ctx, gap); {
+	for gap := planGap; wait.Sleep(ctx, gap); {
 		began := time.Now()
 		var survey *tally.Survey
 		r.update(func(time.Duration) { survey = r.core.Survey() })
@@ -166,14 +167,4 @@ func (r *relay) statusAPI() http.Handler {
 				errors.New("status is for operators: use an identity with the role view, deploy or admin")))
 		}
 	})
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

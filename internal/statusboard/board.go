@@ -19,6 +19,7 @@ import (
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -38,7 +39,7 @@ type Board struct {
 	names    []string      // sorted
 	heardAt  time.Duration // on the boot clock, which runs on while this process is frozen; 0 until then
 	ahead    time.Duration // how far the fleet's clock is ahead of the boot clock, at least
-	changed  chan struct{} // closed at the next change to any service
+	changed  wait.Signal   // of a change to any service
 }
 
 type entry struct {
@@ -50,7 +51,7 @@ var _ apiconnect.StatusHandler = (*Board)(nil)
 
 // New returns a board that answers nobody until it has heard a leader.
 func New() *Board {
-	return &Board{services: map[string]*entry{}, changed: make(chan struct{}), ahead: -clock.Boot()}
+	return &Board{services: map[string]*entry{}, ahead: -clock.Boot()}
 }
 
 // Heard notes that the leader has just spoken, and so that what the board holds is current.
@@ -89,8 +90,7 @@ func (b *Board) update(statuses []*api.ServiceStatus, newLeader bool) {
 		}
 	}
 	b.names = slices.Sorted(maps.Keys(b.services))
-	close(b.changed)
-	b.changed = make(chan struct{})
+	b.changed.Fire()
 }
 
 func (b *Board) remove(service string) {
@@ -145,7 +145,7 @@ func (b *Board) read(req *api.StatusRequest) (*api.StatusResponse, <-chan struct
 			errors.New("this node has not heard a leader since it started: ask another, or try again shortly"))
 	}
 
-	names, changed := b.names, b.changed
+	names, changed := b.names, b.changed.Next()
 	if req.Service != "" {
 		e := b.services[req.Service]
 		if e == nil {

@@ -14,18 +14,19 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/depot"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // A mirror keeps one build the same in the depot and in a remote bucket. Each side repairs the other.
 type mirror struct {
 	*remote
 	copy    *depot.Copy
-	changed *signal
+	changed *wait.Signal
 	// sound has the chunks whose objects this process has written, or read back and found right.
 	sound []bool
 }
 
-func (r *remote) mirror(c *depot.Copy, changed *signal) *mirror {
+func (r *remote) mirror(c *depot.Copy, changed *wait.Signal) *mirror {
 	return &mirror{remote: r, copy: c, changed: changed, sound: make([]bool, c.Manifest().NumChunks())}
 }
 
@@ -56,7 +57,7 @@ func (m *mirror) complete(ctx context.Context) error {
 func (m *mirror) uploadAsGained(ctx context.Context, chunks []int) error {
 	group, running := errgroup.WithContext(ctx)
 	for len(chunks) > 0 && running.Err() == nil {
-		gained := m.changed.next()
+		gained := m.changed.Next()
 		var waiting []int
 		for _, i := range chunks {
 			if !m.copy.Has(i) || !m.start(running, group, func(ctx context.Context) error { return m.upload(ctx, i) }) {

@@ -20,6 +20,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/identity/identitytest"
 	"github.com/fleetwave/fleetwave/internal/publish"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -35,7 +36,7 @@ type rig struct {
 	catalogue   *api.Catalogue
 	inventories map[string][]string
 	withdrawals map[string]int // how often each store's inventory has shrunk
-	changed     signal
+	changed     wait.Signal
 }
 
 type rigStore struct {
@@ -91,7 +92,7 @@ func (r *rig) lead(conn *wire.Conn) {
 	defer conn.Close()
 	go func() {
 		for {
-			changed := r.changed.next()
+			changed := r.changed.Next()
 			r.mu.Lock()
 			m := &api.FromLeader{Term: 1, Catalogue: r.catalogue}
 			r.mu.Unlock()
@@ -122,7 +123,7 @@ func (r *rig) list(builds ...string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.catalogue = catalogue(r.catalogue.Version+1, builds...)
-	r.changed.fire()
+	r.changed.Fire()
 }
 
 func (r *rig) RegisterBuild(_ context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {

@@ -35,6 +35,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/metrics"
 	"github.com/fleetwave/fleetwave/internal/transfer"
 	"github.com/fleetwave/fleetwave/internal/uplink"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -61,7 +62,7 @@ type store struct {
 	scrubs    pacer
 	leftover  map[string]bool // the builds that an earlier process left in the depot
 	opening   chan struct{}   // a semaphore, for hashing those
-	begun     signal          // the depot may have a new copy
+	begun     wait.Signal     // the depot may have a new copy
 	running   sync.WaitGroup
 
 	leaders           atomic.Int32
@@ -241,7 +242,7 @@ func (s *store) watchSwarm(ctx context.Context) {
 			return
 		case <-rosterChanged:
 		case <-s.swarm.Changed():
-			s.begun.fire()
+			s.begun.Fire()
 		}
 	}
 }
@@ -256,10 +257,5 @@ func (s *store) complain(ctx context.Context, what string, err error, attrs ...a
 	}
 	s.failures.Add(1)
 	s.log.Error(what+"; will try again", append(attrs, "err", err)...)
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(retryAfter):
-		return true
-	}
+	return wait.Sleep(ctx, retryAfter)
 }

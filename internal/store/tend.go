@@ -9,6 +9,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/internal/depot"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -71,8 +72,8 @@ func (s *store) keep(ctx context.Context, build string) {
 	if c == nil {
 		return
 	}
-	var changed signal
-	defer c.Watch(func(int) { changed.fire() })()
+	var changed wait.Signal
+	defer c.Watch(func(int) { changed.Fire() })()
 	var copier *mirror
 	if s.remote != nil {
 		copier = s.remote.mirror(c, &changed)
@@ -98,7 +99,7 @@ func (s *store) keep(ctx context.Context, build string) {
 // awaitCopy returns the build's copy in the depot, once its manifest has come from anywhere, or nil if ctx ends.
 func (s *store) awaitCopy(ctx context.Context, build string) *depot.Copy {
 	for askRemote := s.remote != nil; ; {
-		begun := s.begun.next()
+		begun := s.begun.Next()
 		if c := s.open(build); c != nil {
 			return c
 		}
@@ -153,11 +154,11 @@ func (s *store) awaitStored(ctx context.Context, c *depot.Copy, copier *mirror) 
 }
 
 // awaitDamage scrubs the build now and then, and returns when that or any other read finds something wrong.
-func (s *store) awaitDamage(ctx context.Context, c *depot.Copy, copier *mirror, changed *signal) error {
+func (s *store) awaitDamage(ctx context.Context, c *depot.Copy, copier *mirror, changed *wait.Signal) error {
 	size := c.Manifest().Size()
 	scrub := time.After(s.scrubs.book(size))
 	for {
-		next := changed.next()
+		next := changed.Next()
 		if held := c.HeldBytes(); held < size {
 			return fmt.Errorf("a read found %d bytes changed or missing", size-held)
 		}
@@ -189,7 +190,7 @@ type pacer struct {
 func (p *pacer) book(bytes int64) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	wait := max(time.Until(p.free), 0) + time.Duration(float64(bytes)/scrubBytesPerSecond*float64(time.Second))
-	p.free = time.Now().Add(wait)
-	return max(wait, p.gap)
+	delay := max(time.Until(p.free), 0) + time.Duration(float64(bytes)/scrubBytesPerSecond*float64(time.Second))
+	p.free = time.Now().Add(delay)
+	return max(delay, p.gap)
 }

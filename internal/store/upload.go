@@ -173,7 +173,7 @@ func (s *store) begin(m *artifact.Manifest, offer *api.Offer) (*depot.Copy, erro
 	c, err := s.depot.Begin(m, offer.Seal, offer.Base)
 	if err == nil {
 		s.swarm.Added(m.ID())
-		s.begun.fire()
+		s.begun.Fire()
 	}
 	return c, err
 }

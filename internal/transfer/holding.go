@@ -14,6 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/depot"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/swarm"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -131,13 +132,13 @@ func (n *Node) open(h *holding, stage *api.Stage, manifest *artifact.Manifest, s
 		n.describe(now, h, manifest, seal)
 		if h.copy == nil {
 			h.copy, h.unwatch = c, c.Watch(func(chunk int) { n.chunkChanged(c, chunk) })
-			signal(n.changed)
+			wait.Nudge(n.changed)
 		}
 		h.base = baseOf(c)
 		n.core.Opened(now, h.id, h.base, c.Have())
 		n.noteWholeness(h)
 	})
-	signal(n.nudge)
+	wait.Nudge(n.nudge)
 }
 
 // describe lets the manifest be passed on, without waiting for the disk.
@@ -183,13 +184,13 @@ func (n *Node) noteWholeness(h *holding) {
 			n.Log.Info("has a build", "build", fleet.Short(h.id), "took", (n.now() - h.since).Round(time.Millisecond))
 		}
 		h.since = n.now()
-		signal(n.changed)
+		wait.Nudge(n.changed)
 	}
 }
 
 func (n *Node) setTrouble(h *holding, err error) {
 	if (err == nil) != (h.trouble == nil) {
-		signal(n.changed)
+		wait.Nudge(n.changed)
 		if err != nil {
 			n.Log.Warn("cannot store a build; will keep trying", "build", fleet.Short(h.id), "error", err)
 		}

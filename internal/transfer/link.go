@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/swarm"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -67,7 +68,7 @@ func (l *link) queueNotes(now swarm.Time, notes ...swarm.Note) {
 		l.notes = note.Append(l.notes)
 	}
 	l.spokeAt = now
-	signal(l.hasNotes)
+	wait.Nudge(l.hasNotes)
 }
 
 func (l *link) ping(now swarm.Time) {
@@ -131,7 +132,7 @@ func (n *Node) takeNote(now swarm.Time, l *link, note swarm.Note) error {
 		}
 	case swarm.Watch:
 		if n.holdings[note.Subject.Build] == nil {
-			signal(n.nudge)
+			wait.Nudge(n.nudge)
 		}
 	}
 	return n.core.Receive(now, l.peer, note)

@@ -16,6 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/depot"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/swarm"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // tendEvery is how often connections and builds are looked over, when nothing calls for it sooner.
@@ -106,7 +107,7 @@ func (n *Node) Run(ctx context.Context) error {
 func (n *Node) SetNeighbourhood(place *api.Neighbourhood) {
 	if place != nil {
 		n.update(func(now swarm.Time) { n.core.SetNeighbourhood(now, place) })
-		signal(n.nudge)
+		wait.Nudge(n.nudge)
 	}
 }
 
@@ -117,7 +118,7 @@ func (n *Node) Want(service string, stages []*api.Stage) {
 		n.wants[service] = stages
 		n.core.Want(now, service, stages)
 	})
-	signal(n.nudge)
+	wait.Nudge(n.nudge)
 }
 
 // Drop forgets a service's wants and neighbourhood.
@@ -126,7 +127,7 @@ func (n *Node) Drop(service string) {
 		delete(n.wants, service)
 		n.core.Drop(now, service)
 	})
-	signal(n.nudge)
+	wait.Nudge(n.nudge)
 }
 
 // Added says that the caller has itself begun a build in the depot, so that peers who wait for it hear at once.
@@ -136,7 +137,7 @@ func (n *Node) Added(build string) {
 			h.stale, h.retryAt = true, 0
 		}
 	})
-	signal(n.nudge)
+	wait.Nudge(n.nudge)
 }
 
 // SetLimits applies the operator's caps, from now on.
@@ -199,10 +200,3 @@ func (n *Node) wakeBy(now, at swarm.Time) {
 }
 
 func (n *Node) now() swarm.Time { return time.Since(n.epoch) }
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}

@@ -17,6 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/depot"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/swarm"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // A data connection carries nothing but answers, in the order of the requests. Each is its length and its bytes, and a
@@ -57,7 +58,7 @@ func (l *link) queueUpload(u upload) {
 		return
 	}
 	l.uploads = append(l.uploads, u)
-	signal(l.hasUploads)
+	wait.Nudge(l.hasUploads)
 }
 
 // appendAnswer appends the upload's length and bytes.
@@ -197,7 +198,7 @@ func (n *Node) receiveManifest(build string, answer []byte) func(swarm.Time) (sw
 		}
 		if h := n.holding(build); h.manifest == nil {
 			n.describe(now, h, manifest, seal)
-			signal(n.nudge)
+			wait.Nudge(n.nudge)
 		}
 		return swarm.Stored, nil
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -106,10 +107,8 @@ func keep(ctx context.Context, cfg Config, controller *api.Node, handle Handler)
 			cfg.Log.Warn("no link to a controller; will keep trying", "controller", controller.Name, "err", err)
 			complained = true
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pause/2+rand.N(pause/2)) {
 			return
-		case <-time.After(pause/2 + rand.N(pause/2)):
 		}
 		pause = min(2*pause, maxRedial)
 	}

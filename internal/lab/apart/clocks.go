@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/clock"
-	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -62,7 +62,7 @@ func watchClocks(peers []netip.AddrPort) (*clockWatch, error) {
 	go func() {
 		question := make([]byte, timeBytes)
 		binary.BigEndian.PutUint64(question, timeMark)
-		for i := 0; testbed.Sleep(ctx, askPeriod/time.Duration(len(peers))); i++ {
+		for i := 0; wait.Sleep(ctx, askPeriod/time.Duration(len(peers))); i++ {
 			binary.BigEndian.PutUint64(question[8:], uint64(clock.Boot()))
 			socket.WriteToUDPAddrPort(question, peers[i%len(peers)])
 		}

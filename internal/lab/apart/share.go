@@ -18,6 +18,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -91,7 +92,7 @@ func takeSamples(ctx context.Context, bed *testbed.Bed, s sample) error {
 		return err
 	}
 	for busy := machine.MeterCores(); ; {
-		if s.Final = !testbed.Sleep(ctx, samplePeriod); s.Final {
+		if s.Final = !wait.Sleep(ctx, samplePeriod); s.Final {
 			bed.LastAnswers(context.Background())
 		}
 		// A machine that was asked twice within one tick has no figure.

@@ -12,6 +12,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // An operator looks after one service, by merging commits if it has a repository and otherwise by shipping.
@@ -68,7 +69,7 @@ func (o *operator) work(ctx, during context.Context) (err error) {
 			err = o.deliver(o.Next(pick(o.rng, contents), pick(o.rng, sound)))
 		}
 		// Mostly a rollout is left to end. Otherwise the next order falls into the middle of it.
-		if testbed.Sleep(during, between(o.rng, 0.5, 5)) && o.rng.IntN(3) > 0 {
+		if wait.Sleep(during, between(o.rng, 0.5, 5)) && o.rng.IntN(3) > 0 {
 			testbed.Await(during, func() bool { return o.running() == "" })
 		}
 	}
@@ -117,7 +118,7 @@ func (o *operator) rollBack(ctx context.Context) error {
 	if !o.HasSource() {
 		return nil
 	}
-	testbed.Sleep(ctx, between(o.rng, 0, 3))
+	wait.Sleep(ctx, between(o.rng, 0, 3))
 	return o.thaw(ctx)
 }
 
@@ -139,7 +140,7 @@ func (o *operator) steer(ctx context.Context) {
 	}
 	o.bed.API.Steer(ctx, &api.SteerRequest{Rollout: id, Action: action, Reason: "chaos"})
 	if action == api.SteerRequest_ACTION_PAUSE {
-		testbed.Sleep(ctx, between(o.rng, 0, 3))
+		wait.Sleep(ctx, between(o.rng, 0, 3))
 		testbed.Order(context.WithoutCancel(ctx), func(key string) (*api.Rollout, error) {
 			return o.bed.API.Steer(context.WithoutCancel(ctx),
 				&api.SteerRequest{Key: key, Rollout: id, Action: api.SteerRequest_ACTION_RESUME})

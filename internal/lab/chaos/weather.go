@@ -12,6 +12,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/fault"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -78,7 +79,7 @@ type weather struct {
 func (w *weather) blow(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	var undoing sync.WaitGroup
-	for calm := time.Now().Add(between(w.rng, 20, 40)); testbed.Sleep(ctx, between(w.rng, 0.1, 3)); {
+	for calm := time.Now().Add(between(w.rng, 20, 40)); wait.Sleep(ctx, between(w.rng, 0.1, 3)); {
 		if time.Now().After(calm) {
 			w.rest(ctx, between(w.rng, 5, 30))
 			calm = time.Now().Add(between(w.rng, 20, 40))
@@ -94,7 +95,7 @@ func (w *weather) blow(ctx context.Context) error {
 			break
 		}
 		undoing.Go(func() {
-			testbed.Sleep(ctx, spec.For.Duration())
+			wait.Sleep(ctx, spec.For.Duration())
 			if err := active.Undo(); err != nil {
 				fail(err)
 			}
@@ -109,7 +110,7 @@ func (w *weather) blow(ctx context.Context) error {
 }
 
 func (w *weather) rest(ctx context.Context, length time.Duration) {
-	for began := time.Now(); time.Since(began) < length && testbed.Sleep(ctx, time.Second); {
+	for began := time.Now(); time.Since(began) < length && wait.Sleep(ctx, time.Second); {
 		w.mend(ctx)
 	}
 }

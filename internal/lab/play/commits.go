@@ -15,6 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -46,7 +47,7 @@ func newCommits(st *step) *commits {
 
 func (c *commits) act(ctx context.Context) {
 	for i, at := range c.Scenario.MergeTimes(c.number) {
-		if !testbed.Sleep(ctx, c.began()+at-clock.Boot()) {
+		if !wait.Sleep(ctx, c.began()+at-clock.Boot()) {
 			return
 		}
 		merge, err := c.service.Merge(c.recipes[i], c.number, i+1)

@@ -9,13 +9,13 @@ import (
 
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
-	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const footprintEvery = time.Minute
 
 func (r *run) takeFootprints(ctx context.Context) {
-	for testbed.Sleep(ctx, footprintEvery) {
+	for wait.Sleep(ctx, footprintEvery) {
 		f := result.Footprint{At: result.Seconds(clock.Boot() - r.zero), RSSMB: map[string]float64{}, DiskMB: map[string]float64{}}
 		for _, n := range r.Nodes() {
 			role := string(n.Role)

@@ -11,6 +11,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -66,7 +67,7 @@ func (m *meter) run() {
 		m.allStaged, holders = m.awaitAllStaged()
 		m.traffic = m.readTraffic().Since(before)
 		again = false
-		for holders != nil && !again && !ended() && testbed.Sleep(m.ctx, meterPoll) {
+		for holders != nil && !again && !ended() && wait.Sleep(m.ctx, meterPoll) {
 			again = len(m.reachable()) > len(holders)
 		}
 	}
@@ -105,7 +106,7 @@ func (m *meter) reachable() (hosts []string) {
 func (m *meter) awaitAllStaged() (at time.Duration, hosts []string) {
 	for since, more := m.allStaged, true; more; {
 		// News that came just before the stop still counts.
-		more = testbed.Sleep(m.ctx, meterPoll)
+		more = wait.Sleep(m.ctx, meterPoll)
 		hosts = m.reachable()
 		holdings := m.holdings()
 		i := slices.IndexFunc(holdings, func(h testbed.Holding) bool { return h.Hosts >= max(len(hosts), 1) })
@@ -121,7 +122,7 @@ func (m *meter) awaitAllStaged() (at time.Duration, hosts []string) {
 			return max(since, holdings[i].At), hosts
 		}
 		since = asked + listPoll
-		testbed.Sleep(m.ctx, listPoll)
+		wait.Sleep(m.ctx, listPoll)
 	}
 	return 0, nil
 }

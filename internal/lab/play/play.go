@@ -17,6 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -137,7 +138,7 @@ func (r *run) playSteps(ctx, during context.Context, meters *sync.WaitGroup) {
 	defer running.Wait()
 	for i, st := range r.steps {
 		if _, _, at := st.spec.Head(); at != nil {
-			testbed.Sleep(ctx, r.zero+at.Duration()-clock.Boot())
+			wait.Sleep(ctx, r.zero+at.Duration()-clock.Boot())
 		} else {
 			running.Wait()
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // A kind is what one kind of step does.
@@ -59,7 +60,7 @@ func (r *run) prepare() error {
 		case spec.Rollback != nil:
 			st.kind = &rollback{step: st}
 		default:
-			st.kind = wait{spec.Wait.S}
+			st.kind = pause{spec.Wait.S}
 		}
 		r.steps = append(r.steps, st)
 	}
@@ -115,11 +116,11 @@ func awaitFor(ctx context.Context, timeout time.Duration, holds func() bool) boo
 	return testbed.Await(ctx, holds)
 }
 
-type wait struct{ s scenario.Seconds }
+type pause struct{ s scenario.Seconds }
 
-func (w wait) act(ctx context.Context)            { testbed.Sleep(ctx, w.s.Duration()) }
-func (wait) settle(context.Context)               {}
-func (wait) rollouts() []testbed.Rollout          { return nil }
-func (wait) builds() []string                     { return nil }
-func (wait) outcome() string                      { return "" }
-func (wait) measure(*result.Record, *result.Step) {}
+func (w pause) act(ctx context.Context)            { wait.Sleep(ctx, w.s.Duration()) }
+func (pause) settle(context.Context)               {}
+func (pause) rollouts() []testbed.Rollout          { return nil }
+func (pause) builds() []string                     { return nil }
+func (pause) outcome() string                      { return "" }
+func (pause) measure(*result.Record, *result.Step) {}

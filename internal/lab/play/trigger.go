@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/fault"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -41,7 +42,7 @@ func (t *trigger) run(ctx context.Context) {
 	if testbed.Await(ctx, t.due) {
 		t.fireFirst(ctx)
 		for firing := 1; firing < w.Times; firing++ {
-			if testbed.Sleep(ctx, t.firstAt+time.Duration(firing)*w.Every.Duration()-clock.Boot()) {
+			if wait.Sleep(ctx, t.firstAt+time.Duration(firing)*w.Every.Duration()-clock.Boot()) {
 				t.fire(ctx, firing)
 			}
 		}
@@ -95,7 +96,7 @@ func (t *trigger) due() bool {
 // awaitReady asks after the step's first build, since the status does not say when that is ready.
 func (t *trigger) awaitReady(ctx context.Context) {
 	st := t.r.steps[t.spec.When.Step-1]
-	for !t.buildReady.Load() && testbed.Sleep(ctx, readyPoll) {
+	for !t.buildReady.Load() && wait.Sleep(ctx, readyPoll) {
 		if st.began() > 0 && len(st.builds()) > 0 {
 			build, _ := t.r.API.GetBuild(ctx, &api.GetBuildRequest{Build: st.builds()[0]})
 			t.buildReady.Store(build.GetReady() != nil)
@@ -135,7 +136,7 @@ func (t *trigger) fire(ctx context.Context, firing int) {
 	r.mu.Unlock()
 	if t.spec.For != nil {
 		go func() {
-			if testbed.Sleep(ctx, t.spec.For.Duration()) {
+			if wait.Sleep(ctx, t.spec.For.Duration()) {
 				if err := active.Undo(); err != nil {
 					r.abort(err)
 				}

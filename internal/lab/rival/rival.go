@@ -25,6 +25,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -206,7 +207,7 @@ func (t *trial) measure(ctx context.Context) (*result.Result, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.Timeout)
 	defer cancel()
-	for len(t.times("done")) < len(hosts) && testbed.Sleep(ctx, finishPoll) {
+	for len(t.times("done")) < len(hosts) && wait.Sleep(ctx, finishPoll) {
 	}
 	after, _ := t.net.Traffic()
 	r.CPUBusyPercent = result.Of(busy())

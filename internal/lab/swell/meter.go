@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/client"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -84,7 +85,7 @@ func (t *traffic) take() (records, bytes float64) {
 func sample(ctx context.Context, processes []*process) (busiest Usage, totalCores float64) {
 	began := time.Now()
 	spent, last := make([]float64, len(processes)), map[int64]float64{}
-	for first, more := true, true; ; first, more = false, sleep(ctx, sampleEvery) {
+	for first, more := true, true; ; first, more = false, wait.Sleep(ctx, sampleEvery) {
 		for i, p := range processes {
 			pid := p.pid.Load()
 			seconds, mb, ok := readUsage(pid)
@@ -153,7 +154,7 @@ func (ws *watchers) start(ctx context.Context, w *world) {
 			req.Service = teamName(i / 10 % w.teams())
 		}
 		go func() {
-			sleep(ctx, rand.N(time.Second))
+			wait.Sleep(ctx, rand.N(time.Second))
 			go w.Watch(ctx, req, func(*api.StatusResponse) {})
 			ws.ask(ctx, w, req, i)
 		}()
@@ -170,9 +171,9 @@ func (ws *watchers) ask(ctx context.Context, w *world, req *api.StatusRequest, t
 		status, err := c.GetStatus(ctx, req)
 		return err == nil && fleet.Millis(status.AgeMs) <= fleet.ReportLife
 	}
-	for began := time.Now(); sleep(ctx, time.Second-time.Since(began)); {
+	for began := time.Now(); wait.Sleep(ctx, time.Second-time.Since(began)); {
 		began = time.Now()
-		for pause := time.Duration(0); !answered() && sleep(ctx, pause); pause = 250 * time.Millisecond {
+		for pause := time.Duration(0); !answered() && wait.Sleep(ctx, pause); pause = 250 * time.Millisecond {
 			c.Close()
 			c = client.Pinned(w.admin, relays[rand.N(len(relays))])
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/agent"
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/switchover"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // What the stand-ins take. Both are far shorter than in life, which makes the bursts that follow them sharper.
@@ -50,10 +51,7 @@ func (d *disk) arrive(build string) {
 	d.mu.Lock()
 	d.whole[build] = true
 	d.mu.Unlock()
-	select {
-	case d.changed <- struct{}{}:
-	default:
-	}
+	wait.Nudge(d.changed)
 }
 
 func (d *disk) Holding(build string) switchover.Holding {

@@ -17,6 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/publish"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // doomedSlack is how much longer than an undisturbed rollout the one that must not succeed is given to do so wrongly.
@@ -88,7 +89,7 @@ func (t *trial) shipAll(ctx context.Context, p *Phase) error {
 	err := group.Wait()
 	p.note("seconds to roll out every service at once", time.Since(began).Seconds(), 0)
 	t.watchers.start(ctx, t.world)
-	sleep(ctx, 2*time.Second) // for the watchers to connect, and the last goals to land
+	wait.Sleep(ctx, 2*time.Second) // for the watchers to connect, and the last goals to land
 	return err
 }
 
@@ -131,7 +132,7 @@ func (t *trial) timeRollout(ctx context.Context, p *Phase) error {
 }
 
 func (t *trial) idle(ctx context.Context, _ *Phase) error {
-	sleep(ctx, 2*fleet.ReportEvery)
+	wait.Sleep(ctx, 2*fleet.ReportEvery)
 	return ctx.Err()
 }
 
@@ -230,7 +231,7 @@ func (t *trial) disturb(ctx context.Context, p *Phase, target float64, wave int,
 		if err != nil {
 			return err
 		}
-		sleep(ctx, time.UnixMilli(reached.WallUnixMs).Add(into).Sub(clock.Wall()))
+		wait.Sleep(ctx, time.UnixMilli(reached.WallUnixMs).Add(into).Sub(clock.Wall()))
 		return fault()
 	})
 	if err != nil {

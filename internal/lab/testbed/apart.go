@@ -18,6 +18,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // labHere is a script on every host's PATH. One service's spec cannot name the lab's files on every machine.
@@ -139,7 +140,7 @@ func (b *Bed) startShare(context.Context) error {
 	b.workers.Go(func() {
 		for _, n := range waiting {
 			for b.tokens[n.Role] == "" {
-				if b.tokens[n.Role] = b.tokenFor(n); !Sleep(b.life, apiPoll) {
+				if b.tokens[n.Role] = b.tokenFor(n); !wait.Sleep(b.life, apiPoll) {
 					return
 				}
 			}

@@ -17,6 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -194,7 +195,7 @@ func (n *Node) exited(status string) {
 	n.bed.Log.Warn("a node ended by itself, and will be started again", "node", n.Name, "status", status, "log", n.log.Name())
 	n.bed.abandon(fmt.Errorf("%s ended (%s): see %s", n.Name, status, n.log.Name()))
 	n.change(func() error { n.downs[machine.Main]++; return nil })
-	if Sleep(n.bed.life, restartDelay) {
+	if wait.Sleep(n.bed.life, restartDelay) {
 		n.change(func() error { n.downs[machine.Main]--; return nil })
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -34,7 +35,7 @@ func (n *Node) remember(age time.Duration) {
 		n.past = []snapshot{{at: clock.Boot()}}
 		return nil
 	})
-	for i, last := 0, (snapshot{}); Sleep(n.bed.life, max(age/snapshotsPerAge, minSnapshotPeriod)); i++ {
+	for i, last := 0, (snapshot{}); wait.Sleep(n.bed.life, max(age/snapshotsPerAge, minSnapshotPeriod)); i++ {
 		s := snapshot{dir: n.bed.scratch(fmt.Sprintf("%s.past%d", n.Name, i)), large: map[string]fs.FileInfo{}}
 		var later []func() error
 		err := n.Frozen(func() (err error) {

@@ -19,6 +19,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -45,7 +46,7 @@ func (b *Bed) startProbes(host *Node) {
 // probe is a host's client. Each request has a connection of its own, so each one finds out whether the port is open.
 func (s *Service) probe(ctx context.Context, host *Node, requests *atomic.Int64) {
 	// Real clients do not keep step.
-	Sleep(ctx, rand.N(probePeriod))
+	wait.Sleep(ctx, rand.N(probePeriod))
 	var last *history.Probe
 	if s.bed.sharing() && s.bed.Apart.Resumed {
 		// Its first answer was before the machine stopped, so failures count from now.
@@ -140,7 +141,7 @@ func (b *Bed) followProcessLog() error {
 		defer file.Close()
 		var unread bytes.Buffer
 		for more := true; more; {
-			more = Sleep(b.life, processLogPoll)
+			more = wait.Sleep(b.life, processLogPoll)
 			unread.ReadFrom(file)
 			for line := range bytes.Lines(unread.Next(bytes.LastIndexByte(unread.Bytes(), '\n') + 1)) {
 				var e history.Event

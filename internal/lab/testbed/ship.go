@@ -22,6 +22,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/publish"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // A Parcel is a finished program, ready to be handed over.
@@ -181,7 +182,7 @@ func ship(identityDir, name, service, dir string) error {
 	defer upload.Wait()
 	upload.Go(func() {
 		for ctx.Err() == nil && (publication.Upload(ctx, nil) != nil || publication.AwaitReady(ctx) != nil) {
-			Sleep(ctx, time.Second)
+			wait.Sleep(ctx, time.Second)
 		}
 	})
 	state.Rollout, state.Refused, err = Order(ctx, func(key string) (*api.Rollout, error) {
@@ -201,7 +202,7 @@ func Order(ctx context.Context, give func(key string) (*api.Rollout, error)) (ro
 		r, err := give(key)
 		// Finding no majority now says nothing of an attempt before.
 		refused := client.Refused(err) && !(inDoubt && connect.CodeOf(err) == connect.CodeUnavailable)
-		if err == nil || refused || !Sleep(ctx, apiPoll) {
+		if err == nil || refused || !wait.Sleep(ctx, apiPoll) {
 			return r.GetId(), refused, err
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -270,7 +271,7 @@ func (b *Bed) awaitIdle(ctx context.Context) error {
 	const idleBytesPerNode = 20_000
 	for began := time.Now(); b.Network.Shaped() && time.Since(began) < most; {
 		before, err1 := b.Network.Traffic()
-		Sleep(ctx, look)
+		wait.Sleep(ctx, look)
 		after, err2 := b.Network.Traffic()
 		if err := errors.Join(err1, err2, ctx.Err()); err != nil {
 			return err

@@ -6,26 +6,18 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // viewPoll is the pause between looks at what the lab already knows. Times come from the observations themselves, so
 // this delays reactions only.
 const viewPoll = 5 * time.Millisecond
 
-// Sleep reports whether the whole time passed before the context ended.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // Await reports whether a condition, which must be cheap, came to hold before the context ended.
 func Await(ctx context.Context, holds func() bool) bool {
 	for !holds() {
-		if !Sleep(ctx, viewPoll) {
+		if !wait.Sleep(ctx, viewPoll) {
 			return false
 		}
 	}
@@ -41,7 +33,7 @@ func Retry(ctx context.Context, timeout time.Duration, what string, try func() e
 			return nil
 		case time.Since(began) > timeout:
 			return fmt.Errorf("waited %v for %s: %w", timeout, what, err)
-		case !Sleep(ctx, apiPoll):
+		case !wait.Sleep(ctx, apiPoll):
 			return fmt.Errorf("stopped while waiting for %s: %w", what, err)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -97,7 +98,7 @@ func (s *Service) Follow(id string) (isNew bool) {
 		for request := (&api.GetRolloutRequest{Rollout: id}); ctx.Err() == nil; {
 			r, err := s.bed.API.GetRollout(ctx, request)
 			if err != nil {
-				Sleep(ctx, apiPoll)
+				wait.Sleep(ctx, apiPoll)
 			} else if s.Saw(r); r.Ending != nil {
 				return
 			}
@@ -144,7 +145,7 @@ func (b *Bed) startWatchers() {
 		b.workers.Go(func() {
 			c := client.Pinned(b.Admin, n.window)
 			defer c.Close()
-			for Sleep(b.life, rewatchDelay) {
+			for wait.Sleep(b.life, rewatchDelay) {
 				// A follower would fetch the stream from the leader, and add the lab's bytes to the fleet's.
 				if leads(b.life, c) {
 					w.stream(c, n)
@@ -241,7 +242,7 @@ func (b *Bed) Read(ctx context.Context, people scenario.Readers) (took []time.Du
 			at := i % len(near)
 			c := client.Pinned(b.Admin, servers[at].API())
 			defer func() { c.Close() }()
-			for next := time.Now().Add(rand.N(period)); Sleep(ctx, time.Until(next)); {
+			for next := time.Now().Add(rand.N(period)); wait.Sleep(ctx, time.Until(next)); {
 				next = time.Now().Add(period)
 				d, err := w.ask(ctx, c, servers[at], service)
 				if ctx.Err() != nil {

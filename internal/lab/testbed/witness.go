@@ -16,6 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // This file asks the questions whose only use is that the checker reads the answers.
@@ -57,7 +58,7 @@ func (b *Bed) Write(ctx context.Context, people scenario.Readers) {
 				clients = append(clients, c)
 			}
 			var writes []*api.ApplyServiceRequest
-			for n := 0; Sleep(ctx, rand.N(2*period)); n++ {
+			for n := 0; wait.Sleep(ctx, rand.N(2*period)); n++ {
 				// An order that is cut short by the end of the run would look like one that was not refused promptly.
 				ctx, cancel := context.WithTimeout(b.life, writerTimeout)
 				c, register := clients[rng.IntN(len(clients))], fmt.Sprint("register-", rng.IntN(registers))
@@ -100,7 +101,7 @@ func (s *Service) readGoal(leader *Node) {
 // witnessReady looks at the stores' disks as soon as a rollout's build is shown as ready.
 func (s *Service) witnessReady(rollout string) {
 	ctx := s.bed.life
-	for ; s.Rollout(rollout).GetEnding() == nil && ctx.Err() == nil; Sleep(ctx, readyPoll) {
+	for ; s.Rollout(rollout).GetEnding() == nil && ctx.Err() == nil; wait.Sleep(ctx, readyPoll) {
 		id := s.Rollout(rollout).GetRelease().GetBuild()
 		if id == "" {
 			continue

@@ -1,0 +1,52 @@
+// Package wait is how goroutines wait: for a while, for a nudge, or for news that several of them want.
+package wait
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Sleep reports whether the whole time passed before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// Nudge wakes the one loop that reads a channel, and never blocks. The channel needs room for one value, so that a
+// nudge which comes while the loop is busy is kept.
+func Nudge(loop chan<- struct{}) {
+	select {
+	case loop <- struct{}{}:
+	default:
+	}
+}
+
+// A Signal wakes everyone who waits for it, any number of times. The zero value is ready for use.
+type Signal struct {
+	mu      sync.Mutex
+	waiting chan struct{}
+}
+
+// Next is closed by the next Fire. Take it before looking at what the signal is about, or under the same lock.
+func (s *Signal) Next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting == nil {
+		s.waiting = make(chan struct{})
+	}
+	return s.waiting
+}
+
+// Fire wakes those who have called Next.
+func (s *Signal) Fire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting != nil {
+		close(s.waiting)
+		s.waiting = nil
+	}
+}
