@@ -55,7 +55,7 @@ func (r Resolution) fold(s *scenario.Scenario) *scenario.Scenario {
 		folded.Fleet.Regions[i].HostsPerRack = min(region.HostsPerRack, r.RackHosts)
 	}
 	kept, all := len(folded.Fleet.Hosts()), len(s.Fleet.Hosts())
-	share := func(count int) int { return (count*kept + all - 1) / all }
+	share := func(count int) int { return max((count*kept+all/2)/all, min(count, 1)) }
 	for i, f := range s.Faults {
 		folded.Faults[i].Count = share(f.Count)
 		if f.Target.Role == scenario.Host || f.Target.Role == scenario.Agent {
