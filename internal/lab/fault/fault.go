@@ -72,27 +72,14 @@ func (in *Injector) Draw(ctx context.Context, spec scenario.Fault, rng *rand.Ran
 
 // Place returns the fault with real regions in its sides.
 func (in *Injector) Place(ctx context.Context, spec scenario.Fault) (scenario.Fault, error) {
-	if !slices.Contains(slices.Concat(spec.Sides...), scenario.LeaderSide) {
+	if !spec.SidesWithLeader() {
 		return spec, nil
 	}
 	leader, err := in.bed.Leader(ctx)
 	if err != nil {
 		return spec, err
 	}
-	stands := map[string][]string{scenario.LeaderSide: {leader.Region}}
-	for _, r := range in.bed.Scenario.Fleet.Regions {
-		if r.Name != leader.Region {
-			stands[scenario.OtherSide], stands[r.Name] = append(stands[scenario.OtherSide], r.Name), []string{r.Name}
-		}
-	}
-	sides := make([][]string, len(spec.Sides))
-	for i, side := range spec.Sides {
-		for _, name := range side {
-			sides[i] = append(sides[i], stands[name]...)
-		}
-	}
-	spec.Sides = sides
-	return spec, nil
+	return spec.WithLeaderIn(leader.Region, &in.bed.Scenario.Fleet), nil
 }
 
 // Strike puts a fault in place, on all its nodes at once. After an error, nothing is left of it to undo.

@@ -140,6 +140,27 @@ func Share(count int, percent float64) int {
 	return min(count, int(math.Ceil(float64(count)*percent/100-1e-9)))
 }
 
+// SidesWithLeader reports whether a partition's sides depend on who leads.
+func (f Fault) SidesWithLeader() bool { return slices.Contains(slices.Concat(f.Sides...), LeaderSide) }
+
+// WithLeaderIn returns such a partition with only regions in its sides.
+func (f Fault) WithLeaderIn(region string, fleet *Fleet) Fault {
+	stands := map[string][]string{LeaderSide: {region}}
+	for _, r := range fleet.Regions {
+		if r.Name != region {
+			stands[OtherSide], stands[r.Name] = append(stands[OtherSide], r.Name), []string{r.Name}
+		}
+	}
+	sides := make([][]string, len(f.Sides))
+	for i, side := range f.Sides {
+		for _, name := range side {
+			sides[i] = append(sides[i], stands[name]...)
+		}
+	}
+	f.Sides = sides
+	return f
+}
+
 // StopsHost reports whether the fault stops the whole of each node that it strikes, programs and all.
 func (f Fault) StopsHost() bool {
 	switch f.Do {

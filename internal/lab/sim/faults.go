@@ -63,8 +63,11 @@ func (w *world) fireDue() {
 	for i, f := range w.Faults {
 		n := w.fired[i]
 		due := n == 0 && w.due(f.When) || n > 0 && n < f.When.Times && w.Now() >= w.firstAt[i]+time.Duration(n)*f.When.Every.Duration()
-		if !due || f.Target.Leader != nil && w.term == nil {
+		if !due || (f.Target.Leader != nil || f.SidesWithLeader()) && w.term == nil {
 			continue
+		}
+		if f.SidesWithLeader() {
+			f = f.WithLeaderIn(w.term.Region, &w.Fleet)
 		}
 		if w.fired[i]++; n == 0 {
 			w.firstAt[i] = w.Now()
@@ -156,6 +159,9 @@ func (w *world) strike(f scenario.Fault, nodes []scenario.Node) {
 			t.secure(func() { t.leader.Secured(t.stamp(), index) })
 		}
 	default:
+		if len(nodes) == 0 {
+			w.violation("a fault (%s) found no node that matches its target", f.Do)
+		}
 		for _, n := range nodes {
 			a.undos = append(a.undos, w.strikeNode(f, w.machines[n.Name]))
 		}

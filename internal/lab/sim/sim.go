@@ -32,8 +32,8 @@ func Run(s *scenario.Scenario, res Resolution, log *slog.Logger) (*result.Result
 	res = res.orDefault(s)
 	w := newWorld(res.fold(s), res, log)
 	w.result = &result.Result{Scenario: s.Name, Mode: mode, Shaped: true, Hosts: len(s.Fleet.Hosts()), Notes: res.notes(s)}
-	if s.Readers.Count > 0 {
-		w.note("readers are not simulated")
+	if s.Readers.Count+s.Writers.Count > 0 {
+		w.note("readers and writers are not simulated")
 	}
 	w.record(history.Event{At: 1, Begin: &history.Begin{Scenario: w.Scenario, Mode: mode, Shaped: true}})
 	if err := w.prepare(); err != nil {

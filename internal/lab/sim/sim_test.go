@@ -148,6 +148,7 @@ func TestAWrongExpectationIsAViolation(t *testing.T) {
 	for _, text := range []string{
 		strings.Replace(oneShip, "kind: healthy", "kind: never_ready", 1),
 		oneShip + "faults: [{when: {step: 1, before: true}, do: kill, target: {role: host, count: 1}}]",
+		oneShip + "faults: [{when: {step: 1, before: true}, do: partition, sides: [[leader], [others]]}]",
 		oneShip + "faults: [{when: {step: 1, before: true}, do: kill, target: {role: controller, count: 2}}]",
 	} {
 		r, _, err := Run(parse(t, smallFleet+text), Resolution{}, slog.New(slog.DiscardHandler))
