@@ -158,9 +158,7 @@ func StopPrograms(dataDir string) error {
 type programLogs struct{ dir string }
 
 func (l programLogs) GetProgramLog(ctx context.Context, r *api.ProgramLogRequest) (*api.ProgramLog, error) {
-	switch wire.Caller(ctx).GetRole() {
-	case api.Role_ROLE_VIEW, api.Role_ROLE_DEPLOY, api.Role_ROLE_ADMIN:
-	default:
+	if !fleet.IsOperator(wire.Caller(ctx).GetRole()) {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("only an operator may read a program's log"))
 	}
 	if err := fleet.CheckName("service", r.Service); err != nil {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
@@ -210,7 +211,9 @@ func (m *mirror) log(ctx context.Context, revisions ...string) ([]commit, error)
 		if len(fields) != 3 || len(ids) == 0 {
 			return nil, fmt.Errorf("git log printed %.200q, which is not a commit", line)
 		}
-		commits = append(commits, commit{&api.Commit{Id: ids[0], Author: clip(fields[1]), Subject: clip(fields[2])}, ids[1:]})
+		// Git does not promise valid UTF-8, and protobuf demands it.
+		author, subject := fleet.Clip(fields[1], maxTextBytes), fleet.Clip(fields[2], maxTextBytes)
+		commits = append(commits, commit{&api.Commit{Id: ids[0], Author: author, Subject: subject}, ids[1:]})
 	}
 	return commits, nil
 }
@@ -227,6 +230,3 @@ func (m *mirror) merged(ctx context.Context, c commit, before string) ([]string,
 		[]string{"rev-list", fmt.Sprint("--max-count=", maxMerged), "^" + before}, c.parents, []string{"--"})...)
 	return strings.Fields(out), err
 }
-
-// clip makes a commit's text short, and valid UTF-8, which git does not promise and protobuf demands.
-func clip(text string) string { return strings.ToValidUTF8(text[:min(len(text), maxTextBytes)], "") }

@@ -182,7 +182,7 @@ func (a *app) loginCommand() *cobra.Command {
 					return err
 				}
 				return a.tell(node, "%s has the role %s. The credentials are in %s.",
-					node.Name, identity.RoleName(node.Role), a.identityDir)
+					node.Name, fleet.RoleName(node.Role), a.identityDir)
 			}
 
 			name := cmp.Or(a.contextName, "default")
@@ -199,7 +199,7 @@ func (a *app) loginCommand() *cobra.Command {
 				return err
 			}
 			return a.tell(node, "%s has the role %s. The current context is %s.",
-				node.Name, identity.RoleName(node.Role), name)
+				node.Name, fleet.RoleName(node.Role), name)
 		})
 	c.Flags().StringVar(&token, "token", "", "the `token` (or $"+tokenEnv+")")
 	c.Flags().StringVar(&region, "region", "", "the `region` whose servers to ask first")

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/internal/dev"
-	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func (a *app) devCommand() *cobra.Command {
@@ -67,16 +67,16 @@ func (a *app) devCommand() *cobra.Command {
 	return c
 }
 
-func (a *app) sayDevFleet(fleet *dev.Fleet) {
+func (a *app) sayDevFleet(local *dev.Fleet) {
 	t := newTable("NODE", "ROLE", "ADDRESS")
-	for _, n := range fleet.Nodes {
-		t.add(n.Name, identity.RoleName(n.Role), n.Address)
+	for _, n := range local.Nodes {
+		t.add(n.Name, fleet.RoleName(n.Role), n.Address)
 	}
-	a.show(map[string]string{"identity": fleet.Admin(), "logs": fleet.LogDir()}, func() {
+	a.show(map[string]string{"identity": local.Admin(), "logs": local.LogDir()}, func() {
 		a.say("\n%s\n", t)
-		a.say("Each host serves on its own IP address. The logs are in %s.", fleet.LogDir())
+		a.say("Each host serves on its own IP address. The logs are in %s.", local.LogDir())
 		a.say("Ctrl-C stops everything. Meanwhile, in another terminal:\n")
-		a.say("  export %s=%s\n  fleetwave doctor\n", identityEnv, fleet.Admin())
+		a.say("  export %s=%s\n  fleetwave doctor\n", identityEnv, local.Admin())
 	})
 }
 

@@ -91,7 +91,7 @@ func (c *checkup) credentials() {
 		c.find(problem, "certificate", "%v", err)
 	} else {
 		c.find(fine, "certificate", "%s, with the role %s, until %s",
-			me.Name, identity.RoleName(me.Role), c.id.Expires().Format(time.DateOnly))
+			me.Name, fleet.RoleName(me.Role), c.id.Expires().Format(time.DateOnly))
 	}
 	key := filepath.Join(c.id.Dir(), identity.KeyFile)
 	if info, err := os.Stat(key); err == nil && info.Mode().Perm()&0o077 != 0 {

@@ -7,6 +7,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/metrics"
 )
@@ -21,7 +22,7 @@ func measureNode(id *identity.Identity) func(*metrics.Page) {
 	return func(p *metrics.Page) {
 		n := id.Node()
 		p.Gauge("node_info", "Who this node is, and which Fleetwave it runs.", 1,
-			"node", n.Name, "role", identity.RoleName(n.Role), "region", n.Region, "version", version())
+			"node", n.Name, "role", fleet.RoleName(n.Role), "region", n.Region, "version", version())
 		p.Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
 			float64(id.Expires().Unix()))
 		p.Gauge("certificate_generation", "How many rotations of the fleet's keys came before the certificate.",

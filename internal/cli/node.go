@@ -13,6 +13,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/metrics"
 )
@@ -122,7 +123,7 @@ func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token string) (*
 	if is.Role != asked.Role || asked.Name != "" && asked.Name != is.Name {
 		return nil, fmt.Errorf(
 			"%s holds the credentials of the %s %s: give each node a folder of its own, and a token for its role",
-			dir, identity.RoleName(is.Role), is.Name)
+			dir, fleet.RoleName(is.Role), is.Name)
 	}
 	if cmp.Or(asked.Region, is.Region) != is.Region || cmp.Or(asked.Rack, is.Rack) != is.Rack ||
 		len(asked.Labels) > 0 && !maps.Equal(asked.Labels, is.Labels) {
@@ -130,7 +131,7 @@ func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token string) (*
 			"region", is.Region, "rack", is.Rack, "labels", is.Labels)
 	}
 	if asked.Address != "" && asked.Address != is.Address {
-		if err := identity.CheckNode(&api.Node{Name: is.Name, Address: asked.Address}); err != nil {
+		if err := fleet.CheckNode(&api.Node{Name: is.Name, Address: asked.Address}); err != nil {
 			return nil, usageError("--advertise: %w", err)
 		}
 		// A node must start without a majority, so this failure is not fatal.
@@ -144,7 +145,7 @@ func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token string) (*
 }
 
 func enrol(ctx context.Context, dir string, asked *api.Node, token string) (*identity.Identity, error) {
-	role := identity.RoleName(asked.Role)
+	role := fleet.RoleName(asked.Role)
 	switch {
 	case asked.Role == api.Role_ROLE_CONTROLLER:
 		return nil, fmt.Errorf(

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 )
 
@@ -58,7 +59,7 @@ func (a *app) tokenCommand() *cobra.Command {
 			if roleName == "agent" {
 				roleName = "host"
 			}
-			role, err := identity.ParseRole(roleName)
+			role, err := fleet.ParseRole(roleName)
 			if err != nil {
 				return usageError("%w", err)
 			}

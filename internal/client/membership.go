@@ -39,7 +39,7 @@ func Enrol(ctx context.Context, dir, token string, node *api.Node) (*identity.Id
 	if err != nil {
 		return nil, err
 	}
-	if err := identity.CheckNode(node); err != nil {
+	if err := fleet.CheckNode(node); err != nil {
 		return nil, err
 	}
 	key := identity.NewKey()

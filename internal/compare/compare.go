@@ -6,9 +6,9 @@ package compare
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/rollout"
 )
 
@@ -28,6 +28,5 @@ func Run(ctx context.Context, q *rollout.Inquiry) rollout.Finding {
 }
 
 func found(result rollout.Result, format string, args ...any) rollout.Finding {
-	saw := fmt.Sprintf(format, args...)
-	return rollout.Finding{Result: result, Saw: strings.ToValidUTF8(saw[:min(len(saw), maxSawBytes)], "")}
+	return rollout.Finding{Result: result, Saw: fleet.Clip(fmt.Sprintf(format, args...), maxSawBytes)}
 }

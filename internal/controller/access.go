@@ -16,7 +16,6 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/statusboard"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
@@ -158,7 +157,7 @@ func (c *controller) authorise(r *http.Request) (who *api.Node, forwarded bool, 
 		return nil, false, wire.Refusal(connect.CodeUnauthenticated, fmt.Errorf("the key of %s has been revoked: enrol again", who.Name))
 	case !slices.Contains(allowed, who.GetRole()):
 		return nil, false, wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("%s has the role %s, and this needs %s",
-			who.GetName(), identity.RoleName(who.GetRole()), identity.RoleName(weakest(allowed))))
+			who.GetName(), fleet.RoleName(who.GetRole()), fleet.RoleName(weakest(allowed))))
 	}
 	return who, forwarded, nil
 }

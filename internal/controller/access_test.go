@@ -14,6 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/client"
 	"github.com/fleetwave/fleetwave/internal/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
@@ -113,7 +114,7 @@ func enrol(t *testing.T, admin *identity.Identity, role api.Role) *identity.Iden
 	if err != nil {
 		t.Fatal(err)
 	}
-	id, err := client.Enrol(t.Context(), "", token.Token, &api.Node{Name: identity.RoleName(role)})
+	id, err := client.Enrol(t.Context(), "", token.Token, &api.Node{Name: fleet.RoleName(role)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -58,7 +58,7 @@ func (c control) checkRenewed(ctx context.Context, server *api.Node, generation 
 	}
 	defer conn.Close()
 	if conn.Peer().Generation < generation {
-		return fmt.Errorf("%s %s has not renewed its certificate yet", identity.RoleName(server.Role), server.Name)
+		return fmt.Errorf("%s %s has not renewed its certificate yet", fleet.RoleName(server.Role), server.Name)
 	}
 	return nil
 }

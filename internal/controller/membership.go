@@ -13,6 +13,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/consensus"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/ledger"
 	"github.com/fleetwave/fleetwave/internal/wire"
@@ -46,7 +47,7 @@ func (membership) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Creden
 	if !identity.HoldsKey(req) {
 		return nil, refusal(&ledger.Rejection{Kind: ledger.Denied, Message: "the request is not signed by the key that it names"})
 	}
-	if err := identity.CheckNode(req.Node); err != nil {
+	if err := fleet.CheckNode(req.Node); err != nil {
 		return nil, wire.Refusal(connect.CodeInvalidArgument, err)
 	}
 	t := termOf(ctx)
@@ -138,7 +139,7 @@ func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Creden
 }
 
 func (t *term) move(ctx context.Context, n *api.Node) error {
-	if err := identity.CheckNode(n); err != nil {
+	if err := fleet.CheckNode(n); err != nil {
 		return wire.Refusal(connect.CodeInvalidArgument, err)
 	}
 	t.machine.Lock()

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/ledger"
 	"github.com/fleetwave/fleetwave/internal/metrics"
 )
@@ -98,7 +98,7 @@ func (t *term) measureServers(p *metrics.Page) {
 			continue
 		}
 		p.Gauge("server_linked", "Whether the leader hears a relay or a store.", metrics.Bool(t.links[n.Name] != nil),
-			"server", n.Name, "kind", identity.RoleName(n.Role))
+			"server", n.Name, "kind", fleet.RoleName(n.Role))
 		if n.Role == api.Role_ROLE_STORE && t.links[n.Name] != nil {
 			stores = append(stores, n.Name)
 		}

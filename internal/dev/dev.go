@@ -21,6 +21,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/agent"
 	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 )
 
@@ -111,7 +112,7 @@ func layOut(claimed *net.TCPAddr, hostsPerRegion int) (nodes []*api.Node) {
 	}
 	addServers := func(role api.Role, regions []string) {
 		for _, region := range regions {
-			add(role, identity.RoleName(role)+"-"+region, region, "")
+			add(role, fleet.RoleName(role)+"-"+region, region, "")
 		}
 	}
 	addServers(api.Role_ROLE_CONTROLLER, regions)
@@ -208,7 +209,7 @@ func (f *Fleet) start(ctx context.Context) error {
 }
 
 func (f *Fleet) spawn(n *api.Node, token string) error {
-	args := []string{identity.RoleName(n.Role), "--identity", f.IdentityDir(n.Name), "--data",
+	args := []string{fleet.RoleName(n.Role), "--identity", f.IdentityDir(n.Name), "--data",
 		f.dataDir(n.Name), "--listen", n.Address, "--metrics-listen", f.MetricsAddress(n)}
 	if n.Role != api.Role_ROLE_CONTROLLER {
 		args = append(args, "--name", n.Name, "--region", n.Region, "--advertise", n.Address)

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"time"
 
@@ -23,16 +22,6 @@ const (
 	maxComparisons = 16
 	maxNotified    = 8
 )
-
-var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._@-]{0,127}$`)
-
-// CheckName accepts names that are safe in a path, a URL and a terminal.
-func CheckName(what, name string) error {
-	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%s %q must be 1 to 128 letters, digits and . _ @ -, starting with a letter or digit", what, name)
-	}
-	return nil
-}
 
 // TimeAllowed is how long a rollout may run before the leader gives up. The rest of the deadline is slack, for permits
 // to run out and for an election or two.

@@ -94,17 +94,17 @@ func (a *Authority) Issue(n *api.Node) ([]byte, error) { return a.IssueAt(n, clo
 
 // IssueAt is Issue as of another time.
 func (a *Authority) IssueAt(n *api.Node, now time.Time) ([]byte, error) {
-	if err := CheckNode(n); err != nil {
+	if err := fleet.CheckNode(n); err != nil {
 		return nil, err
 	}
-	if _, err := ParseRole(RoleName(n.Role)); err != nil {
+	if _, err := fleet.ParseRole(fleet.RoleName(n.Role)); err != nil {
 		return nil, err
 	}
 	if len(n.PublicKey) != ed25519.PublicKeySize {
 		return nil, fmt.Errorf("the public key of %s is not an Ed25519 key", n.Name)
 	}
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: n.Name, OrganizationalUnit: []string{RoleName(n.Role)}},
+		Subject: pkix.Name{CommonName: n.Name, OrganizationalUnit: []string{fleet.RoleName(n.Role)}},
 		URIs:    []*url.URL{describe(n)},
 		// A later start would protect nothing, and an issuer whose clock ran ahead would lock the node out until then.
 		NotBefore:   a.roots[0].NotBefore,

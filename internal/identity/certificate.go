@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"strconv"
 	"strings"
@@ -20,54 +19,7 @@ import (
 const (
 	uriScheme   = "fleetwave"
 	labelPrefix = "label."
-
-	maxLabels       = 32
-	maxAddressBytes = 260
 )
-
-// RoleName is a role as people write it: "host", "admin".
-func RoleName(r api.Role) string { return strings.ToLower(strings.TrimPrefix(r.String(), "ROLE_")) }
-
-// ParseRole is the inverse of RoleName.
-func ParseRole(name string) (api.Role, error) {
-	if r := api.Role_value["ROLE_"+strings.ToUpper(name)]; r != 0 {
-		return api.Role(r), nil
-	}
-	return 0, fmt.Errorf("%q is not a role: use host, relay, store, builder, controller, view, deploy or admin", name)
-}
-
-// CheckNode reports what is wrong with the parts of a node that its operator chooses.
-func CheckNode(n *api.Node) error {
-	problems := []error{fleet.CheckName("name", n.GetName())}
-	if n.GetRegion() != "" {
-		problems = append(problems, fleet.CheckName("region", n.Region))
-	}
-	if n.GetRack() != "" {
-		problems = append(problems, fleet.CheckName("rack", n.Rack))
-	}
-	if n.GetAddress() != "" {
-		problems = append(problems, checkAddress(n.Address))
-	}
-	if len(n.GetLabels()) > maxLabels {
-		return fmt.Errorf("a node may have %d labels at most", maxLabels)
-	}
-	for key, value := range n.GetLabels() {
-		problems = append(problems, fleet.CheckName("label", key), fleet.CheckName("label value", value))
-	}
-	return errors.Join(problems...)
-}
-
-func checkAddress(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	if err == nil {
-		_, err = strconv.ParseUint(port, 10, 16)
-	}
-	if err != nil || len(address) > maxAddressBytes || net.ParseIP(host).IsUnspecified() ||
-		net.ParseIP(host) == nil && fleet.CheckName("", host) != nil {
-		return fmt.Errorf("address %q must be HOST:PORT, where other nodes can reach this one", address)
-	}
-	return nil
-}
 
 func describe(n *api.Node) *url.URL {
 	query := url.Values{}
@@ -82,7 +34,7 @@ func describe(n *api.Node) *url.URL {
 	for key, value := range n.Labels {
 		query.Set(labelPrefix+key, value)
 	}
-	return &url.URL{Scheme: uriScheme, Opaque: RoleName(n.Role), RawQuery: query.Encode()}
+	return &url.URL{Scheme: uriScheme, Opaque: fleet.RoleName(n.Role), RawQuery: query.Encode()}
 }
 
 // PeerOf reads who a certificate says its holder is. It verifies nothing: Identity.Verify does.
@@ -91,7 +43,7 @@ func PeerOf(cert *x509.Certificate) (*api.Node, error) {
 	if !ok || len(cert.URIs) != 1 || cert.URIs[0].Scheme != uriScheme {
 		return nil, errors.New("the certificate is not one of Fleetwave's")
 	}
-	role, err := ParseRole(cert.URIs[0].Opaque)
+	role, err := fleet.ParseRole(cert.URIs[0].Opaque)
 	if err != nil {
 		return nil, fmt.Errorf("in the certificate: %w", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // FirstAdmin is the name, and the folder, of the operator that a fleet is created with.
@@ -44,7 +45,7 @@ func CreateFleet(dir string, controllers []*api.Node) error {
 		return err
 	}
 	for _, c := range controllers {
-		if err := errors.Join(checkAddress(c.Address), add(c, api.Role_ROLE_CONTROLLER)); err != nil {
+		if err := errors.Join(fleet.CheckAddress(c.Address), add(c, api.Role_ROLE_CONTROLLER)); err != nil {
 			return err
 		}
 		roster.Servers = append(roster.Servers, members[c.Name].Node())

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
-	"net"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,7 +25,6 @@ const (
 	// what is left of one is skipped after a restore.
 	minNumberStep, maxNumberStep = 64, 4096
 
-	maxLabels = 32
 	// firstAdmin is the operator that a fleet is created with. The log hears of it only when it first gives an order.
 	firstAdmin = "admin"
 )
@@ -40,11 +37,6 @@ type Enrolled struct {
 
 // Roster returns what every node needs to know about the rest.
 func (s *State) Roster() *api.Roster { return s.data.Roster }
-
-// RoleName is a role as people write it.
-func RoleName(role api.Role) string {
-	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
-}
 
 func isServer(role api.Role) bool {
 	return role == api.Role_ROLE_CONTROLLER || role == api.Role_ROLE_RELAY || role == api.Role_ROLE_STORE
@@ -64,7 +56,7 @@ func (s *State) createToken(by string, t *api.Token) error {
 	t = proto.CloneOf(t)
 	t.Created = s.data.Now
 	s.data.Tokens = append(s.data.Tokens, t)
-	s.record(by, "created a %s token good for %v%s", RoleName(t.Role), fleet.Millis(t.TtlMs), suffix(", for ", t.Name))
+	s.record(by, "created a %s token good for %v%s", fleet.RoleName(t.Role), fleet.Millis(t.TtlMs), suffix(", for ", t.Name))
 	return nil
 }
 
@@ -107,7 +99,7 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 		Address: asked.GetAddress(), Labels: asked.GetLabels(), PublicKey: asked.GetPublicKey(),
 	}
 	if asked.GetRole() != api.Role_ROLE_UNSPECIFIED && asked.GetRole() != token.Role {
-		return nil, reject(Denied, "the token is for a %s: make one with `fleetwave token create --role %s`", RoleName(token.Role), RoleName(asked.GetRole()))
+		return nil, reject(Denied, "the token is for a %s: make one with `fleetwave token create --role %s`", fleet.RoleName(token.Role), fleet.RoleName(asked.GetRole()))
 	}
 	if err := checkNode(n); err != nil {
 		return nil, reject(Invalid, "%v", err)
@@ -122,7 +114,7 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 	case token.UsedBy != nil && !bytes.Equal(token.UsedBy, n.PublicKey):
 		return nil, reject(Denied, "the token has been used: make another with `fleetwave token create --name %s`", n.Name)
 	case old != nil && old.Role != n.Role:
-		return nil, reject(Conflict, "the name %s belongs to a %s: choose another", n.Name, RoleName(old.Role))
+		return nil, reject(Conflict, "the name %s belongs to a %s: choose another", n.Name, fleet.RoleName(old.Role))
 	case (old != nil || n.Name == firstAdmin) && token.Name == "" && !bytes.Equal(old.GetPublicKey(), n.PublicKey):
 		return nil, reject(Conflict, "the name %[1]s is taken: to replace its key, use a token from `fleetwave token create --name %[1]s`", n.Name)
 	case s.nextNumber() > fleet.MaxHostNumber:
@@ -146,7 +138,7 @@ func (s *State) enrol(n *api.Node) *api.Node {
 			s.reissueRoster(func(r *api.Roster) { r.HostNumberLimit = n.Number + min(max(n.Number/8, minNumberStep), maxNumberStep) })
 		}
 	default:
-		s.record(n.Name, "enrolled as %s", RoleName(n.Role))
+		s.record(n.Name, "enrolled as %s", fleet.RoleName(n.Role))
 	}
 	s.putNode(n)
 	return n
@@ -154,32 +146,16 @@ func (s *State) enrol(n *api.Node) *api.Node {
 
 func (s *State) nextNumber() uint32 { return max(uint32(len(s.byNumber)), s.data.SpentHostNumbers+1) }
 
+// checkNode adds to fleet.CheckNode what a node may not leave out.
 func checkNode(n *api.Node) error {
-	problems := []error{fleet.CheckName("the name", n.Name)}
+	if err := fleet.CheckNode(n); err != nil {
+		return err
+	}
 	if len(n.PublicKey) != ed25519.PublicKeySize {
-		problems = append(problems, errors.New("the public key is not an Ed25519 key"))
+		return errors.New("the public key is not an Ed25519 key")
 	}
 	if n.Role == api.Role_ROLE_HOST || isServer(n.Role) {
-		problems = append(problems, fleet.CheckName("the region", n.Region), checkAddress(n.Address))
-	}
-	if n.Rack != "" {
-		problems = append(problems, fleet.CheckName("the rack", n.Rack))
-	}
-	if len(n.Labels) > maxLabels {
-		problems = append(problems, errors.New("there are too many labels"))
-	}
-	for key, value := range n.Labels {
-		if fleet.CheckName("", key) != nil || fleet.CheckName("", value) != nil {
-			problems = append(problems, errors.New("labels may hold only letters, digits and . _ @ -"))
-			break
-		}
-	}
-	return errors.Join(problems...)
-}
-
-func checkAddress(address string) error {
-	if host, _, err := net.SplitHostPort(address); err != nil || host == "" || len(address) > 300 {
-		return errors.New("the advertised address must be HOST:PORT")
+		return errors.Join(fleet.CheckName("the region", n.Region), fleet.CheckAddress(n.Address))
 	}
 	return nil
 }
@@ -196,7 +172,7 @@ func (s *State) moveNode(moved *api.Node) error {
 	if n == nil {
 		return reject(NotFound, "no node is called %s", moved.GetName())
 	}
-	if err := checkAddress(moved.Address); err != nil {
+	if err := fleet.CheckAddress(moved.Address); err != nil {
 		return reject(Invalid, "%v", err)
 	}
 	n.Address = moved.Address
@@ -213,7 +189,7 @@ func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
 	case n.Role == api.Role_ROLE_CONTROLLER:
 		return reject(Invalid, "%s is a controller: change those with `fleetwave controllers`", n.Name)
 	case counting && n.Role != api.Role_ROLE_HOST:
-		return reject(Invalid, "%s is a %s, and only hosts are counted", n.Name, RoleName(n.Role))
+		return reject(Invalid, "%s is a %s, and only hosts are counted", n.Name, fleet.RoleName(n.Role))
 	case n.Name == by:
 		return reject(Invalid, "this would lock you out: have another admin do it")
 	}

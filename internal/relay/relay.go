@@ -159,12 +159,11 @@ func (r *relay) statusAPI() http.Handler {
 	mux.Handle(apiconnect.NewStatusHandler(r.board, connect.WithReadMaxBytes(fleet.MaxRequestBytes), statusboard.Uncompressed))
 	refuse := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		switch wire.Caller(req.Context()).GetRole() {
-		case api.Role_ROLE_VIEW, api.Role_ROLE_DEPLOY, api.Role_ROLE_ADMIN:
-			mux.ServeHTTP(w, req)
-		default:
+		if !fleet.IsOperator(wire.Caller(req.Context()).GetRole()) {
 			_ = refuse.Write(w, req, wire.Refusal(connect.CodePermissionDenied,
 				errors.New("status is for operators: use an identity with the role view, deploy or admin")))
+			return
 		}
+		mux.ServeHTTP(w, req)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/identity/identitytest"
 	"github.com/fleetwave/fleetwave/internal/publish"
@@ -48,7 +49,7 @@ func TestWhoMayUpload(t *testing.T) {
 		api.Role_ROLE_BUILDER: true, api.Role_ROLE_DEPLOY: true, api.Role_ROLE_ADMIN: true,
 		api.Role_ROLE_VIEW: false, api.Role_ROLE_HOST: false, api.Role_ROLE_RELAY: false, api.Role_ROLE_STORE: false,
 	} {
-		conn, err := dialUpload(t, r.member("some-"+identity.RoleName(role), role, "east"), east)
+		conn, err := dialUpload(t, r.member("some-"+fleet.RoleName(role), role, "east"), east)
 		if err == nil {
 			conn.Send(r.offer(b))
 			_, err = verdict(conn, true)

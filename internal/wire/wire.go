@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 )
 
@@ -40,7 +41,7 @@ func Dial(ctx context.Context, id *identity.Identity, to *api.Node, protocol str
 		return checkRole(peer, []api.Role{to.Role})
 	})
 	if err != nil {
-		return nil, fmt.Errorf("connecting to %s %s: %w", identity.RoleName(to.GetRole()), to.GetName(), err)
+		return nil, fmt.Errorf("connecting to %s %s: %w", fleet.RoleName(to.GetRole()), to.GetName(), err)
 	}
 	return newConn(conn), nil
 }
@@ -107,5 +108,5 @@ func checkRole(peer *api.Node, allowed []api.Role) error {
 	if len(allowed) == 0 || slices.Contains(allowed, peer.Role) {
 		return nil
 	}
-	return fmt.Errorf("%s has the role %s, not %s", peer.Name, identity.RoleName(peer.Role), identity.RoleName(allowed[0]))
+	return fmt.Errorf("%s has the role %s, not %s", peer.Name, fleet.RoleName(peer.Role), fleet.RoleName(allowed[0]))
 }

@@ -73,7 +73,7 @@ func (f *target) load(name string) *identity.Identity {
 // steal copies the credentials of the first node of a role, or of a new operator.
 func (f *target) steal(role api.Role) *identity.Identity {
 	if len(f.Of(role)) == 0 {
-		return must(client.Enrol(f.t.Context(), "", f.token(role, ""), &api.Node{Name: identity.RoleName(role)}))(f.t)
+		return must(client.Enrol(f.t.Context(), "", f.token(role, ""), &api.Node{Name: fleet.RoleName(role)}))(f.t)
 	}
 	return f.load(f.Of(role)[0].Name)
 }

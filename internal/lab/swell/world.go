@@ -24,6 +24,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/wait"
 )
@@ -189,7 +190,7 @@ func (w *world) startServers(ctx context.Context, role api.Role, n int, list *[]
 		return err
 	}
 	for i := range n {
-		kind := identity.RoleName(role)
+		kind := fleet.RoleName(role)
 		p, address, err := w.server(kind, fmt.Sprint(kind, i), serverCores, role == api.Role_ROLE_STORE)
 		if err != nil {
 			return err

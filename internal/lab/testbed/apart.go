@@ -13,6 +13,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/durable"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
@@ -157,7 +158,7 @@ func (b *Bed) startShare(context.Context) error {
 func (b *Bed) tokenFor(n *Node) string {
 	var token, complaint bytes.Buffer
 	cmd := exec.CommandContext(b.life, b.Fleetwave, "token", "create", "--identity", b.scratch("id", identity.FirstAdmin),
-		"--role", identity.RoleName(apiRoles[n.Role]))
+		"--role", fleet.RoleName(apiRoles[n.Role]))
 	cmd.Stdout, cmd.Stderr = &token, &complaint
 	err := n.Do(cmd.Start)
 	if err == nil {

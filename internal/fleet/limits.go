@@ -1,0 +1,35 @@
+package fleet
+
+import (
+	"time"
+)
+
+// How often the standing connections speak, and how long silence may last.
+const (
+	// ReportEvery is the longest gap between a host's reports.
+	ReportEvery = 2 * time.Second
+	// ReportLife is how long a report counts as fresh.
+	ReportLife = 6 * time.Second
+	// BeatEvery is the longest gap between messages to or from the leader.
+	BeatEvery = 500 * time.Millisecond
+	// LinkTimeout is how long the leader, a relay or a store puts up with the other's silence.
+	LinkTimeout = 4 * time.Second
+)
+
+// The largest message, in bytes, that each connection accepts.
+const (
+	MaxHostToRelayBytes = 256 << 10
+	MaxRelayToHostBytes = 8 << 20
+	MaxLeaderLinkBytes  = 64 << 20
+	MaxRequestBytes     = 4 << 20
+	BackupPartBytes     = 1 << 20
+)
+
+// MaxTroubleBytes bounds a host's account of what is wrong with it.
+const MaxTroubleBytes = 300
+
+// MaxBuildLogBytes bounds what is kept of a build command's output.
+const MaxBuildLogBytes = 4 << 20
+
+// Millis converts one of the API's _ms fields.
+func Millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
