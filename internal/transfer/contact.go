@@ -74,7 +74,7 @@ func (n *Node) tendContacts(ctx context.Context, now swarm.Time) {
 		case now-l.heardAt > silenceLimit, l.outgoing && now-c.neededAt > lingerFor && l.peer.Idle():
 			n.hangUp(now, c)
 		case now-l.spokeAt > pingEvery:
-			l.ping(now)
+			n.ping(now, l)
 		}
 	}
 }
@@ -153,7 +153,7 @@ func (n *Node) greet(ctx context.Context, conn *wire.Conn) {
 }
 
 func (n *Node) maxContacts() int {
-	if n.Identity.Node().Role == api.Role_ROLE_STORE {
+	if n.isStore() {
 		return maxStoreContacts
 	}
 	return maxHostContacts
@@ -165,7 +165,7 @@ func (n *Node) adopt(now swarm.Time, c *contact, conns [2]*wire.Conn, outgoing b
 	peer := conns[forControl].Peer()
 	if old := c.link; old != nil {
 		if old.outgoing != outgoing && old.outgoing == (n.Identity.Node().Name < peer.Name) {
-			old.ping(now) // If the peer has restarted, this finds out.
+			n.ping(now, old) // If the peer has restarted, this finds out.
 			closeAll(conns[:]...)
 			return
 		}
@@ -179,8 +179,8 @@ func (n *Node) adopt(now swarm.Time, c *contact, conns [2]*wire.Conn, outgoing b
 	l := newLink(now, conns[forControl], conns[forData], outgoing)
 	c.link, l.peer = l, n.core.Connected(now, peer)
 	l.peer.Link = l
-	l.ping(now)
-	for _, loop := range []func(*link) error{n.readNotes, n.writeNotes, n.readPieces, n.writePieces} {
+	n.ping(now, l)
+	for _, loop := range []func(*link) error{n.readNotes, n.readPieces} {
 		n.tasks.Go(func() {
 			err := loop(l)
 			n.update(func(now swarm.Time) {

@@ -21,26 +21,29 @@ const (
 )
 
 // A link is two connections to one peer: one for notes and one for pieces, so that a request never waits behind data.
+//
+// Each has a goroutine that reads. Writing is done by whichever goroutine has something to write, since waking another
+// costs more than the write; one is started only to wait for a peer.
 type link struct {
 	control, data *wire.Conn
 	outgoing      bool
 	madeAt        swarm.Time
 	closed        chan struct{}
-	hasNotes      chan struct{}
-	hasUploads    chan struct{}
 
 	// The node's lock guards the rest.
 	peer             *swarm.Peer
 	notes            []byte
 	uploads          []upload
 	heardAt, spokeAt swarm.Time
-	pingedAt         swarm.Time
+	// Whoever sets one of these writes to that connection, until nothing is left.
+	sendingNotes, sendingPieces bool
+	pingedAt                    swarm.Time
 }
 
 func newLink(now swarm.Time, control, data *wire.Conn, outgoing bool) *link {
 	return &link{
 		control: control, data: data, outgoing: outgoing, madeAt: now, heardAt: now,
-		closed: make(chan struct{}), hasNotes: make(chan struct{}, 1), hasUploads: make(chan struct{}, 1),
+		closed: make(chan struct{}),
 	}
 }
 
@@ -59,7 +62,7 @@ func (l *link) isClosed() bool {
 	}
 }
 
-func (l *link) queueNotes(now swarm.Time, notes ...swarm.Note) {
+func (n *Node) queueNotes(now swarm.Time, l *link, notes ...swarm.Note) {
 	if len(l.notes) > maxUnsentBytes {
 		l.control.Close() // Its loops fail, and unlink it.
 		return
@@ -68,30 +71,36 @@ func (l *link) queueNotes(now swarm.Time, notes ...swarm.Note) {
 		l.notes = note.Append(l.notes)
 	}
 	l.spokeAt = now
-	wait.Nudge(l.hasNotes)
+	if !l.sendingNotes {
+		l.sendingNotes, n.unsent = true, append(n.unsent, l)
+	}
 }
 
-func (l *link) ping(now swarm.Time) {
+func (n *Node) ping(now swarm.Time, l *link) {
 	l.pingedAt = now
-	l.queueNotes(now, swarm.Note{Kind: swarm.Ping, Span: swarm.Span{Bits: uint64(now)}})
+	n.queueNotes(now, l, swarm.Note{Kind: swarm.Ping, Span: swarm.Span{Bits: uint64(now)}})
 }
 
-func (n *Node) writeNotes(l *link) error {
-	var batch []byte
-	for {
-		select {
-		case <-l.closed:
-			return net.ErrClosed
-		case <-l.hasNotes:
-		}
+// sendNotes writes the link's notes, and never waits. A write that fails closes the connection, and its reader unlinks it.
+func (n *Node) sendNotes(l *link) {
+	for batch := []byte(nil); ; {
 		n.mu.Lock()
+		if len(l.notes) == 0 {
+			l.notes, l.sendingNotes = batch[:0], false
+			n.mu.Unlock()
+			return
+		}
 		batch, l.notes = l.notes, batch[:0]
 		n.mu.Unlock()
-		if len(batch) == 0 {
-			continue
-		}
-		if err := l.control.WriteAll(batch); err != nil {
-			return err
+		if sent, err := l.control.Offer(batch); err != nil {
+			l.control.Close()
+			return
+		} else if !sent {
+			go func() {
+				l.control.Flush() // If this fails, so does the next write.
+				n.sendNotes(l)
+			}()
+			return
 		}
 	}
 }
@@ -119,13 +128,14 @@ func (n *Node) readNotes(l *link) error {
 			return err
 		}
 		held = copy(buf, rest)
+		n.startUploads(l)
 	}
 }
 
 func (n *Node) takeNote(now swarm.Time, l *link, note swarm.Note) error {
 	switch note.Kind {
 	case swarm.Ping:
-		l.queueNotes(now, swarm.Note{Kind: swarm.Pong, Span: note.Span})
+		n.queueNotes(now, l, swarm.Note{Kind: swarm.Pong, Span: note.Span})
 	case swarm.Pong:
 		if note.Bits == uint64(l.pingedAt) {
 			l.peer.Measured(now - l.pingedAt)

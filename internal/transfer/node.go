@@ -48,6 +48,7 @@ type Node struct {
 	wants    map[string][]*api.Stage // by service
 	holdings map[string]*holding     // by build
 	contacts map[string]*contact     // by name
+	unsent   []*link                 // whose notes are to be sent once the lock is released
 	storing  int                     // pieces that are being stored, each of which will end in a step
 	stopped  bool
 }
@@ -175,7 +176,16 @@ func (n *Node) Changed() <-chan struct{} { return n.changed }
 // update makes a change under the lock, and carries out what the core then decides. Nothing in it may block.
 func (n *Node) update(change func(now swarm.Time)) {
 	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.step(change)
+	unsent := n.unsent
+	n.unsent = nil
+	n.mu.Unlock()
+	for _, l := range unsent {
+		n.sendNotes(l)
+	}
+}
+
+func (n *Node) step(change func(now swarm.Time)) {
 	now := n.now()
 	change(now)
 	if n.stopped {
@@ -184,7 +194,7 @@ func (n *Node) update(change func(now swarm.Time)) {
 	}
 	effects := n.core.Step(now)
 	for _, s := range effects.Sends {
-		s.To.Link.(*link).queueNotes(now, s.Notes...)
+		n.queueNotes(now, s.To.Link.(*link), s.Notes...)
 	}
 	for _, u := range effects.Uploads {
 		u.To.Link.(*link).queueUpload(n.upload(u))
@@ -198,5 +208,7 @@ func (n *Node) wakeBy(now, at swarm.Time) {
 		n.alarm.Reset(at - now)
 	}
 }
+
+func (n *Node) isStore() bool { return n.Identity.Node().Role == api.Role_ROLE_STORE }
 
 func (n *Node) now() swarm.Time { return time.Since(n.epoch) }

@@ -58,7 +58,6 @@ func (l *link) queueUpload(u upload) {
 		return
 	}
 	l.uploads = append(l.uploads, u)
-	wait.Nudge(l.hasUploads)
 }
 
 // appendAnswer appends the upload's length and bytes.
@@ -78,28 +77,60 @@ func (u upload) appendAnswer(b []byte) []byte {
 	return b
 }
 
-func (n *Node) writePieces(l *link) error {
-	var owed []upload
-	for {
-		select {
-		case <-l.closed:
-			return net.ErrClosed
-		case <-l.hasUploads:
+// startUploads sees to what the link's reader has just been asked for. The usual request, for one piece, is answered on
+// the spot. Anything that could keep the reader long goes to another goroutine.
+func (n *Node) startUploads(l *link) {
+	n.mu.Lock()
+	if l.sendingPieces || len(l.uploads) == 0 {
+		n.mu.Unlock()
+		return
+	}
+	first := l.uploads[0]
+	quick := len(l.uploads) == 1 && !n.isStore() && n.core.UploadLimit() == 0
+	if l.sendingPieces = !quick; quick {
+		l.uploads = slices.Delete(l.uploads, 0, 1)
+	}
+	n.mu.Unlock()
+
+	if quick {
+		buf := buffers.Get().(*[]byte)
+		defer buffers.Put(buf)
+		*buf = first.appendAnswer((*buf)[:0])
+		if sent, err := l.data.Offer(*buf); sent && err == nil {
+			return
 		}
 		n.mu.Lock()
-		owed, l.uploads = l.uploads, owed[:0]
+		l.sendingPieces = true
 		n.mu.Unlock()
-		if err := n.writeAnswers(l, owed); err != nil {
-			return err
-		}
-		clear(owed)
 	}
+	n.tasks.Go(func() {
+		if n.sendPieces(l) != nil {
+			l.data.Close() // Its reader unlinks it.
+		}
+	})
+}
+
+func (n *Node) sendPieces(l *link) error {
+	l.data.SetWriteDeadline(time.Now().Add(stallLimit))
+	err := l.data.Flush()
+	for err == nil {
+		l.data.SetWriteDeadline(time.Time{})
+		n.mu.Lock()
+		owed := l.uploads
+		l.uploads, l.sendingPieces = nil, len(owed) > 0
+		n.mu.Unlock()
+		if len(owed) == 0 {
+			return nil
+		}
+		err = n.writeAnswers(l, owed)
+	}
+	return err
 }
 
 func (n *Node) writeAnswers(l *link, owed []upload) error {
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
-	if n.Identity.Node().Role == api.Role_ROLE_STORE {
+	if n.isStore() {
 		defer encodeAhead(owed)()
 	}
 	for len(owed) > 0 {

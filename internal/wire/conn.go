@@ -73,7 +73,7 @@ func (c *Conn) WriteAll(parts ...[]byte) error {
 		return len(rest) > 0
 	}
 	for c.writeErr == nil && more() {
-		c.writeErr = c.socket.inOneWrite(func() error {
+		_, c.writeErr = c.socket.inOneWrite(true, func() error {
 			for room := batchBytes; room > 0 && more(); {
 				n, err := c.Conn.Write(rest[:min(room, len(rest))])
 				if err != nil {
@@ -85,6 +85,28 @@ func (c *Conn) WriteAll(parts ...[]byte) error {
 		})
 	}
 	return c.writeErr
+}
+
+// Offer writes p without waiting for the peer. If the kernel has no room for all of it, the result is false: the rest is
+// kept, and the caller is to Flush before it offers more. No other write may be waiting meanwhile.
+func (c *Conn) Offer(p []byte) (sent bool, err error) { return c.writeOnce(p, false) }
+
+// Flush waits until what Offer kept has been written.
+func (c *Conn) Flush() error {
+	_, err := c.writeOnce(nil, true)
+	return err
+}
+
+func (c *Conn) writeOnce(p []byte, wait bool) (sent bool, err error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.writeErr == nil {
+		sent, c.writeErr = c.socket.inOneWrite(wait, func() error {
+			_, err := c.Conn.Write(p)
+			return err
+		})
+	}
+	return sent, c.writeErr
 }
 
 // ReadFull fills p. It costs less than io.ReadFull where p is large and the link is slower than the reader.

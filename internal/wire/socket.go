@@ -30,6 +30,7 @@ type socket struct {
 
 	writing sync.Mutex
 	batch   []byte // while it is not nil, writes gather here
+	unsent  []byte // goes before anything else
 
 	peer *api.Node // set once, by admit
 
@@ -79,27 +80,27 @@ func (s *socket) Write(p []byte) (int, error) {
 	defer s.writing.Unlock()
 	if s.batch != nil {
 		s.batch = append(s.batch, p...)
-	} else if err := s.flush(p); err != nil {
+	} else if err := s.flush(p, true); err != nil {
 		return 0, err
 	}
 	return len(p), nil
 }
 
 // inOneWrite gathers whatever write writes, and passes it to the kernel together.
-func (s *socket) inOneWrite(write func() error) error {
+func (s *socket) inOneWrite(wait bool, write func() error) (sent bool, err error) {
 	buffer := buffers.Get().(*[bufferBytes]byte)
 	defer buffers.Put(buffer)
 	s.writing.Lock()
 	s.batch = buffer[:0]
 	s.writing.Unlock()
 
-	err := write()
+	err = write()
 
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if err == nil {
-		err = s.flush(s.batch)
+		err = s.flush(s.batch, wait)
 	}
 	s.batch = nil
-	return err
+	return len(s.unsent) == 0, err
 }

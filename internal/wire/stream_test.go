@@ -263,3 +263,23 @@ func BenchmarkCrowd(b *testing.B) {
 		bench.server.Close()
 	}
 }
+
+func TestOfferNeverWaitsAndLosesNothing(t *testing.T) {
+	b := newBench(t)
+	dialled, accepted := b.pair()
+	var want []byte
+	for sent := true; sent; {
+		part := make([]byte, 100_000)
+		rand.Read(part)
+		want = append(want, part...)
+		var err error
+		sent, err = dialled.Offer(part)
+		b.ok(err)
+	}
+	go dialled.Flush()
+	got := make([]byte, len(want))
+	b.ok(accepted.ReadFull(got))
+	if !bytes.Equal(got, want) {
+		t.Error("other bytes came than were offered")
+	}
+}

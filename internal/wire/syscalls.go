@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"unsafe"
 )
@@ -37,12 +38,18 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	return n, nil
 }
 
-// flush writes all of p.
-func (s *socket) flush(p []byte) error {
+// flush writes what was left unsent, and then p. Unless it may wait, it keeps what the kernel does not take at once.
+func (s *socket) flush(p []byte, wait bool) error {
+	if len(s.unsent) > 0 {
+		p, s.unsent = append(s.unsent, p...), nil
+	}
 	var errno syscall.Errno
 	err := s.raw.Write(func(fd uintptr) (done bool) {
 		for n := 0; len(p) > 0; p = p[n:] {
-			if n, errno = transfer(syscall.SYS_WRITE, fd, p); errno != 0 {
+			if n, errno = transfer(syscall.SYS_WRITE, fd, p); errno == syscall.EAGAIN && !wait {
+				s.unsent, errno = slices.Clone(p), 0
+				return true
+			} else if errno != 0 {
 				return errno != syscall.EAGAIN
 			}
 		}
