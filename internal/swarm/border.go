@@ -97,7 +97,7 @@ func (n *Node) survey(now Time, d *download) {
 		d.progress = progress
 		for _, w := range d.watchers {
 			if w.peer.tier != sameRack {
-				w.peer.send(now-now%tick+calmBeats*tick, Note{Kind: Progress, Slot: w.slot, Span: Span{Bits: uint64(progress)}})
+				w.peer.send(n.pace.reviews(now, calmBeats), Note{Kind: Progress, Slot: w.slot, Span: Span{Bits: uint64(progress)}})
 			}
 		}
 	}
@@ -158,7 +158,7 @@ func (n *Node) claim(now Time, d *download, beyond tier, span Span) {
 	// The others take this node's lanes only when they run short, so a claim to those can mostly wait.
 	by, b := now, &d.borders[beyond]
 	if !n.isStore() && b.turn[bits.TrailingZeros64(span.Bits)%lanes] == 0 && n.pace.timeFor(d, d.lacks) > regionLead {
-		by = now - now%tick + 2*tick
+		by = n.pace.reviews(now, 2)
 	}
 	d.borders[beyond].backlog += bits.OnesCount64(span.Bits)
 	for _, w := range d.watchers {

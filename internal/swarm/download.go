@@ -217,7 +217,7 @@ func (d *download) unsettle(now Time, p *Peer) {
 
 // review does all that depends on time passing: it gives up on what is late, and notices a download that is stuck.
 func (n *Node) review(now Time) {
-	n.reviewAt = now - now%tick + tick
+	n.reviewAt = n.pace.reviews(now, 1)
 	for _, p := range n.peers {
 		n.chase(now, p)
 	}
@@ -267,7 +267,7 @@ func (n *Node) tellHunger(now Time, d *download, s *source) {
 	}
 	offers, enough := 0, max(plenty, plenty*minWindowBytes/d.pieceBytes)
 	if s.hunger == 0 {
-		enough /= 2 // So that it does not change at every tick.
+		enough /= 2 // So that it does not change at every review.
 	}
 	for w := uint32(0); int(w) < len(d.missing) && offers < enough && hunger != 0; w++ {
 		offer := s.has.word(w) & d.missing[w] &^ d.asked.word(w) & (uint64(hunger) * laneBits(0))

@@ -13,20 +13,38 @@ const usableShare = 0.95
 // maxDebt bounds the wait that a peer's word can cause.
 const maxDebt = time.Minute
 
+// A budget saves up unused time, or each late wake would lower the rate. One that is shared saves less.
+const (
+	ownSavings    = 200 * time.Millisecond
+	sharedSavings = 40 * time.Millisecond
+)
+
 // A budget holds requests to a rate. It is spent when a piece is asked for, and corrected when its size is known.
 type budget struct {
-	rate   float64 // bytes a second, or zero for no limit
-	freeAt Time    // when all that has been spent will have been earned
+	rate    float64 // bytes a second, or zero for no limit
+	freeAt  Time    // when all that has been spent will have been earned
+	savings time.Duration
+	// hesitation differs among those who share a budget, so that they do not all spend the same savings.
+	hesitation time.Duration
 }
 
 func (b *budget) spend(now Time, bytes int) {
 	if b.rate > 0 {
-		// Time that went unused is made up for, but only as much as a tick.
-		b.freeAt = max(b.freeAt, now-tick) + time.Duration(float64(bytes)/b.rate*float64(time.Second))
+		b.freeAt = max(b.freeAt, now-b.savings) + time.Duration(float64(bytes)/b.rate*float64(time.Second))
 	}
 }
 
-func (b *budget) allows(now Time) bool { return b == nil || b.freeAt <= now }
+func (b *budget) allows(now Time) bool {
+	return b == nil || b.rate == 0 || b.freeAt+b.hesitation <= now
+}
+
+// opensAt is when a budget that allows nothing now next does, and otherwise Never.
+func (b *budget) opensAt(now Time) Time {
+	if b.allows(now) {
+		return Never
+	}
+	return b.freeAt + b.hesitation
+}
 
 // spend counts bytes from the peer against the caps. A link between regions is shared by all the importers at its end,
 // so each keeps the same account of it, and tells the others what it takes. Any one of them can then use the whole cap.
@@ -57,11 +75,12 @@ func (n *Node) hearSpent(now Time, from *Peer, note Note) {
 func (n *Node) SetLimits(now Time, limits *api.Limits) {
 	n.limits = limits
 	if rate := n.UploadLimit(); rate != n.intake.rate {
-		n.intake, n.arrivals = budget{rate: rate}, budget{rate: rate}
+		n.intake = budget{rate: rate, savings: ownSavings}
+		n.arrivals = n.intake
 	}
 	for region, b := range n.wan {
 		if rate := n.wanLimit(region); rate != b.rate {
-			*b = budget{rate: rate}
+			b.rate, b.freeAt = rate, now
 		}
 	}
 	n.reviewAt = now
@@ -88,7 +107,9 @@ func (n *Node) wanLimit(region string) float64 {
 // wanBudget is for the link from another region into this one.
 func (n *Node) wanBudget(region string) *budget {
 	if n.wan[region] == nil {
-		n.wan[region] = &budget{rate: n.wanLimit(region)}
+		n.wan[region] = &budget{
+			rate: n.wanLimit(region), savings: sharedSavings, hesitation: Time(hashName(n.self.Name) % uint64(sharedSavings)),
+		}
 	}
 	return n.wan[region]
 }

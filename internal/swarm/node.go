@@ -102,7 +102,7 @@ func (n *Node) Step(now Time) *Effects {
 	e := &n.effects
 	e.Sends, e.Uploads, e.Wake = e.Sends[:0], e.Uploads[:0], Never
 	if len(n.downloads) > 0 {
-		e.Wake = n.reviewAt
+		e.Wake = min(n.reviewAt, n.intake.opensAt(now), n.arrivals.opensAt(now))
 	}
 	for _, p := range n.peers {
 		e.Uploads = append(e.Uploads, p.owed...)
@@ -111,7 +111,7 @@ func (n *Node) Step(now Time) *Effects {
 			e.Sends = append(e.Sends, Send{p, p.outbox})
 			p.outbox, p.flushAt, p.flushedAt = p.outbox[:0], Never, now
 		}
-		e.Wake = min(e.Wake, p.flushAt)
+		e.Wake = min(e.Wake, p.flushAt, p.wan.opensAt(now))
 	}
 	return e
 }

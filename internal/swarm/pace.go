@@ -29,9 +29,11 @@ const (
 	// restFactor is how many times its own latency a slow peer is left alone for.
 	restFactor = 8
 
-	// tick is how often deadlines are looked at, and the longest that news waits. Both happen on multiples of it,
-	// since waking up costs more than anything that is then done.
-	tick      = time.Duration(1 << 26) // 67 ms
+	// News leaves, and deadlines are looked at, on a beat, since waking up costs more than anything that is then done.
+	// The beat is a power of two nanoseconds, up to slowestBeat. Deadlines need no finer one than quickestReview.
+	slowestBeat    = time.Duration(1 << 27) // 134 ms
+	quickestReview = slowestBeat / 4
+	// calmBeats is how long news waits if nobody needs it yet.
 	calmBeats = 6
 	// plenty is how many pieces a source must have for us before we can wait for news of more.
 	plenty = 6
@@ -158,9 +160,9 @@ func (c *pace) moment(d *download, beyond tier) time.Duration {
 	return c.unhurried(d, c.usual[beyond]+slack)
 }
 
-// beat divides a tick, so that on a quick network news does not wait longer than pieces take.
+// beat is such that news does not wait as long as pieces take.
 func (c *pace) beat() time.Duration {
-	return min(time.Duration(1)<<bits.Len64(uint64(c.usual[sameRack]/4)), tick)
+	return min(time.Duration(1)<<bits.Len64(uint64(c.usual[sameRack]/4)), slowestBeat)
 }
 
 // announceBy is when news is to leave for a peer that waits for it, and last had some at the given time.
@@ -168,11 +170,18 @@ func (c *pace) announceBy(now, last Time) Time {
 	if now-last > calmBeats*c.beat() {
 		return now
 	}
-	return now - now%c.beat() + c.beat()
+	return onBeat(now, c.beat(), 1)
 }
 
 // sometime is when news that nobody waits for is to leave.
-func (c *pace) sometime(now Time) Time { return now - now%c.beat() + calmBeats*c.beat() }
+func (c *pace) sometime(now Time) Time { return onBeat(now, c.beat(), calmBeats) }
+
+// reviews is the moment of the count-th review from now.
+func (c *pace) reviews(now Time, count int) Time {
+	return onBeat(now, max(c.beat(), quickestReview), count)
+}
+
+func onBeat(now Time, beat time.Duration, count int) Time { return now - now%beat + Time(count)*beat }
 
 // starvedAfter is how long a download goes without a piece before it tries what the usual rules forbid.
 func (c *pace) starvedAfter() time.Duration {
