@@ -19,8 +19,9 @@ func chaosCommand() *cobra.Command {
 	minutes := c.Flags().Float64("minutes", 5, "how long the faults go on")
 	seed := c.Flags().Uint64("seed", 1, "draws the faults and the orders; their timing is the computer's")
 	hosts := c.Flags().Int("hosts-per-region", 4, "the size of each of the three regions")
+	controllers := c.Flags().Int("controllers", 3, "how many there are, dealt over the regions")
 	c.RunE = func(*cobra.Command, []string) error {
-		s, err := chaos.Scenario(*seed, *hosts)
+		s, err := chaos.Scenario(*seed, *hosts, *controllers)
 		if err != nil {
 			return err
 		}

@@ -26,12 +26,15 @@ const recoveryTimeout = 3 * time.Minute
 var fleetFile []byte
 
 // Scenario is the fleet of a run.
-func Scenario(seed uint64, hostsPerRegion int) (*scenario.Scenario, error) {
+func Scenario(seed uint64, hostsPerRegion, controllers int) (*scenario.Scenario, error) {
 	s, err := scenario.Parse(fleetFile)
 	if err != nil {
 		return nil, err
 	}
-	s.Seed = seed
+	s.Seed, s.Fleet.Controllers = seed, nil
+	for i := range controllers {
+		s.Fleet.Controllers = append(s.Fleet.Controllers, s.Fleet.Regions[i%len(s.Fleet.Regions)].Name)
+	}
 	for i := range s.Fleet.Regions {
 		s.Fleet.Regions[i].HostsPerRack = hostsPerRegion
 	}
