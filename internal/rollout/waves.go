@@ -15,8 +15,12 @@ import (
 )
 
 // stragglerPatience is how long an early wave that has stopped gaining healthy hosts waits for the rest, before it
-// takes others in their place.
-const stragglerPatience = 3 * time.Second
+// takes others in their place. That sends every host a new goal and voids the permits on their way, which in a large
+// fleet makes more stragglers, so a large fleet waits longer.
+const (
+	stragglerPatience        = 3 * time.Second
+	stragglerPatiencePerHost = 150 * time.Microsecond
+)
 
 // progress is what the leader has seen of one rollout. Hosts repeat all of it, so a new leader soon sees the same.
 type progress struct {
@@ -192,7 +196,8 @@ func healthyNeeded(r *api.Rollout, wave int) int {
 // mayReplaceStragglers is false while the hosts that are missing could be the build's fault. Silence before the switch
 // says nothing about the build. Silence after it does, unless it is as rare as an accident.
 func (l *Leader) mayReplaceStragglers(v view) bool {
-	if ledger.InLastWave(v.Rollout) || l.time() < max(v.lastProgress+stragglerPatience, l.began+fleet.ReportLife) {
+	patience := stragglerPatience + stragglerPatiencePerHost*time.Duration(count(l.census.present))
+	if ledger.InLastWave(v.Rollout) || l.time() < max(v.lastProgress+patience, l.began+fleet.ReportLife) {
 		return false
 	}
 	size, silent := ledger.WaveSize(v.Rollout, len(v.Waves)-1), count(v.silent())
