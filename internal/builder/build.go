@@ -14,6 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/artifact"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/tail"
 	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
@@ -183,7 +184,7 @@ func runCommand(ctx context.Context, space *workspace, tree checkout, service *a
 	timeout := fleet.Millis(service.Source.BuildTimeoutMs)
 	limited, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var said tail
+	said := tail.Buffer{MaxBytes: tailBytes}
 	out := io.MultiWriter(&said, log)
 	err := tree.account.with("FLEETWAVE_COMMIT="+commit, "FLEETWAVE_SERVICE="+service.Name).
 		run(limited, tree.dir, out, out, "sh", "-c", service.Source.BuildCommand)

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/fleetwave/fleetwave/internal/tail"
 )
 
 const (
@@ -105,7 +107,7 @@ func (a account) git(ctx context.Context, dir string, args ...string) (string, e
 	ctx, cancel := context.WithTimeout(ctx, gitTimeout)
 	defer cancel()
 	var stdout bytes.Buffer
-	var stderr tail
+	stderr := tail.Buffer{MaxBytes: tailBytes}
 	// The ceiling keeps git from taking a repository that encloses the data folder for one of ours that is damaged.
 	a = a.with("GIT_TERMINAL_PROMPT=0", "GIT_CEILING_DIRECTORIES="+filepath.Dir(dir))
 	options := []string{"-c", "gc.autoDetach=false", "-c", "maintenance.autoDetach=false", "-c", "core.fsmonitor=false"}
@@ -114,14 +116,3 @@ func (a account) git(ctx context.Context, dir string, args ...string) (string, e
 	}
 	return strings.TrimSpace(stdout.String()), nil
 }
-
-// A tail keeps the end of what is written to it.
-type tail struct{ kept []byte }
-
-func (t *tail) Write(p []byte) (int, error) {
-	t.kept = append(t.kept, p[max(0, len(p)-tailBytes):]...)
-	t.kept = t.kept[max(0, len(t.kept)-tailBytes):]
-	return len(p), nil
-}
-
-func (t *tail) String() string { return strings.TrimSpace(strings.ToValidUTF8(string(t.kept), "")) }

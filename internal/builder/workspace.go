@@ -13,6 +13,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/artifact"
+	"github.com/fleetwave/fleetwave/internal/tail"
 )
 
 // A workspace is one service's folder: its mirror, and a checkout for each build that has ever run at once.
@@ -150,7 +151,7 @@ func (c checkout) recreate(ctx context.Context) error {
 	if err := c.account.mkdir(c.dir); err != nil {
 		return err
 	}
-	var said tail
+	said := tail.Buffer{MaxBytes: tailBytes}
 	const script = `git init --quiet --template= && printf '%s\n' "$0" > .git/objects/info/alternates`
 	if err := c.account.run(ctx, c.dir, &said, &said, "sh", "-c", script, filepath.Join(c.mirror.dir, "objects")); err != nil {
 		return fmt.Errorf("making %s: %w: %s", c.dir, err, &said)

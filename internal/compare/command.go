@@ -8,11 +8,11 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/rollout"
+	"github.com/fleetwave/fleetwave/internal/tail"
 )
 
 // nobody is whom a controller that runs as root runs commands as, so that they cannot read the fleet's key.
@@ -27,7 +27,7 @@ func runCommand(ctx context.Context, q *rollout.Inquiry) rollout.Finding {
 		return found(rollout.Missing, "describing the hosts: %v", err)
 	}
 
-	var output tail
+	output := tail.Buffer{MaxBytes: maxSawBytes}
 	cmd := exec.CommandContext(ctx, q.Command[0], q.Command[1:]...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.Dir = bytes.NewReader(input), &output, &output, "/"
 	cmd.Env = []string{
@@ -43,7 +43,7 @@ func runCommand(ctx context.Context, q *rollout.Inquiry) rollout.Finding {
 
 	err = cmd.Run()
 	exit, _ := errors.AsType[*exec.ExitError](err)
-	switch said := cmp.Or(output.lastLine(), "it printed nothing"); {
+	switch said := cmp.Or(output.LastLine(), "it printed nothing"); {
 	case err == nil:
 		return found(rollout.Good, "%s", said)
 	case exit != nil && exit.ExitCode() == 1:
@@ -51,18 +51,4 @@ func runCommand(ctx context.Context, q *rollout.Inquiry) rollout.Finding {
 	default:
 		return found(rollout.Missing, "no answer from the command (%v): %s", cmp.Or(ctx.Err(), err), said)
 	}
-}
-
-// A tail keeps the end of what is written to it.
-type tail struct{ text []byte }
-
-func (t *tail) Write(p []byte) (int, error) {
-	t.text = append(t.text, p...)
-	t.text = t.text[max(0, len(t.text)-maxSawBytes):]
-	return len(p), nil
-}
-
-func (t *tail) lastLine() string {
-	text := strings.TrimSpace(string(t.text))
-	return text[strings.LastIndexByte(text, '\n')+1:]
 }

@@ -4,7 +4,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 )
 
@@ -12,9 +11,6 @@ const (
 	// MaxLogBytes is the size at which a service's log is set aside. One older file is kept.
 	MaxLogBytes = 4 << 20
 	olderSuffix = ".1"
-
-	tailBytes     = 1024
-	lastLineBytes = 120
 )
 
 // A logFile takes the output of all of a service's programs. It drops what it cannot write: a full disk must not stop
@@ -76,30 +72,4 @@ func readEnd(path string, maxBytes int64) ([]byte, error) {
 		return nil, err
 	}
 	return io.ReadAll(io.NewSectionReader(file, max(size-maxBytes, 0), min(size, maxBytes)))
-}
-
-// A tail keeps the end of one process's output, to explain its failure.
-type tail struct {
-	mu   sync.Mutex
-	text []byte
-}
-
-func (t *tail) Write(text []byte) (int, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.text = append(t.text, text[max(len(text)-tailBytes, 0):]...)
-	t.text = t.text[max(len(t.text)-tailBytes, 0):]
-	return len(text), nil
-}
-
-func (t *tail) String() string {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return string(t.text)
-}
-
-func (t *tail) lastLine() string {
-	text := strings.TrimSpace(t.String())
-	line := text[strings.LastIndexByte(text, '\n')+1:]
-	return line[:min(len(line), lastLineBytes)]
 }

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/tail"
 	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
@@ -25,12 +27,15 @@ const (
 	lastWordsWait = 20 * time.Millisecond
 	// dyingTime is the longest that a killed launcher takes from closing its files to being reaped.
 	dyingTime = 10 * time.Second
+
+	// How much of a process's output is kept to explain its failure, and how much of that is quoted.
+	tailBytes, lastLineBytes = 1024, 120
 )
 
 // A process is a command, started through the launcher, that leads a process group of its own.
 type process struct {
 	pid    int
-	output tail
+	output tail.Buffer
 	kill   func() // the whole group
 
 	exited context.Context // done once the leader has exited
@@ -63,7 +68,7 @@ func startProcess(s spec, socket *os.File, log io.Writer) (*process, error) {
 		return nil, fmt.Errorf("was not started: %w", err)
 	}
 
-	p := &process{pid: child.Pid}
+	p := &process{pid: child.Pid, output: tail.Buffer{MaxBytes: tailBytes}}
 	var markExited, markGone context.CancelFunc
 	p.exited, markExited = context.WithCancel(context.Background())
 	p.gone, markGone = context.WithCancel(context.Background())
@@ -129,7 +134,7 @@ func (p *process) obituary() error {
 		err = errors.New("exited with status 0")
 	}
 	wait.Sleep(p.gone, lastWordsWait)
-	if line := p.output.lastLine(); line != "" {
+	if line := fleet.Clip(p.output.LastLine(), lastLineBytes); line != "" {
 		return fmt.Errorf("%w, after writing %q", err, line)
 	}
 	return err
