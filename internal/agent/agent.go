@@ -71,7 +71,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.beforeStep != nil {
 		options.BeforeStep = func(step depot.Step, _ string) error { return config.beforeStep(string(step) + " build") }
 	}
-	builds, err := depot.OpenWith(filepath.Join(dir, buildsDir), options)
+	builds, err := depot.Open(filepath.Join(dir, buildsDir), options)
 	if err != nil {
 		return err
 	}

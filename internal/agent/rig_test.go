@@ -102,7 +102,7 @@ func newRigOn(t *testing.T, data string) *rig {
 	storeID := r.fleet.Identity(&api.Node{Name: "store", Role: api.Role_ROLE_STORE, Region: "east"})
 	server := must(wire.Listen("127.0.0.1:0", storeID))
 	r.store = transfer.New(transfer.Config{
-		Identity: storeID, Depot: must(depot.OpenWith(t.TempDir(), depot.Options{Seed: true})),
+		Identity: storeID, Depot: must(depot.Open(t.TempDir(), depot.Options{Seed: true})),
 		Listener: server.Stream(wire.Swarm), Log: slog.New(slog.DiscardHandler),
 	})
 	var running sync.WaitGroup

@@ -32,7 +32,7 @@ func (a *app) roleCommands() []*cobra.Command {
 		api.Role_ROLE_RELAY, "Carry goals down to a region's hosts, and their reports up",
 		func(ctx context.Context, n node) error {
 			return relay.Run(ctx,
-				relay.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log, Metrics: n.metrics})
+				relay.Config{Identity: n.id, Listen: n.listen, Log: n.log, Metrics: n.metrics})
 		})
 
 	var bucket string

@@ -102,8 +102,8 @@ func NewKey() string { return rand.Text() }
 // Refused reports whether an error means that the order was not, and never will be, carried out. After any other
 // error its fate is unknown, and it is safe to repeat with the same key.
 func Refused(err error) bool {
-	var e *connect.Error
-	return errors.As(err, &e) && e.Meta().Get(wire.FateHeader) == wire.FateRefused
+	e, ok := errors.AsType[*connect.Error](err)
+	return ok && e.Meta().Get(wire.FateHeader) == wire.FateRefused
 }
 
 // Message is an error's text, without the code that Connect puts in front.

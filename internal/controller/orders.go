@@ -15,7 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
-// control is the Control service. Orders are in this file, reads in the next.
+// control is the Control service. Its orders are here, and its reads in reads.go.
 type control struct{ *controller }
 
 // done carries out an order that has nothing to say but that it was.

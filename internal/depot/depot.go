@@ -73,11 +73,8 @@ type Depot struct {
 	recent    []string // the builds last begun, newest first
 }
 
-// Open opens a host's depot in dir, creating it if need be. It reads only the manifests.
-func Open(dir string) (*Depot, error) { return OpenWith(dir, Options{}) }
-
-// OpenWith is Open with options.
-func OpenWith(dir string, o Options) (*Depot, error) {
+// Open opens the depot in dir, creating it if need be. It reads only the manifests.
+func Open(dir string, o Options) (*Depot, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err

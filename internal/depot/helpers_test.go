@@ -68,7 +68,7 @@ func tree(t testing.TB) *artifact.Source {
 }
 
 func open(t testing.TB, dir string, o Options) *Depot {
-	d, err := OpenWith(dir, o)
+	d, err := Open(dir, o)
 	check(t, err)
 	return d
 }

@@ -16,6 +16,26 @@ import (
 	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
+const (
+	// protocolVersion rises when an agent must treat keepers differently. Added fields do not need that.
+	protocolVersion = 1
+	maxMessageBytes = 16 << 20
+
+	// maxPrograms bounds the programs of one service. Beyond it, the oldest that is draining loses its grace.
+	maxPrograms = 16
+
+	// holdClients is how long a client waits for a program before it is turned away.
+	holdClients = 15 * time.Second
+)
+
+// The files in a keeper's folder.
+const (
+	socketName = "keeper.sock"
+	logName    = "program.log"
+	// crashName receives the keeper's own stderr, which stays empty unless it panics.
+	crashName = "keeper.log"
+)
+
 type keeper struct {
 	log      *logFile
 	now      func() time.Duration // the boot clock

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -26,6 +27,24 @@ const (
 	orphanCheckEvery = 5 * time.Second
 	acceptPause      = 20 * time.Millisecond
 )
+
+// Main runs the hidden subcommand "fleetwave keeper", given the arguments that follow it, and returns the exit code.
+func Main(args []string) int {
+	var err error
+	switch {
+	case len(args) == 2 && args[0] == "serve":
+		err = serve(args[1])
+	case len(args) == 1 && args[0] == "launch":
+		return launcherMain()
+	default:
+		err = errors.New(`this command is the agent's own: run "fleetwave agent" instead`)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "fleetwave keeper:", err)
+		return 1
+	}
+	return 0
+}
 
 // serve is the keeper process.
 func serve(dir string) error {

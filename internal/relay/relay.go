@@ -30,7 +30,6 @@ import (
 // Config is what a relay needs.
 type Config struct {
 	Identity *identity.Identity
-	DataDir  string // unused: a relay keeps nothing
 	Listen   string
 	Log      *slog.Logger
 	Metrics  *metrics.Registry // may be nil

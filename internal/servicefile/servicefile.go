@@ -102,8 +102,8 @@ func runFields(r *api.Run) fields {
 		"env":     func(v value) { r.Env = environment(v) },
 		"listen":  text(&r.Listen),
 		"front": func(v value) {
-			r.Front = api.Run_Front(api.Run_Front_value["FRONT_"+strings.ToUpper(v.oneOf("http", "tcp", "inherit",
-				"none"))])
+			name := v.oneOf("http", "tcp", "inherit", "none")
+			r.Front = api.Run_Front(api.Run_Front_value["FRONT_"+strings.ToUpper(name)])
 		},
 		"user":  text(&r.User),
 		"drain": positiveMillis(&r.DrainMs),

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// The oldest logs go when there are more, or more bytes of them, than this: two days of the reference user's.
+	// The oldest logs go when there are more, or more bytes of them, than this: two days' worth, at 5,000 commits a day.
 	maxLogs         = 10_000
 	maxAllLogsBytes = 1 << 30
 	// maxOpenLogs bounds the logs being written at once.

@@ -105,7 +105,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, tuning tuning) 
 		defer remote.bucket.Close()
 	}
 	options := depot.Options{Seed: true, BeforeStep: tuning.beforeStep}
-	if s.depot, err = depot.OpenWith(filepath.Join(folder, "builds"), options); err != nil {
+	if s.depot, err = depot.Open(filepath.Join(folder, "builds"), options); err != nil {
 		return err
 	}
 	for _, build := range s.depot.List() {

@@ -91,7 +91,7 @@ func (m *Machine) start() {
 
 	// The permit is asked for while the build is verified. A verification that goes stale waiting is repeated only when
 	// there is a permit, or a host that is cut off would read its disk for ever.
-	ends, permitted := m.leave(r)
+	ends, permitted := m.mayActivate(r)
 	c := m.check(r.Build)
 	if c == nil || c.err != nil || c.running || m.now-c.ended > verifiedFor {
 		if c == nil || permitted {
@@ -115,15 +115,15 @@ func (m *Machine) switchTo(p *api.Program) {
 	if !m.reached(time.Duration(p.ReadyNs) + m.probation(m.want)) {
 		return
 	}
-	if ends, permitted := m.leave(m.want); permitted && m.settled() {
+	if ends, permitted := m.mayActivate(m.want); permitted && m.settled() {
 		m.order("switch to "+name(m.want)+": it is ready, and "+m.reason(), &api.KeeperOrder{
 			Order: &api.KeeperOrder_Switch{Switch: &api.SwitchProgram{Program: p.Id, ByNs: int64(ends)}},
 		})
 	}
 }
 
-// leave returns until when the wanted release may be activated.
-func (m *Machine) leave(r *api.Release) (ends time.Duration, ok bool) {
+// mayActivate returns until when the wanted release may be activated.
+func (m *Machine) mayActivate(r *api.Release) (ends time.Duration, ok bool) {
 	if m.excepted {
 		return m.now + fleet.PermitLife, true
 	}

@@ -68,7 +68,7 @@ func (f *testFleet) start(m *member, id *identity.Identity, address string) {
 	server := must(wire.Listen(address, id))
 	m.node = identitytest.At(id, server.Addr().String())
 	m.Node = New(Config{
-		Identity: id, Depot: must(depot.OpenWith(m.dir, m.disk)), Listener: server.Stream(wire.Swarm),
+		Identity: id, Depot: must(depot.Open(m.dir, m.disk)), Listener: server.Stream(wire.Swarm),
 		Log: slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("node", m.node.Name),
 	})
 	ctx, cancel := context.WithCancel(context.Background())

@@ -154,8 +154,7 @@ func EnrolmentClient(token identity.Token, found func(roots *[]*x509.Certificate
 		}
 		return err
 	}
-	return newHTTPClient(func(ctx context.Context, address string) (*tls.Conn,
-		error) {
+	return newHTTPClient(func(ctx context.Context, address string) (*tls.Conn, error) {
 		return handshake(ctx, address, config)
 	})
 }

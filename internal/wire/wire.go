@@ -51,8 +51,7 @@ func dial(ctx context.Context, id *identity.Identity, address string, protocols 
 	var peer *api.Node
 	config := newConfig(protocols)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return id.Certificate(),
-			nil
+		return id.Certificate(), nil
 	}
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		id.Learn(state.PeerCertificates[1:])
