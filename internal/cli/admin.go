@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/client"
 )
 
 func (a *app) limitsCommand() *cobra.Command {
@@ -115,33 +114,4 @@ func (a *app) auditCommand() *cobra.Command {
 	}))
 	c.Flags().Uint32VarP(&limit, "limit", "n", 50, "how many to list")
 	return c
-}
-
-func (a *app) overruleCommand() *cobra.Command {
-	var (
-		reason   string
-		accepted bool
-	)
-	c := command("overrule CONTROLLER", "Let a waiting controller vote, at the risk of losing decisions",
-		a.connected(func(ctx context.Context, args []string) error {
-			controller, err := a.controllerNamed(args[0])
-			if err != nil {
-				return err
-			}
-			if !accepted {
-				return usageError("a controller waits because its disk may be old, and if it is, confirmed rollouts and rollbacks are lost.\n" +
-					"Bring back the other controllers or the stores if you can. If they are gone for good, add --accept-data-loss")
-			}
-			done, err := client.Pinned(a.id, controller).Overrule(ctx, &api.OverruleRequest{Reason: reason})
-			if client.Refused(err) {
-				return notOrdered(err)
-			} else if err != nil {
-				return &exitError{ExitUnknown,
-					fmt.Errorf("%s: `fleetwave doctor` shows whether it still waits", client.Message(err))}
-			}
-			return a.tell(done, "%s votes again.", args[0])
-		}))
-	reasonFlag(c, &reason)
-	c.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")
-	return required(c, "reason")
 }

@@ -104,8 +104,7 @@ func (a *app) root() *cobra.Command {
 	}
 	group("Ship:", a.initCommand(), a.planCommand(), a.applyCommand(), a.shipCommand(), a.watchCommand())
 	group("Look:", a.statusCommand(), a.dashboardCommand(), a.whereCommand(), a.historyCommand(), a.showCommand(),
-		a.commitsCommand(),
-		a.hostsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
+		a.commitsCommand(), a.hostsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
 	group("Step in:", slices.Concat([]*cobra.Command{a.rollbackCommand()}, a.steerCommands(),
 		[]*cobra.Command{a.freezeCommand(), a.thawCommand(), a.deleteCommand()})...)
 	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.loginCommand(), a.contextCommand(),

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // commitPoll is how often `where --wait` asks.
@@ -17,14 +18,14 @@ const commitPoll = 250 * time.Millisecond
 
 func (a *app) whereCommand() *cobra.Command {
 	var (
-		request api.GetCommitRequest
-		wait    time.Duration
+		request  api.GetCommitRequest
+		patience time.Duration
 	)
 	c := command("where COMMIT", "Say where a commit is on its way to the fleet",
 		a.connected(func(ctx context.Context, args []string) error {
 			request.Commit = args[0]
-			if wait > 0 {
-				return a.awaitCommit(ctx, &request, wait)
+			if patience > 0 {
+				return a.awaitCommit(ctx, &request, patience)
 			}
 			found, err := a.client.GetCommit(ctx, &request)
 			if err != nil {
@@ -33,13 +34,13 @@ func (a *app) whereCommand() *cobra.Command {
 			return a.show(found, func() { a.sayCommit(found) })
 		}))
 	a.serviceFlag(c, &request.Service, "look in this `service` only")
-	c.Flags().DurationVar(&wait, "wait",
+	c.Flags().DurationVar(&patience, "wait",
 		0, "follow it for up to this long, until it is live (exit code 0) or has failed (3)")
 	return c
 }
 
-func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, wait time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, wait)
+func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	began, lastStage := time.Now(), "not seen yet"
 	for ctx.Err() == nil {
@@ -58,10 +59,7 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, wa
 				a.say("%6.1fs  %s: %s", time.Since(began).Seconds(), stageName(stage), found.Explanation)
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(commitPoll):
-		}
+		wait.Sleep(ctx, commitPoll)
 	}
 	return &exitError{ExitUnknown,
 		fmt.Errorf("stopped waiting for commit %s, which was %s", short(request.Commit), stageName(lastStage))}
@@ -90,19 +88,7 @@ func (a *app) commitsCommand() *cobra.Command {
 	var limit uint32
 	c := command("commits SERVICE", "List a service's newest commits",
 		a.connected(func(ctx context.Context, args []string) error {
-			service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: args[0]})
-			if err != nil {
-				return err
-			}
-			request := &api.ListCommitsRequest{Service: args[0], Limit: limit}
-			if service.Head != "" {
-				head, err := a.client.GetCommit(ctx, &api.GetCommitRequest{Service: args[0], Commit: service.Head})
-				if err != nil {
-					return err
-				}
-				request.AfterSeq = head.Commit.GetSeq() - min(head.Commit.GetSeq(), uint64(limit))
-			}
-			list, err := a.client.ListCommits(ctx, request)
+			list, err := a.client.ListCommits(ctx, &api.ListCommitsRequest{Service: args[0], Limit: limit, Newest: true})
 			if err != nil {
 				return err
 			}

@@ -59,9 +59,8 @@ func (a *app) programLogCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(ctx, logTimeout)
 			defer cancel()
-			agent := apiconnect.NewHostClient(
-				wire.HTTPClient(a.id,
-					api.Role_ROLE_HOST), "https://"+host.Node.Address, connect.WithReadMaxBytes(maxLogBytes))
+			agent := apiconnect.NewHostClient(wire.HTTPClient(a.id, api.Role_ROLE_HOST),
+				"https://"+host.Node.Address, connect.WithReadMaxBytes(maxLogBytes))
 			log, err := agent.GetProgramLog(ctx, &request)
 			if err != nil {
 				return fmt.Errorf("asking %s: %s", args[1], client.Message(err))
