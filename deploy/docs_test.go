@@ -91,7 +91,8 @@ func TestEveryAlertHasItsPageAndEveryMetricItsLine(t *testing.T) {
 	}
 	sources, _ := filepath.Glob("../internal/*/metrics.go")
 	for _, source := range sources {
-		for _, call := range regexp.MustCompile(`p\.(?:Gauge|Counter|Histogram)\("(\w+)"`).FindAllStringSubmatch(read(t, source), -1) {
+		metric := regexp.MustCompile(`p\.(?:Gauge|Counter|Histogram)\("(\w+)"`)
+		for _, call := range metric.FindAllStringSubmatch(read(t, source), -1) {
 			if !strings.Contains(runbook, "`"+call[1]) {
 				t.Errorf("the runbook does not explain the metric %s", call[1])
 			}

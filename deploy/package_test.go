@@ -51,7 +51,8 @@ func TestThePackageMakesAFleet(t *testing.T) {
 	}
 	for _, unit := range units {
 		moved := filepath.Join(dir, filepath.Base(unit))
-		if err := os.WriteFile(moved, []byte(strings.ReplaceAll(read(t, unit), "/usr/bin/fleetwave", program)), 0o644); err != nil {
+		text := strings.ReplaceAll(read(t, unit), "/usr/bin/fleetwave", program)
+		if err := os.WriteFile(moved, []byte(text), 0o644); err != nil {
 			t.Fatal(err)
 		}
 		if complaints := devtest.Run(t, "systemd-analyze", "verify", "--man=no", moved); complaints != "" {

@@ -143,7 +143,8 @@ func TestRotateTheKeysUnderLoad(t *testing.T) {
 	// The keys change between two waves, with a bare majority.
 	fleet.Do(t, append(prepare(t, fleet, "web", "during", "2s"), "--detach")...)
 	keepertest.Eventually(t, "the first wave has switched", func() bool {
-		return keepertest.Get(addressOf("web", loaded), "/") == "during" || keepertest.Get(addressOf("web", wiped), "/") == "during"
+		return keepertest.Get(addressOf("web", loaded), "/") == "during" ||
+			keepertest.Get(addressOf("web", wiped), "/") == "during"
 	})
 	fleet.Do(t, "keys", "rotate")
 	fleet.Do(t, "watch", "web")

@@ -24,10 +24,12 @@ type bedFlags struct {
 func addBedFlags(c *cobra.Command) *bedFlags {
 	f := new(bedFlags)
 	c.Flags().StringVar(&f.Out, "out", "", "the `DIR` for history.jsonl, result.json and the nodes' logs")
-	c.Flags().StringVar(&f.data, "data", "", "the `DIR` in which nodes keep their files; large scenarios need tmpfs (default: $TMPDIR)")
+	c.Flags().StringVar(&f.data, "data", "",
+		"the `DIR` in which nodes keep their files; large scenarios need tmpfs (default: $TMPDIR)")
 	c.Flags().StringVar(&f.hostData, "host-data", "", "another `DIR` for the hosts' files, such as one on a real disk")
 	c.Flags().StringVar(&f.Fleetwave, "fleetwave", "", "the `BINARY` to test (default: the one beside this one)")
-	c.Flags().Float64Var(&f.WarmUpSpeed, "warm-up-speed", 4, "how many times faster the links are until the first builds have landed")
+	c.Flags().Float64Var(&f.WarmUpSpeed, "warm-up-speed", 4,
+		"how many times faster the links are until the first builds have landed")
 	c.Flags().BoolVar(&f.unshaped, "unshaped", false, "use plain loopback, even as root")
 	c.MarkFlagRequired("out")
 	return f

@@ -64,7 +64,8 @@ func (b *builder) work(ctx context.Context) {
 			} else {
 				b.figures.failed.Add(1)
 			}
-			log.Info("finished", "build", fleet.Short(result.Build), "failure", result.Failure, "took", fleet.Millis(result.TookMs))
+			log.Info("finished",
+				"build", fleet.Short(result.Build), "failure", result.Failure, "took", fleet.Millis(result.TookMs))
 			pause, rest = 0, minRest
 		case errors.Is(err, errClaimLost) || ctx.Err() != nil:
 			log.Info("stopped building", "reason", err)
@@ -104,7 +105,9 @@ func (b *builder) fulfil(ctx context.Context, service *api.Service, commit strin
 	}
 	background.Go(func() { log.Close() }) // which may wait for a store, and the train should not
 
-	result := &api.FinishCommitRequest{Service: service.Name, Commit: commit, Build: build, TookMs: time.Since(began).Milliseconds()}
+	result := &api.FinishCommitRequest{
+		Service: service.Name, Commit: commit, Build: build, TookMs: time.Since(began).Milliseconds(),
+	}
 	if _, blamed := errors.AsType[commitError](err); blamed {
 		// A builder that was frozen wakes to a timeout that is not the commit's fault.
 		if b.hasLost(ctx, claim) {

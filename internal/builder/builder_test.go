@@ -52,7 +52,9 @@ func newWorld(t *testing.T) *world {
 		t: t, repo: t.TempDir(),
 		claimed: map[string]bool{}, finished: map[string]*api.FinishCommitRequest{}, builds: map[string]string{},
 	}
-	w.service = &api.Service{Name: "web", Source: &api.Source{Repository: w.repo, BuildCommand: ". ./build", Output: "out", PollMs: 20}}
+	w.service = &api.Service{
+		Name: "web", Source: &api.Source{Repository: w.repo, BuildCommand: ". ./build", Output: "out", PollMs: 20},
+	}
 	fleet.FillDefaults(w.service)
 	w.git("init", "-b", "main")
 	w.write(".gitignore", "out\ncache\n")
@@ -423,7 +425,8 @@ func FuzzWebhook(f *testing.F) {
 		webhook{[]byte("secret"), func(branch string) { pushed = branch }}.ServeHTTP(answer, req)
 
 		genuine := gitHubKey == "secret" || gitLabToken == "secret"
-		if refused := answer.Code == http.StatusUnauthorized; refused == genuine || body == push && (pushed == "main") != genuine {
+		if refused := answer.Code == http.StatusUnauthorized; refused == genuine ||
+			body == push && (pushed == "main") != genuine {
 			t.Errorf("answered %d, and nudged %q", answer.Code, pushed)
 		}
 	})

@@ -58,7 +58,8 @@ func findAccount(name, dataDir string) (account, error) {
 		_, err = a.git(context.Background(), home, "version")
 	}
 	if err != nil {
-		return account{}, fmt.Errorf("--build-user %s: %w: run the builder as root, and let that user into %s", name, err, dataDir)
+		return account{}, fmt.Errorf("--build-user %s: %w: run the builder as root, and let that user into %s",
+			name, err, dataDir)
 	}
 	return a, nil
 }

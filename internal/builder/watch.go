@@ -134,7 +134,8 @@ func (b *builder) observe(ctx context.Context, service string, m *mirror, head s
 		if _, err := call(ctx, b.controllers.ObserveCommits, req); err != nil {
 			return err
 		}
-		b.log.Info("saw commits", "service", service, "count", len(batch), "head", fleet.Short(before), "rewritten", req.Rewritten)
+		b.log.Info("saw commits",
+			"service", service, "count", len(batch), "head", fleet.Short(before), "rewritten", req.Rewritten)
 		req = &api.ObserveCommitsRequest{Service: service, After: before}
 	}
 	return nil

@@ -39,25 +39,29 @@ func (a *app) controllersCommand() *cobra.Command {
 	add.Flags().StringVar(&dir, "dir", "", "the `folder` to write the new credentials to")
 
 	var replacing string
-	promote := a.order("promote NAME", "Give a controller a vote, once it has caught up", func(ctx context.Context, key string, args []string) error {
-		err := a.changeController(ctx, key, api.ChangeControllerRequest_ACTION_PROMOTE, &api.Node{Name: args[0]})
-		if err == nil && replacing != "" {
-			err = a.changeController(ctx, key+"-replacing", api.ChangeControllerRequest_ACTION_REMOVE, &api.Node{Name: replacing})
-		}
-		if err != nil {
-			return err
-		}
-		return a.listControllers(ctx, nil)
-	})
+	promote := a.order("promote NAME", "Give a controller a vote, once it has caught up",
+		func(ctx context.Context, key string, args []string) error {
+			err := a.changeController(ctx, key, api.ChangeControllerRequest_ACTION_PROMOTE, &api.Node{Name: args[0]})
+			if err == nil && replacing != "" {
+				old := &api.Node{Name: replacing}
+				err = a.changeController(ctx, key+"-replacing", api.ChangeControllerRequest_ACTION_REMOVE, old)
+			}
+			if err != nil {
+				return err
+			}
+			return a.listControllers(ctx, nil)
+		})
 	promote.Flags().StringVar(&replacing, "replacing", "", "then remove the controller of this `name`")
 
-	remove := a.order("remove NAME", "Take a controller out of the fleet for good", func(ctx context.Context, key string, args []string) error {
-		if err := a.changeController(ctx, key, api.ChangeControllerRequest_ACTION_REMOVE, &api.Node{Name: args[0]}); err != nil {
-			return err
-		}
-		a.note("Stop %s and erase its identity folder, which still has the fleet's key.", args[0])
-		return a.listControllers(ctx, nil)
-	})
+	remove := a.order("remove NAME", "Take a controller out of the fleet for good",
+		func(ctx context.Context, key string, args []string) error {
+			old := &api.Node{Name: args[0]}
+			if err := a.changeController(ctx, key, api.ChangeControllerRequest_ACTION_REMOVE, old); err != nil {
+				return err
+			}
+			a.note("Stop %s and erase its identity folder, which still has the fleet's key.", args[0])
+			return a.listControllers(ctx, nil)
+		})
 	c.AddCommand(required(add, "from", "dir"), promote, remove)
 	return c
 }
@@ -99,7 +103,8 @@ func (a *app) controllerCredentials(spec, from, dir string) (*identity.Identity,
 
 // changeController also fetches the roster, without which this operator would lose track of the controllers.
 func (a *app) changeController(ctx context.Context, key string, action api.ChangeControllerRequest_Action, n *api.Node) error {
-	if _, err := a.client.ChangeController(ctx, &api.ChangeControllerRequest{Key: key, Action: action, Controller: n}); err != nil {
+	request := &api.ChangeControllerRequest{Key: key, Action: action, Controller: n}
+	if _, err := a.client.ChangeController(ctx, request); err != nil {
 		return fateOf(err, key)
 	}
 	if err := a.client.RefreshRoster(ctx); err != nil {
@@ -141,7 +146,9 @@ func (a *app) listControllers(ctx context.Context, _ []string) error {
 			state = "hears no leader"
 		}
 		t.add(n.Name, n.Region, n.Address, map[bool]string{true: "yes", false: "no"}[votes], state)
-		rows = append(rows, map[string]any{"name": n.Name, "region": n.Region, "address": n.Address, "votes": votes, "state": state})
+		rows = append(rows, map[string]any{
+			"name": n.Name, "region": n.Region, "address": n.Address, "votes": votes, "state": state,
+		})
 	}
 	return a.tell(map[string]any{"controllers": rows}, "%s", t)
 }

@@ -223,7 +223,8 @@ func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse) {
 	case leader.HostCount == 0:
 		c.find(warning, "hosts", "none has enrolled: run `fleetwave agent` on each")
 	case silent > fleet.MayBeMissing(int(leader.HostCount)):
-		c.find(warning, "hosts", "%d of %d are silent, too many for a rollout to them to succeed: start them, or see `fleetwave hosts exclude`",
+		c.find(warning, "hosts", "%d of %d are silent, too many for a rollout to them to succeed: start them, "+
+			"or see `fleetwave hosts exclude`",
 			silent, leader.HostCount)
 	default:
 		c.find(fine, "hosts", "%d of %d are present", leader.PresentHostCount, leader.HostCount)

@@ -62,7 +62,8 @@ func (a *app) hostsCommand() *cobra.Command {
 			"Remove a host, server or operator from the fleet, and revoke its key", "Retired %s."), "reason"),
 		required(a.nodeOrder("revoke NAME", api.ChangeNodeRequest_ACTION_REVOKE,
 			"Revoke a key; a host still counts, and may enrol again",
-			"Revoked the key of %s. To bring it back, empty its --identity folder and give it a token made with --name %[1]s."), "reason"),
+			"Revoked the key of %s. To bring it back, empty its --identity folder "+
+				"and give it a token made with --name %[1]s."), "reason"),
 	)
 	return c
 }

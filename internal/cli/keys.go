@@ -41,7 +41,8 @@ func (a *app) showKeys() error {
 	case keys.Generation == 0:
 		return a.tell(keys, "The fleet has the keys that it was created with.")
 	case keys.OldestTrusted < keys.Generation:
-		return a.tell(keys, "Generation %d is in use since %s. The one before is still trusted: finish with `fleetwave keys retire`.",
+		return a.tell(keys,
+			"Generation %d is in use since %s. The one before is still trusted: finish with `fleetwave keys retire`.",
 			keys.Generation, when(keys.Rotated))
 	}
 	return a.tell(keys, "Generation %d is in use since %s, and no other is trusted.", keys.Generation, when(keys.Rotated))

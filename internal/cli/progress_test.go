@@ -64,7 +64,10 @@ func FuzzProgress(f *testing.F) {
 		{Id: "r1", Waves: []*api.Wave{{}, {}}, PausedBy: "\x1b[2J"},
 		{Id: "r1", Policy: &api.Policy{WavesPercent: []float64{-1, 1e300}}, Waves: []*api.Wave{{}}},
 	} {
-		status := &api.ServiceStatus{Build: "b1", Rollout: r, Flow: &api.Flow{DoneBytes: 1 << 62, WanBytes: -1 << 63}, Regions: []*api.RegionStatus{{}}}
+		status := &api.ServiceStatus{
+			Build: "b1", Rollout: r, Flow: &api.Flow{DoneBytes: 1 << 62, WanBytes: -1 << 63},
+			Regions: []*api.RegionStatus{{}},
+		}
 		seed, _ := proto.Marshal(&api.StatusResponse{Services: []*api.ServiceStatus{status, status}, AgeMs: 1 << 62})
 		f.Add(seed)
 	}

@@ -19,10 +19,17 @@ func TestACommandAnswersByItsExitStatus(t *testing.T) {
 	for script, want := range map[string]rollout.Finding{
 		`grep -o '"hosts":."h1"'`:                 {Result: rollout.Good, Saw: `"hosts":["h1"`},
 		`echo; echo $FLEETWAVE_NEW_BUILD; exit 1`: {Result: rollout.Bad, Saw: "new"},
-		`echo no samples; exit 2`:                 {Result: rollout.Missing, Saw: "no answer from the command (exit status 2): no samples"},
-		`kill -9 $$`:                              {Result: rollout.Missing, Saw: "no answer from the command (signal: killed): it printed nothing"},
+		`echo no samples; exit 2`: {
+			Result: rollout.Missing, Saw: "no answer from the command (exit status 2): no samples",
+		},
+		`kill -9 $$`: {
+			Result: rollout.Missing, Saw: "no answer from the command (signal: killed): it printed nothing",
+		},
 	} {
-		q := &rollout.Inquiry{Comparison: &api.Comparison{Command: []string{"sh", "-c", script}}, New: rollout.Cohort{Build: "new", Hosts: []string{"h1"}}}
+		q := &rollout.Inquiry{
+			Comparison: &api.Comparison{Command: []string{"sh", "-c", script}},
+			New:        rollout.Cohort{Build: "new", Hosts: []string{"h1"}},
+		}
 		if got := compare.Run(t.Context(), q); got != want {
 			t.Errorf("%s: got %+v, want %+v", script, got, want)
 		}
@@ -81,7 +88,8 @@ func startPrometheus(t *testing.T, hosts []*api.Node) (address string) {
 		address = ip + ":8791"
 	}
 	write(t, filepath.Join(dir, "prometheus.yml"), config)
-	cmd := exec.CommandContext(t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
+	cmd := exec.CommandContext(t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data",
+		"--web.listen-address="+address)
 	cmd.Dir = dir
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)

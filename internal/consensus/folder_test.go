@@ -32,7 +32,8 @@ func fillFolder(t *testing.T, dir string, entries uint64, snapshot position) {
 	}
 	must(0, d.append(t.Context(), all...))
 	must(0, d.raiseTerm(t.Context(), 7))
-	sink := must(d.Create(raft.SnapshotVersionMax, snapshot.index, snapshot.term, configurationOf([]string{"c0"}), 1, (*replica)(nil)))
+	sink := must(d.Create(raft.SnapshotVersionMax, snapshot.index, snapshot.term, configurationOf([]string{"c0"}), 1,
+		(*replica)(nil)))
 	must(sink.Write([]byte("state")))
 	must(0, sink.Close())
 }

@@ -74,7 +74,8 @@ func TestEveryControllerCanBeReplaced(t *testing.T) {
 		w.restartOn(w.controllers[0], image{})
 		w.start(w.controllers...)
 		w.start(c)
-		if all := w.mustAgree(); all[0] != "first" || !slices.Equal(w.mustLead().node.Status().Voters, []string{"n1", "n2", "n3"}) {
+		if all := w.mustAgree(); all[0] != "first" ||
+			!slices.Equal(w.mustLead().node.Status().Voters, []string{"n1", "n2", "n3"}) {
 			t.Errorf("the state is %v:%s", all, w.statuses())
 		}
 	})

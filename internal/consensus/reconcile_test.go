@@ -53,7 +53,9 @@ func TestFitEntries(t *testing.T) {
 }
 
 func TestFitSnapshot(t *testing.T) {
-	for at, want := range map[position]string{{3, 15}: "yes", {3, 13}: "no", {2, 5}: "no", {4, 13}: "start over", {4, 5}: "start over"} {
+	for at, want := range map[position]string{
+		{3, 15}: "yes", {3, 13}: "no", {2, 5}: "no", {4, 13}: "start over", {4, 5}: "start over",
+	} {
 		if got := describe(follower.fitSnapshot(at)); got != want {
 			t.Errorf("a snapshot at %v: got %q, want %q", at, got, want)
 		}

@@ -90,7 +90,8 @@ func (d *simDisk) StoreLogs(entries []*raft.Log) error {
 			i.first = entries[0].Index
 		}
 		if entries[0].Index != i.first+uint64(len(i.entries)) {
-			panic(fmt.Sprintf("entry %d cannot follow %d entries from %d, with snapshot %v", entries[0].Index, len(i.entries), i.first, i.meta))
+			panic(fmt.Sprintf("entry %d cannot follow %d entries from %d, with snapshot %v",
+				entries[0].Index, len(i.entries), i.first, i.meta))
 		}
 		i.entries = slices.Concat(i.entries, entries)
 	})
@@ -98,7 +99,8 @@ func (d *simDisk) StoreLogs(entries []*raft.Log) error {
 
 func (d *simDisk) DeleteRange(first, last uint64) error {
 	return d.write(func(i *image) {
-		i.entries = slices.DeleteFunc(slices.Clone(i.entries), func(e *raft.Log) bool { return first <= e.Index && e.Index <= last })
+		i.entries = slices.DeleteFunc(slices.Clone(i.entries),
+			func(e *raft.Log) bool { return first <= e.Index && e.Index <= last })
 		if i.first = 0; len(i.entries) > 0 {
 			i.first = i.entries[0].Index
 		}

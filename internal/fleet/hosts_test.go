@@ -25,7 +25,8 @@ func FuzzDecodeHosts(f *testing.F) {
 		for _, other := range others {
 			both, rest := roaring.And(other, set), roaring.AndNot(other, set)
 			if both.GetCardinality()+rest.GetCardinality() != other.GetCardinality() {
-				t.Fatalf("%d hosts are in it and %d are not, of %d", both.GetCardinality(), rest.GetCardinality(), other.GetCardinality())
+				t.Fatalf("%d hosts are in it and %d are not, of %d",
+					both.GetCardinality(), rest.GetCardinality(), other.GetCardinality())
 			}
 			for _, made := range []*roaring.Bitmap{set, both, rest, roaring.FastOr(set, other, set), roaring.AndNot(set, other)} {
 				if again, err := DecodeHosts(EncodeHosts(made)); err != nil || again.GetCardinality() != made.GetCardinality() {

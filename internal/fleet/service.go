@@ -85,7 +85,8 @@ func CheckService(s *api.Service) error {
 	}
 
 	if src := s.GetSource(); src != nil {
-		need(src.Repository != "" && !strings.HasPrefix(src.Repository, "-"), "source.repository must be a URL or path that git can fetch")
+		need(src.Repository != "" && !strings.HasPrefix(src.Repository, "-"),
+			"source.repository must be a URL or path that git can fetch")
 		need(!strings.HasPrefix(src.Branch, "-"), "source.branch %q is not a branch name", src.Branch)
 		need(src.BuildCommand != "", "source.build is missing: give the command that builds the program")
 		need(filepath.IsLocal(src.Output), "source.output %q must be a path inside the checkout", src.Output)
@@ -95,14 +96,17 @@ func CheckService(s *api.Service) error {
 	run, health := s.GetRun(), s.GetRun().GetHealth()
 	need(len(run.GetCommand()) > 0, "run.command is missing: give the command that starts the program")
 	if run.GetFront() == api.Run_FRONT_NONE {
-		need(run.GetListen() == "" && health.GetHttpPath() == "", "run.front is none, so run.listen and run.health.http have no use")
+		need(run.GetListen() == "" && health.GetHttpPath() == "",
+			"run.front is none, so run.listen and run.health.http have no use")
 	} else {
 		_, _, err := net.SplitHostPort(run.GetListen())
 		need(err == nil, "run.listen %q must be an address such as \":8080\"", run.GetListen())
 	}
-	need(health.GetHttpPath() == "" || strings.HasPrefix(health.GetHttpPath(), "/"), "run.health.http %q must start with /", health.GetHttpPath())
+	need(health.GetHttpPath() == "" || strings.HasPrefix(health.GetHttpPath(), "/"),
+		"run.health.http %q must start with /", health.GetHttpPath())
 	need(health.GetHttpPath() == "" || len(health.GetCommand()) == 0, "run.health has both http and command: keep one")
-	need(min(run.GetDrainMs(), health.GetIntervalMs(), health.GetTimeoutMs(), health.GetStartTimeoutMs()) > 0, "the times under run must be positive")
+	need(min(run.GetDrainMs(), health.GetIntervalMs(), health.GetTimeoutMs(), health.GetStartTimeoutMs()) > 0,
+		"the times under run must be positive")
 
 	p := s.GetPolicy()
 	last := 0.0
@@ -118,19 +122,24 @@ func CheckService(s *api.Service) error {
 		"rollout.rollback_deadline must be positive and at most %v", MaxRollbackDeadline)
 	need(p.GetBakeMs() >= 0 && p.GetBakeMs() <= MaxDeadline.Milliseconds(), "rollout.bake must be between 0 and %v", MaxDeadline)
 	bakes := Millis(p.GetBakeMs()) * time.Duration(len(p.GetWavesPercent()))
-	need(bakes < TimeAllowed(p), "the bakes take %v, but a rollout is given up after %v: shorten rollout.bake or raise rollout.deadline", bakes, TimeAllowed(p))
+	need(bakes < TimeAllowed(p), "the bakes take %v, but a rollout is given up after %v: "+
+		"shorten rollout.bake or raise rollout.deadline", bakes, TimeAllowed(p))
 
 	need(len(p.GetComparisons()) <= maxComparisons, "rollout.compare may have %d entries at most", maxComparisons)
 	for _, c := range p.GetComparisons() {
 		problems = append(problems, CheckName("rollout.compare.name", c.Name))
 		need(c.IntervalMs > 0, "rollout.compare.interval must be positive")
 		if len(c.Command) > 0 {
-			need(c.Prometheus+c.Query == "" && c.Max == nil && c.MaxRatio == nil, "rollout.compare.command of %s decides by its exit status: leave out prometheus, query and the limits", c.Name)
+			need(c.Prometheus+c.Query == "" && c.Max == nil && c.MaxRatio == nil, "rollout.compare.command of %s "+
+				"decides by its exit status: leave out prometheus, query and the limits", c.Name)
 			continue
 		}
-		need(isWebURL(c.Prometheus), "rollout.compare.prometheus of %s must be the server's URL, unless there is a command", c.Name)
-		need(strings.Contains(c.Query, "$build") || strings.Contains(c.Query, "$hosts"), "rollout.compare.query of %s must use $build or $hosts, to tell the new from the old", c.Name)
-		need(c.Max != nil || c.MaxRatio != nil, "rollout.compare.max or max_ratio is missing from %s: say which values are bad", c.Name)
+		need(isWebURL(c.Prometheus),
+			"rollout.compare.prometheus of %s must be the server's URL, unless there is a command", c.Name)
+		need(strings.Contains(c.Query, "$build") || strings.Contains(c.Query, "$hosts"),
+			"rollout.compare.query of %s must use $build or $hosts, to tell the new from the old", c.Name)
+		need(c.Max != nil || c.MaxRatio != nil,
+			"rollout.compare.max or max_ratio is missing from %s: say which values are bad", c.Name)
 	}
 
 	need(len(s.GetNotify()) <= maxNotified, "notify may have %d entries at most", maxNotified)

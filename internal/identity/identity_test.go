@@ -222,7 +222,9 @@ func FuzzAdoptRoster(f *testing.F) {
 	id := ours.Identity(host())
 	stranger := identity.NewAuthority()
 	rotated, _ := stranger.Rotate(nil)
-	for _, signed := range []*api.Signed{id.SignedRoster(), stranger.Sign(&api.Roster{Version: 9}), ours.Sign(&api.Goal{Epoch: 9})} {
+	for _, signed := range []*api.Signed{
+		id.SignedRoster(), stranger.Sign(&api.Roster{Version: 9}), ours.Sign(&api.Goal{Epoch: 9}),
+	} {
 		signed = proto.CloneOf(signed)
 		signed.Roots = [][]byte{rotated.Root, id.Certificate().Leaf.Raw}
 		seed, _ := proto.Marshal(signed)

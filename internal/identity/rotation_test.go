@@ -83,7 +83,8 @@ func TestRetiredKeysAreGoodForNothingNew(t *testing.T) {
 		if _, err := id.Verify(forged.Certificate().Leaf); !errors.Is(err, identity.ErrRetired) {
 			t.Errorf("a certificate of the old root: %v", err)
 		}
-		if id.Open(thief.Sign(&api.Goal{}), &api.Goal{}) == nil || id.AdoptRoster(thief.Sign(&api.Roster{Version: 1 << 63})) == nil {
+		if id.Open(thief.Sign(&api.Goal{}), &api.Goal{}) == nil ||
+			id.AdoptRoster(thief.Sign(&api.Roster{Version: 1 << 63})) == nil {
 			t.Error("believed the old key")
 		}
 		check(0, id.Recall(thief.Sign(&api.Seal{}), &api.Seal{}))(t)

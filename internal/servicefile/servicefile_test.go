@@ -57,14 +57,15 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 	const good = "name: a\nrun:\n  command: ./a\n"
 	for text, want := range map[string]string{
-		"":                                        "f:1: the file must describe one service",
-		good + "---\n" + good:                     "f:1: the file must describe one service",
-		"\xff":                                    "f:1: this is not a text file",
-		"just words":                              "f:1: the file must be a section",
-		"name: a":                                 "f:1: run.command is missing",
-		"name: a/b\nrun: {command: x}":            `f:1: name "a/b" must be`,
-		good + "  lisen: :80":                     "f:4: run.lisen is not a known key: did you mean listen?",
-		good + "replicas: 3":                      "f:4: replicas is not a known key: the keys here are hosts, name, notify, rollout, run, source",
+		"":                             "f:1: the file must describe one service",
+		good + "---\n" + good:          "f:1: the file must describe one service",
+		"\xff":                         "f:1: this is not a text file",
+		"just words":                   "f:1: the file must be a section",
+		"name: a":                      "f:1: run.command is missing",
+		"name: a/b\nrun: {command: x}": `f:1: name "a/b" must be`,
+		good + "  lisen: :80":          "f:4: run.lisen is not a known key: did you mean listen?",
+		good + "replicas: 3": "f:4: replicas is not a known key: the keys here are hosts, name, " +
+			"notify, rollout, run, source",
 		good + "name: b":                          "f:4: this is not YAML",
 		good + "  env: [a":                        "f:4: this is not YAML",
 		good + "  drain: 30":                      `f:4: run.drain is "30", and must be a duration`,
@@ -84,7 +85,8 @@ func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 		good + "source:\n  repository: r\n  output: x":                   "f:4: source.build is missing",
 		strings.Repeat("#", maxFileBytes+1):                              "f is larger than",
 	} {
-		if _, err := Parse("f", []byte(text)); err == nil || !strings.HasPrefix(err.Error(), want) || strings.Contains(err.Error(), "\n") {
+		if _, err := Parse("f", []byte(text)); err == nil || !strings.HasPrefix(err.Error(), want) ||
+			strings.Contains(err.Error(), "\n") {
 			t.Errorf("%.100q\ngave %v\nwant %s", text, err, want)
 		}
 	}
@@ -136,7 +138,8 @@ func TestExamplesAreValid(t *testing.T) {
 func TestReferenceNamesEveryKey(t *testing.T) {
 	reference, _ := os.ReadFile("../../docs/SERVICE-FILE.md")
 	for _, section := range []fields{
-		serviceFields(&api.Service{}), sourceFields(&api.Source{}), runFields(&api.Run{}), healthFields(&api.Health{}), rolloutFields(&api.Policy{}),
+		serviceFields(&api.Service{}), sourceFields(&api.Source{}), runFields(&api.Run{}), healthFields(&api.Health{}),
+		rolloutFields(&api.Policy{}),
 	} {
 		for key := range section {
 			if !strings.Contains(string(reference), "`"+key+"`") {

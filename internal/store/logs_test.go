@@ -76,7 +76,8 @@ func TestALongLogKeepsBothEnds(t *testing.T) {
 func TestWhoMayUseLogs(t *testing.T) {
 	r, east, _, _ := twoStores(t)
 	host := r.member("host", api.Role_ROLE_HOST, "east")
-	if err := publish.ReadLog(t.Context(), host, "search", "abc", false, io.Discard); connect.CodeOf(err) != connect.CodePermissionDenied {
+	if err := publish.ReadLog(t.Context(), host, "search", "abc", false,
+		io.Discard); connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Errorf("a host reading: %v", err)
 	}
 	stream, err := apiconnect.NewBuildLogsClient(wire.HTTPClient(host), "https://"+east.node.Address).WriteLog(t.Context())

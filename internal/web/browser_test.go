@@ -39,7 +39,8 @@ func open(t *testing.T, role api.Role) (*scriptedFleet, browser) {
 	}
 	t.Parallel()
 	f := startDashboard(t, role)
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.NoSandbox, chromedp.WSURLReadTimeout(patience))
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.NoSandbox,
+		chromedp.WSURLReadTimeout(patience))
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, _ = chromedp.NewContext(ctx)
 	console, quiet := chromedp.Console(ctx), make(chan struct{})
@@ -95,7 +96,8 @@ func evaluate[T any](b browser, expression string) T {
 func (b browser) sees(selector string, texts ...string) {
 	b.t.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
-		shown := evaluate[string](b, fmt.Sprintf(`(e => e?.checkVisibility() ? e.innerText : '')(document.querySelector(%q))`, selector))
+		shown := evaluate[string](b,
+			fmt.Sprintf(`(e => e?.checkVisibility() ? e.innerText : '')(document.querySelector(%q))`, selector))
 		if !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(shown, text) }) {
 			return
 		}

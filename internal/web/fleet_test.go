@@ -64,7 +64,8 @@ func startDashboard(t *testing.T, role api.Role) *scriptedFleet {
 	}()
 	done := make(chan error)
 	go func() {
-		done <- web.Run(t.Context(), web.Config{Identity: operator, Listen: "127.0.0.1:0", Invite: func(link string) { f.links <- link }})
+		done <- web.Run(t.Context(),
+			web.Config{Identity: operator, Listen: "127.0.0.1:0", Invite: func(link string) { f.links <- link }})
 	}()
 	t.Cleanup(func() {
 		if f.server.Close(); <-done != nil {
@@ -164,7 +165,9 @@ func (f *scriptedFleet) ListHosts(_ context.Context, req *api.ListHostsRequest) 
 		return &api.ListHostsResponse{}, nil
 	}
 	service := &api.HostService{Service: "search", GoalBuild: newBuild, ServingBuild: oldBuild, Trouble: hostileTrouble}
-	return &api.ListHostsResponse{Total: 1, Hosts: []*api.HostStatus{{Node: node, Present: true, Services: []*api.HostService{service}}}}, nil
+	return &api.ListHostsResponse{
+		Total: 1, Hosts: []*api.HostStatus{{Node: node, Present: true, Services: []*api.HostService{service}}},
+	}, nil
 }
 
 func (f *scriptedFleet) Rollback(_ context.Context, req *api.RollbackRequest) (*api.Rollout, error) {
@@ -177,7 +180,8 @@ func (f *scriptedFleet) Rollback(_ context.Context, req *api.RollbackRequest) (*
 	s := corvane(1)
 	s.Build, s.WaitingFor = oldBuild, ""
 	s.Rollout.Ending = &api.Ending{
-		Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_OPERATOR, Reason: req.Reason, Decided: stamp(96), Ended: stamp(97),
+		Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_OPERATOR, Reason: req.Reason, Decided: stamp(96),
+		Ended: stamp(97),
 	}
 	f.board.Put([]*api.ServiceStatus{s})
 	return s.Rollout, nil

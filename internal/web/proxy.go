@@ -127,7 +127,9 @@ func (p *proxy) status(w http.ResponseWriter, r *http.Request) {
 			return
 		case e := <-events:
 			held := time.Since(e.heard).Milliseconds()
-			now := &api.StatusResponse{Services: e.status.Services, AgeMs: e.status.AgeMs + held, FleetMs: e.status.FleetMs + held}
+			now := &api.StatusResponse{
+				Services: e.status.Services, AgeMs: e.status.AgeMs + held, FleetMs: e.status.FleetMs + held,
+			}
 			if data, err := encode.Marshal(now); err == nil {
 				fmt.Fprintf(w, "event: %s\ndata: %s\n\n", e.name, data)
 			}

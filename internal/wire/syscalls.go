@@ -80,5 +80,6 @@ func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
 // looks at those that are there already, so none that came since the last read are missed.
 func setLowWaterMark(fd uintptr, bytes int) {
 	value := int32(bytes)
-	syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, fd, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), 4, 0)
+	syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, fd, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT,
+		uintptr(unsafe.Pointer(&value)), 4, 0)
 }

@@ -49,7 +49,8 @@ func (c *Counts) Add(d Counts) {
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("%d faults, %d elections (%d amnesic), %d successes, %d rollbacks, %d withdrawals, %d activations (%d while cut off)",
+	return fmt.Sprintf("%d faults, %d elections (%d amnesic), %d successes, %d rollbacks, %d withdrawals, "+
+		"%d activations (%d while cut off)",
 		c.Faults, c.Elections, c.AmnesicElections, c.Successes, c.Rollbacks, c.Withdrawals, c.Activations, c.CutOffStarts)
 }
 
@@ -96,7 +97,8 @@ func (w *world) populate() {
 	}
 	for i := range hosts {
 		nodes = append(nodes, &api.Node{
-			Name: fmt.Sprint("host-", i+1), Role: api.Role_ROLE_HOST, Region: fmt.Sprint("region-", i%3), Rack: fmt.Sprint("rack-", i/6),
+			Name: fmt.Sprint("host-", i+1), Role: api.Role_ROLE_HOST, Region: fmt.Sprint("region-", i%3),
+			Rack: fmt.Sprint("rack-", i/6),
 		})
 	}
 	w.log.found(nodes, &api.Service{

@@ -35,7 +35,8 @@ func (w *world) keepBreaking() {
 		w.counts.Faults++
 		w.activeFaults++
 		w.note("fault: %s", what)
-		w.after(w.between(100*ms, pick(w, []time.Duration{3 * time.Second, 3 * time.Second, 15 * time.Second, maxFaultLength - 10*time.Second})), func() {
+		lengths := []time.Duration{3 * time.Second, 3 * time.Second, 15 * time.Second, maxFaultLength - 10*time.Second}
+		w.after(w.between(100*ms, pick(w, lengths)), func() {
 			w.note("undone: %s", what)
 			undo()
 			w.activeFaults, w.calmSince = w.activeFaults-1, w.now

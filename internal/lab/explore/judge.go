@@ -97,7 +97,8 @@ func (j *judge) committed(cmd *api.Command, result ledger.Result) {
 	}
 	switch kind := cmd.Kind.(type) {
 	case *api.Command_StartRollout:
-		if first := j.started[cmd.Key]; first != result.Rollout && slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == first }) {
+		if first := j.started[cmd.Key]; first != result.Rollout &&
+			slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == first }) {
 			w.violate("P8", "one order started both rollout %s and rollout %s", first, result.Rollout)
 		}
 		j.started[cmd.Key] = result.Rollout
@@ -132,7 +133,8 @@ func (j *judge) checkSuccess(r *api.Rollout) {
 			if s.to == 0 {
 				s.to = w.now
 			}
-			return s.release == r.Release.Id && s.to-s.from >= fleet.Millis(j.policy.BakeMs)*98/100 && s.to >= decidedAt-freshWithin
+			return s.release == r.Release.Id && s.to-s.from >= fleet.Millis(j.policy.BakeMs)*98/100 &&
+				s.to >= decidedAt-freshWithin
 		})
 		listed := slices.ContainsFunc(r.Ending.Missing, func(m *api.MissingHost) bool { return m.Name == h.name })
 		switch {

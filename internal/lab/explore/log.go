@@ -52,7 +52,9 @@ func newLog(w *world, controllers int) *log {
 func (l *log) found(nodes []*api.Node, service *api.Service) {
 	at, enrolments := l.controllers[0].stamp(), &api.Enrolments{}
 	for _, role := range []api.Role{api.Role_ROLE_STORE, api.Role_ROLE_HOST} {
-		l.append(&api.Command{At: at, Kind: &api.Command_CreateToken{CreateToken: &api.Token{Hash: []byte{byte(role)}, Role: role, TtlMs: 1000}}})
+		l.append(&api.Command{At: at, Kind: &api.Command_CreateToken{
+			CreateToken: &api.Token{Hash: []byte{byte(role)}, Role: role, TtlMs: 1000},
+		}})
 	}
 	for _, n := range nodes {
 		key := sha256.Sum256([]byte(n.Name))
@@ -161,5 +163,8 @@ func (c *controller) catchUp(entries []*api.Command) (last ledger.Result) {
 }
 
 func (c *controller) stamp() *api.Stamp {
-	return &api.Stamp{FleetMs: c.clock.Read(c.boot()).Milliseconds(), WallUnixMs: (1000*time.Hour + c.w.now + c.wallOffset).Milliseconds()}
+	return &api.Stamp{
+		FleetMs:    c.clock.Read(c.boot()).Milliseconds(),
+		WallUnixMs: (1000*time.Hour + c.w.now + c.wallOffset).Milliseconds(),
+	}
 }

@@ -56,7 +56,10 @@ type people struct {
 }
 
 func newPeople(w *world, policy *api.Policy) *people {
-	p := &people{w: w, faults: []behaviour{crashesOnStart, neverReady}, behaviours: map[string]behaviour{}, buildOf: map[string]string{}}
+	p := &people{
+		w: w, faults: []behaviour{crashesOnStart, neverReady}, behaviours: map[string]behaviour{},
+		buildOf: map[string]string{},
+	}
 	if policy.BakeMs > 0 {
 		p.faults = append(p.faults, crashesSoon)
 	}
@@ -151,12 +154,16 @@ func (w *world) keepOrdering() {
 		}
 		p.publish(build)
 		w.after(400*ms, func() {
-			p.order(&api.Command{Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Build: build, DespiteFreeze: true}}})
+			p.order(&api.Command{Kind: &api.Command_StartRollout{
+				StartRollout: &api.StartRolloutRequest{Build: build, DespiteFreeze: true},
+			}})
 		})
 	case roll < 16:
 		p.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
 	case roll < 18:
-		action := pick(w, []api.SteerRequest_Action{api.SteerRequest_ACTION_PAUSE, api.SteerRequest_ACTION_PROMOTE, api.SteerRequest_ACTION_ABORT})
+		action := pick(w, []api.SteerRequest_Action{
+			api.SteerRequest_ACTION_PAUSE, api.SteerRequest_ACTION_PROMOTE, api.SteerRequest_ACTION_ABORT,
+		})
 		p.order(&api.Command{Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: running, Action: action}}})
 	default:
 		p.order(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})

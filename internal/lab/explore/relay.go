@@ -64,7 +64,10 @@ func (r *relay) tick() {
 		t := c.term
 		linked := slices.ContainsFunc(r.sessions, func(s *session) bool { return s.term == t })
 		if t.live() && t.leader.Begun() && !linked && talk(r.machine, c.machine) {
-			s := &session{relay: r, term: t, handle: r.core.Link(), up: newPipe(r.machine, c.machine), down: newPipe(c.machine, r.machine)}
+			s := &session{
+				relay: r, term: t, handle: r.core.Link(), up: newPipe(r.machine, c.machine),
+				down: newPipe(c.machine, r.machine),
+			}
 			r.sessions = append(r.sessions, s)
 			t.attach(s)
 		}

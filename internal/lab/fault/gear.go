@@ -58,5 +58,7 @@ func Gear(s *scenario.Scenario) func(scenario.Node) testbed.Gear {
 
 // Damages reports whether a fault can leave wrong bytes on a disk.
 func Damages(f scenario.Fault) bool {
-	return slices.Contains([]string{scenario.PowerLoss, scenario.OldDisk, scenario.DiskFull, scenario.Corrupt, scenario.Lie}, f.Do)
+	return slices.Contains([]string{
+		scenario.PowerLoss, scenario.OldDisk, scenario.DiskFull, scenario.Corrupt, scenario.Lie,
+	}, f.Do)
 }

@@ -110,7 +110,8 @@ func (in *Injector) adjust(n *testbed.Node, spec *scenario.Fault) (undo func() e
 			case scenario.SlowDisk:
 				return n.Disk.Throttle(in.bed.Sandbox, m, bytesPerS)
 			}
-			return errors.Join(os.WriteFile(n.ClockFile+".new", []byte(skew.String()), 0o644), os.Rename(n.ClockFile+".new", n.ClockFile))
+			return errors.Join(os.WriteFile(n.ClockFile+".new", []byte(skew.String()), 0o644),
+				os.Rename(n.ClockFile+".new", n.ClockFile))
 		})
 	}
 	undo = func() error {

@@ -92,7 +92,8 @@ func (c *commits) await(ctx context.Context) error {
 			busy = time.Now()
 		}
 		// A build that is on its way to the second store has no rollout yet.
-		tried := slices.ContainsFunc(c.rollouts(), func(r testbed.Rollout) bool { return r.Release.GetBuild() == last.GetBuild() })
+		tried := slices.ContainsFunc(c.rollouts(),
+			func(r testbed.Rollout) bool { return r.Release.GetBuild() == last.GetBuild() })
 		if idle := time.Since(busy); idle < quiet || last.GetBuild() != "" && !tried && idle < slack {
 			return errors.Join(err, errors.New("they are being built or rolled out"))
 		}
@@ -132,7 +133,8 @@ func (c *commits) carriers() []*testbed.Rollout {
 		if testbed.Outcome(r.Rollout) != scenario.Succeeded {
 			continue
 		}
-		for ; carried < len(merges) && c.service.Place(merges[carried].Commit) <= c.service.Place(r.Release.GetCommit()); carried++ {
+		for ; carried < len(merges) &&
+			c.service.Place(merges[carried].Commit) <= c.service.Place(r.Release.GetCommit()); carried++ {
 			carriers[carried] = &r
 		}
 	}

@@ -13,7 +13,8 @@ import (
 // verdictTime is when the leader decided on an ending. Nobody outside can see that, so it is the leader's word: by its
 // wall clock or, if that may be wrong, counted back from the ending.
 func (st *step) verdictTime(record *result.Record, r testbed.Rollout) time.Duration {
-	if st.Apart != nil || slices.ContainsFunc(st.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.ClockSkew }) {
+	if st.Apart != nil ||
+		slices.ContainsFunc(st.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.ClockSkew }) {
 		return r.EndSeen - fleet.Millis(r.Ending.Ended.GetFleetMs()-r.Ending.Decided.GetFleetMs())
 	}
 	return record.Began + fleet.Millis(r.Ending.Decided.GetWallUnixMs()-record.Begin.WallUnixMs)

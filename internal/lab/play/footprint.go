@@ -16,7 +16,9 @@ const footprintEvery = time.Minute
 
 func (r *run) takeFootprints(ctx context.Context) {
 	for wait.Sleep(ctx, footprintEvery) {
-		f := result.Footprint{At: result.Seconds(clock.Boot() - r.zero), RSSMB: map[string]float64{}, DiskMB: map[string]float64{}}
+		f := result.Footprint{
+			At: result.Seconds(clock.Boot() - r.zero), RSSMB: map[string]float64{}, DiskMB: map[string]float64{},
+		}
 		for _, n := range r.Nodes() {
 			role := string(n.Role)
 			f.RSSMB[role] = max(f.RSSMB[role], float64(n.Usage().RSSBytes/1e5)/10)

@@ -107,7 +107,9 @@ func (s *rollback) measure(record *result.Record, out *result.Step) {
 	out.Ending = &result.Ending{MissingHosts: []string{}}
 	if s.committed > 0 {
 		out.Seconds = result.Seconds(s.committed - s.began())
-		out.Undone = []result.Undoing{{Service: s.service.Name, Build: r.Release.GetBuild(), Verdict: s.began(), Until: s.retried(r)}}
+		out.Undone = []result.Undoing{
+			{Service: s.service.Name, Build: r.Release.GetBuild(), Verdict: s.began(), Until: s.retried(r)},
+		}
 		record.Measure(out.Ending)
 	}
 	s.expect(s.spec.Rollback.Expect, s.reason)

@@ -90,7 +90,8 @@ func (st *step) play(ctx context.Context) {
 	st.act(ctx)
 	st.endedAt.Store(int64(clock.Boot()))
 	st.Recorder.Record(history.Event{Step: &history.Step{Number: st.number, Ended: true, Outcome: st.outcome()}})
-	st.Log.Info("step ended", "number", st.number, "outcome", st.outcome(), "after", (st.ended() - st.began()).Round(time.Millisecond))
+	st.Log.Info("step ended", "number", st.number, "outcome", st.outcome(), "after",
+		(st.ended() - st.began()).Round(time.Millisecond))
 }
 
 func (st *step) figures(record *result.Record) *result.Step {

@@ -78,7 +78,8 @@ func (t *trigger) due() bool {
 		return slices.ContainsFunc(st.rollouts(), isUndone)
 	case w.On == scenario.OnTerminal:
 		return st.ended() > 0 || st.spec.Rollback != nil && st.outcome() != unknown ||
-			st.spec.Rollback == nil && slices.ContainsFunc(st.rollouts(), func(r testbed.Rollout) bool { return r.GetEnding() != nil })
+			st.spec.Rollback == nil &&
+				slices.ContainsFunc(st.rollouts(), func(r testbed.Rollout) bool { return r.GetEnding() != nil })
 	case st.service == nil:
 		return false
 	}

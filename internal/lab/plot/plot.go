@@ -33,7 +33,8 @@ func Finished(runs []Run) (string, error) {
 	var steps []*result.Step
 	longest := 1.0
 	for _, r := range runs {
-		i := slices.IndexFunc(r.Steps, func(s *result.Step) bool { return s.Transfer != nil && len(s.Finished) > 0 && s.Floor != nil })
+		i := slices.IndexFunc(r.Steps,
+			func(s *result.Step) bool { return s.Transfer != nil && len(s.Finished) > 0 && s.Floor != nil })
 		if i < 0 || !r.Shaped {
 			return "", fmt.Errorf("%s has no shaped ship to draw", r.Label)
 		}
@@ -57,7 +58,8 @@ func Finished(runs []Run) (string, error) {
 	put(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %g %g" font-family="sans-serif" font-size="13" fill="#333">`, width, height)
 	put(`<rect width="%g" height="%g" fill="white"/>`, width, height)
 	first := runs[0]
-	text(left, 22, "start", fmt.Sprintf("Hosts that hold the verified build: %s, %d hosts, %s", first.Scenario, first.Hosts, first.Mode))
+	text(left, 22, "start", fmt.Sprintf("Hosts that hold the verified build: %s, %d hosts, %s",
+		first.Scenario, first.Hosts, first.Mode))
 	for percent := 0.0; percent <= 100; percent += 25 {
 		put(`<path d="M%g %.1fH%g" stroke="#e4e4e4"/>`, left, y(percent/100), width-right)
 		text(left-8, y(percent/100)+4, "end", fmt.Sprintf("%g%%", percent))
@@ -76,9 +78,11 @@ func Finished(runs []Run) (string, error) {
 		}
 		path := fmt.Sprintf("M%g %g", left, y(0))
 		for n, at := range steps[i].Finished {
-			path += fmt.Sprintf("H%.1fV%.1f", x(at / *steps[i].Floor), y(float64(n+1)/float64(max(r.Hosts, len(steps[i].Finished)))))
+			path += fmt.Sprintf("H%.1fV%.1f",
+				x(at / *steps[i].Floor), y(float64(n+1)/float64(max(r.Hosts, len(steps[i].Finished)))))
 		}
-		put(`<path d="%s" fill="none" stroke="%s" stroke-width="1.8"/>`, path, colours[slices.Index(labels, r.Label)%len(colours)])
+		put(`<path d="%s" fill="none" stroke="%s" stroke-width="1.8"/>`, path,
+			colours[slices.Index(labels, r.Label)%len(colours)])
 	}
 	for i, label := range labels {
 		row := top + 18 + 20*float64(i)

@@ -24,7 +24,9 @@ func (st story) record() *Record {
 }
 
 func (st story) answers(at time.Duration, host, program string) story {
-	return append(st, history.Event{At: at, Probe: &history.Probe{Host: host, Program: program, Build: program, PID: len(program)}})
+	return append(st, history.Event{
+		At: at, Probe: &history.Probe{Host: host, Program: program, Build: program, PID: len(program)},
+	})
 }
 
 func (st story) fails(at time.Duration) story {
@@ -32,7 +34,10 @@ func (st story) fails(at time.Duration) story {
 }
 
 func (st story) fault(from, until time.Duration, do string, role scenario.Role, host string) story {
-	f := history.Fault{ID: len(st), Began: from, Spec: scenario.Fault{Do: do, Target: scenario.Target{Role: role}}, Nodes: []string{host}}
+	f := history.Fault{
+		ID: len(st), Began: from, Spec: scenario.Fault{Do: do, Target: scenario.Target{Role: role}},
+		Nodes: []string{host},
+	}
 	undone := f
 	undone.Undone = true
 	return append(st, history.Event{At: from, Fault: &f}, history.Event{At: until, Fault: &undone})
@@ -49,7 +54,8 @@ func TestRollbackTimeIsThatOfTheLastReachableHost(t *testing.T) {
 	if got := late.record().RollbackTime("", "bad", 10*s, Forever); *got != 21 {
 		t.Errorf("got %v, want 21", *got)
 	}
-	if got := late.fault(9*s, 30*s, scenario.Pause, scenario.Host, "h2").record().RollbackTime("", "bad", 10*s, Forever); *got != 2 {
+	paused := late.fault(9*s, 30*s, scenario.Pause, scenario.Host, "h2")
+	if got := paused.record().RollbackTime("", "bad", 10*s, Forever); *got != 2 {
 		t.Errorf("with h2 paused got %v, want 2", *got)
 	}
 }

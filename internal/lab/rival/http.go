@@ -90,7 +90,8 @@ func HTTPWorker(jobText string) error {
 }
 
 func fetch(j job) error {
-	response, err := (&http.Client{Transport: new(http.Transport)}).Get(fmt.Sprintf("http://%s/%s", j.Peers[0], program.PayloadFile))
+	client := &http.Client{Transport: new(http.Transport)}
+	response, err := client.Get(fmt.Sprintf("http://%s/%s", j.Peers[0], program.PayloadFile))
 	if err != nil {
 		return err
 	}

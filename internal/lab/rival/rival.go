@@ -225,7 +225,9 @@ func (t *trial) measure(ctx context.Context) (*result.Result, error) {
 	if len(finished) == len(hosts) {
 		transfer.AllStaged = result.Seconds(finished[len(finished)-1])
 	} else {
-		r.Violations = []string{fmt.Sprintf("only %d of %d hosts finished: raise --timeout, or lower --size-mb", len(finished), len(hosts))}
+		r.Violations = []string{
+			fmt.Sprintf("only %d of %d hosts finished: raise --timeout, or lower --size-mb", len(finished), len(hosts)),
+		}
 	}
 	r.AgentPeakRSSMB = *result.Of(float64(used.PeakRSSBytes) / 1e6)
 	r.Steps = []*result.Step{{

@@ -334,7 +334,8 @@ func (c *completion) fault(f *Fault) {
 		c.oneOf("target.role of a lie", string(t.Role), string(Host), string(Agent), string(Store))
 	case Partition:
 		all := slices.Concat(f.Sides...)
-		c.regions("sides", slices.DeleteFunc(slices.Clone(all), func(r string) bool { return r == LeaderSide || r == OtherSide })...)
+		c.regions("sides", slices.DeleteFunc(slices.Clone(all),
+			func(r string) bool { return r == LeaderSide || r == OtherSide })...)
 		c.need(len(f.Sides) >= 2, "sides must have two or more lists of regions")
 		slices.Sort(all)
 		c.need(len(slices.Compact(slices.Clone(all))) == len(all), "sides names a region twice")

@@ -117,11 +117,13 @@ func (s *Service) allReport(ctx context.Context, build string) error {
 // to give tokens. So a machine that has lost its power comes back with no majority.
 func (b *Bed) startShare(context.Context) error {
 	script := fmt.Sprintf("#!/bin/sh\nexport %s=%s\nexec %s \"$@\"\n", program.EnvLog, quote(b.processLog()), quote(b.lab))
-	if err := errors.Join(os.MkdirAll(b.scratch("bin"), 0o755), os.WriteFile(b.scratch("bin", labHere), []byte(script), 0o755)); err != nil {
+	if err := errors.Join(os.MkdirAll(b.scratch("bin"), 0o755),
+		os.WriteFile(b.scratch("bin", labHere), []byte(script), 0o755)); err != nil {
 		return err
 	}
 	nodes, err := b.add(b.Apart.Plan.Machines[b.Apart.Machine].Nodes)
-	if err = errors.Join(err, b.install(identity.FirstAdmin), Each(nodes, func(n *Node) error { return b.install(n.Name) })); err != nil {
+	if err = errors.Join(err, b.install(identity.FirstAdmin),
+		Each(nodes, func(n *Node) error { return b.install(n.Name) })); err != nil {
 		return err
 	}
 	for i := range b.Scenario.Services {

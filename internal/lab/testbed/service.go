@@ -267,5 +267,6 @@ func (s *Service) allAnswerWith(ctx context.Context, want program.Recipe) error 
 	}
 	const shown = 5
 	slices.Sort(astray)
-	return fmt.Errorf("%d do not serve %s, such as %s", len(astray), want.ID(), strings.Join(astray[:min(shown, len(astray))], ", "))
+	return fmt.Errorf("%d do not serve %s, such as %s",
+		len(astray), want.ID(), strings.Join(astray[:min(shown, len(astray))], ", "))
 }

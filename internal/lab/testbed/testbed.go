@@ -197,7 +197,8 @@ func (b *Bed) startServers(ctx context.Context) error {
 		return err
 	}
 	b.API = b.Client("lab")
-	if err := Each(b.Nodes(scenario.Controller), func(n *Node) error { return errors.Join(n.openWindow(), n.boot()) }); err != nil {
+	if err := Each(b.Nodes(scenario.Controller),
+		func(n *Node) error { return errors.Join(n.openWindow(), n.boot()) }); err != nil {
 		return err
 	}
 	for role, apiRole := range apiRoles {
@@ -278,7 +279,8 @@ func (b *Bed) awaitIdle(ctx context.Context) error {
 		}
 		b.WarmUpTraffic = after
 		moved := after.Since(before).Into
-		if !slices.ContainsFunc(b.Nodes(scenario.Host, scenario.Store), func(n *Node) bool { return moved[n.Name] > idleBytesPerNode }) {
+		if !slices.ContainsFunc(b.Nodes(scenario.Host, scenario.Store),
+			func(n *Node) bool { return moved[n.Name] > idleBytesPerNode }) {
 			break
 		}
 	}
