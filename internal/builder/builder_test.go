@@ -24,6 +24,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/artifact"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wait/waittest"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -101,18 +102,14 @@ func (w *world) builder(cfg Config) *builder {
 	return b
 }
 
+// until waits for a condition, which it looks at under the lock.
 func (w *world) until(what string, done func() bool) {
 	w.t.Helper()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+	waittest.Poller(10*time.Millisecond, time.Minute)(w.t, what, func() bool {
 		w.mu.Lock()
-		ok := done()
-		w.mu.Unlock()
-		if ok {
-			return
-		} else if time.Now().After(deadline) {
-			w.t.Fatalf("gave up waiting for %s", what)
-		}
-	}
+		defer w.mu.Unlock()
+		return done()
+	})
 }
 
 func (w *world) head() string {

@@ -21,6 +21,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/identity/identitytest"
 	"github.com/fleetwave/fleetwave/internal/publish"
 	"github.com/fleetwave/fleetwave/internal/wait"
+	"github.com/fleetwave/fleetwave/internal/wait/waittest"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -236,14 +237,7 @@ func (s *rigStore) awaitStored(b *build) {
 	}
 }
 
-func await(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for " + what)
-		}
-	}
-}
+var await = waittest.Poller(2*time.Millisecond, time.Minute)
 
 type build struct {
 	id      string

@@ -18,6 +18,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/identity/identitytest"
 	"github.com/fleetwave/fleetwave/internal/swarm"
+	"github.com/fleetwave/fleetwave/internal/wait/waittest"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -180,14 +181,7 @@ func nodesOf(members []*member) (nodes []*api.Node) {
 	return nodes
 }
 
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for " + what)
-		}
-	}
-}
+var eventually = waittest.Poller(5*time.Millisecond, time.Minute)
 
 func must[T any](value T, err error) T {
 	if err != nil {

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/fleetwave/fleetwave/internal/wait/waittest"
 )
 
 // Patience is how long a test waits for what should take moments.
@@ -22,15 +24,8 @@ func Address() string {
 	return fmt.Sprintf("127.%d.%d.%d:%d", 200+rand.IntN(50), rand.IntN(256), 1+rand.IntN(254), 20000+rand.IntN(10000))
 }
 
-// Eventually waits for a condition.
-func Eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(Patience); !holds(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("still waiting for this: %s", what)
-		}
-	}
-}
+// Eventually waits until the condition holds.
+var Eventually = waittest.Poller(2*time.Millisecond, Patience)
 
 // Alive reports whether a process exists, and is no zombie.
 func Alive(pid int) bool {

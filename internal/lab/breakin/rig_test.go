@@ -12,6 +12,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wait/waittest"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -59,11 +60,7 @@ func must[T any](value T, err error) func(*testing.T) T {
 
 func (f *target) eventually(what string, done func() bool) {
 	f.t.Helper()
-	for began := time.Now(); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Since(began) > patience {
-			f.t.Fatalf("gave up waiting for %s", what)
-		}
-	}
+	waittest.Poller(20*time.Millisecond, patience)(f.t, what, done)
 }
 
 func (f *target) load(name string) *identity.Identity {

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/fleetwave/fleetwave/internal/wait/waittest"
 )
 
 func TestMain(m *testing.M) {
@@ -25,14 +27,7 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for began := time.Now(); !holds(); time.Sleep(time.Millisecond) {
-		if time.Since(began) > time.Minute {
-			t.Fatalf("never saw %s", what)
-		}
-	}
-}
+var eventually = waittest.Poller(time.Millisecond, time.Minute)
 
 func TestOrphansStayOfTheirMachine(t *testing.T) {
 	m, err := Boot(Config{

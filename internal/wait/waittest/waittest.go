@@ -1,0 +1,20 @@
+// Package waittest lets a test wait for a condition, instead of sleeping and hoping.
+package waittest
+
+import (
+	"testing"
+	"time"
+)
+
+// Poller returns a function that looks at a condition this often until it holds, and fails the test if that takes
+// longer than patience.
+func Poller(every, patience time.Duration) func(t testing.TB, what string, holds func() bool) {
+	return func(t testing.TB, what string, holds func() bool) {
+		t.Helper()
+		for began := time.Now(); !holds(); time.Sleep(every) {
+			if time.Since(began) > patience {
+				t.Fatalf("gave up waiting, after %v: %s", patience, what)
+			}
+		}
+	}
+}
