@@ -26,7 +26,7 @@ A checkout keeps what `.gitignore` names, so builds are incremental. The output 
 checkout whose build was cut short is made anew, because a half-written object file looks up to date.
 
 **Limits.** With `--build-user`, git runs as that user inside the checkout, and an output that is a link out of it is
-refused. A process that escaped its group could still swap the output between that check and the reading of it.
+refused. At first a process that escaped its group could swap the output after that check; now every read stays inside.
 Webhooks are plain HTTP: they only bring a poll forward, but GitLab sends its token in the clear, so put a TLS proxy in
 front. Submodules and LFS are left to the build command.
 

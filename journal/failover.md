@@ -1,7 +1,7 @@
 # Failover
 
 Wanted: about 2 s at 80 ms round trips, and no needless elections at 300 ms on loaded links. Raft's defaults took 2.3 to
-3.1 s (MEASUREMENTS.md).
+3.1 s in an experiment before the design.
 
 ## Our own transport
 

@@ -3,7 +3,7 @@
 **The problem.** A switch must lose no request (P3), must happen within a permit or not at all (P4, P5), and must
 survive the agent's death. So the socket and the programs belong to a second process, which decides nothing.
 
-Figures are from `go test ./internal/keeper -run xxx -bench . -count 3`, on 32 cores that others were using (load 13).
+Figures are from `go test ./internal/keeper -run xxx -bench . -count 3`, on 32 cores that had other work too (load 13).
 They are medians of three.
 
 ## Staying inside the permit

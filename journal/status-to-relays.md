@@ -17,5 +17,5 @@ and the leader's own watchers are served as before. The lab watches only the lea
 | `seconds` - `staged_s` | 6.1, 6.1 | 0.4, 0.3 |
 | `wan_copies_per_region` | 1.24, 1.29 | 1.17, 1.17 |
 
-One run each, on a computer that was over 90% busy. Both changes went in together, with others' work in between, and I
+One run each, on a computer that was over 90% busy. Both changes went in together, with unrelated commits in between, and I
 did not measure the link itself, so the cause is inferred from the pattern and from the cure.

@@ -1,0 +1,77 @@
+# The journal
+
+Why things are as they are. Each entry is one decision: the problem, the options, their figures, and the wrong guesses.
+Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are those of the day on which it was written.
+
+"The design" is the plan that was made before any code, and P1 to P11 are [the promises](../docs/GUARANTEES.md).
+
+## Deciding
+
+| | |
+|---|---|
+| [ledger-and-leader](ledger-and-leader.md) | Decisions go in the log, and reports stay in the leader's memory. |
+| [permits-without-a-halt](permits-without-a-halt.md) | A goal changes only when its permits are dead, and that needs no extra entry. |
+| [proofs-of-health](proofs-of-health.md) | A success rests on a roll call, because a relay can say anything. |
+| [fleet-clock](fleet-clock.md) | Keeping a deadline across failovers, with wall clocks that are hours wrong. |
+| [refused-or-unknown](refused-or-unknown.md) | When a client may say that an order will never run. |
+
+## Keeping the log
+
+| | |
+|---|---|
+| [boot-guard](boot-guard.md) | Raft trusts a disk, so every boot is suspect, and the stores are witnesses. |
+| [failover](failover.md) | A transport and timeouts that give a new leader in about 2 s. |
+| [models](models.md) | What spin found in the guard and the permits. |
+
+## From a commit to a build in two regions
+
+| | |
+|---|---|
+| [builders](builders.md) | Racing to report a commit, and whose fault a failed build is. |
+| [trains](trains.md) | When the next build is chosen, and what follows a bad one. |
+| [chunks](chunks.md) | How a build is named and cut. |
+| [upload](upload.md) | Which store gets a build first, and in what order the second fetches. |
+| [store-bucket](store-bucket.md) | Why a store's folder is its depot, and when it removes a build. |
+| [retention](retention.md) | The ledger decides what everybody keeps; a soak of 5,000 commits. |
+
+## From a store to every disk
+
+| | |
+|---|---|
+| [deltas](deltas.md) | Sending about 1% of a relinked program, chunk by chunk. |
+| [depot](depot.md) | What is read before a start, and why nothing on disk says what is held. |
+| [one-port](one-port.md) | What is worth buffering under TLS, and how a crowd is let in. |
+
+## From a goal to a switch
+
+| | |
+|---|---|
+| [relays](relays.md) | A relay keeps state and no queues, so a slow host delays nobody. |
+| [status-to-relays](status-to-relays.md) | Status once crowded out permits, and is now paced. |
+| [switchover](switchover.md) | When a host blames a build, gives up, and comes back. |
+| [keeper](keeper.md) | Starting inside a permit, and switching without losing a request. |
+
+## Trust
+
+| | |
+|---|---|
+| [credentials](credentials.md) | Everything is in the certificate, and revocation is in the roster. |
+| [key-rotation](key-rotation.md) | Replacing the fleet's keys while some hosts are switched off. |
+| [break-in](break-in.md) | What stolen credentials could do, and the choices made in closing that. |
+
+## Running it
+
+| | |
+|---|---|
+| [upgrades](upgrades.md) | What an old program does with a new one's bytes. |
+| [metrics](metrics.md) | Figures are read when asked for, with no client library. |
+| [dashboard](dashboard.md) | Why it runs on the operator's machine, and what looking at it changed. |
+
+## Measuring and checking
+
+| | |
+|---|---|
+| [lab](lab.md) | A lab that does not flatter, and the ways in which it did. |
+| [baseline](baseline.md) | The first whole version, against which later ones are timed. |
+| [rivals](rivals.md) | Tuning libtorrent, so that the comparison is fair. |
+| [bugs-found](bugs-found.md) | Each bug that a fault test or a check found, and its fix. |
