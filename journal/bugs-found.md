@@ -47,3 +47,4 @@ One line each: what was wrong, how it was found, and the fix.
 - After a restore, host numbers were given out again, and two hosts could share one at a relay. Shown by `TestNoHostNumberIsGivenTwiceAcrossARestore`; held also by `TestTwoHostsCannotShareANumber`. The roster carries a limit, and a relay goes by the directory.
 - Enrolments were batched by count, so a thousand hosts with many labels could pass the limit on an entry, and all be refused for good. Found by reading, and not tested. They are batched by size.
 - A link capped at 30 Mbit/s carried 33.3, because all nine importers of a region spent the same saved-up time at once. Found by `TestLimitsHoldAndChangeLive`. They now wake at different moments, and save less.
+- `plan` called a service unchanged if only its `notify` had changed. Found by reading; shown by `TestAPlanNamesTheSectionThatChanges`. It compares that too.

@@ -82,6 +82,7 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		for section, same := range map[string]bool{
 			"source": proto.Equal(now.Source, next.Source), "run": proto.Equal(now.Run, next.Run),
 			"hosts": proto.Equal(now.Hosts, next.Hosts), "rollout": proto.Equal(now.Policy, next.Policy),
+			"notify": slices.Equal(now.Notify, next.Notify),
 		} {
 			if !same {
 				p.Changes = append(p.Changes, section)

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+func TestAPlanNamesTheSectionThatChanges(t *testing.T) {
+	now := &api.Service{Name: "web"}
+	fleet.FillDefaults(now)
+	for section, change := range map[string]func(*api.Service){
+		"source":  func(s *api.Service) { s.Source = &api.Source{} },
+		"run":     func(s *api.Service) { s.Run.User = "web" },
+		"hosts":   func(s *api.Service) { s.Hosts.Labels = map[string]*api.Values{"rack": {}} },
+		"rollout": func(s *api.Service) { s.Policy.BakeMs++ },
+		"notify":  func(s *api.Service) { s.Notify = []string{"https://example.com"} },
+	} {
+		next := proto.CloneOf(now)
+		change(next)
+		p := makePlan(next, &api.GetServiceResponse{Service: now}, nil, nil)
+		if !slices.Equal(p.Changes, []string{section}) {
+			t.Errorf("a change to %s is planned as changes to %q", section, p.Changes)
+		}
+	}
+}
