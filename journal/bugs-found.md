@@ -48,3 +48,4 @@ One line each: what was wrong, how it was found, and the fix.
 - Enrolments were batched by count, so a thousand hosts with many labels could pass the limit on an entry, and all be refused for good. Found by reading, and not tested. They are batched by size.
 - A link capped at 30 Mbit/s carried 33.3, because all nine importers of a region spent the same saved-up time at once. Found by `TestLimitsHoldAndChangeLive`. They now wake at different moments, and save less.
 - `plan` called a service unchanged if only its `notify` had changed. Found by reading; shown by `TestAPlanNamesTheSectionThatChanges`. It compares that too.
+- A relay ranked rosters by version alone, where every other node puts newer keys first. So one roster signed with a stolen old key kept it from passing on any later one, until it restarted. Found by reading; shown by `TestHostsHearOfNewKeysWhateverVersionTheOldOnesSigned` and `TestARosterThatClaimsNewerKeysThanSignedItDisplacesNoOther`. There is now one rule, and a relay passes on only what it has itself adopted.

@@ -1,11 +1,11 @@
 package identity
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // ErrRevoked means that the roster lists a peer's key.
@@ -64,9 +64,7 @@ func (id *Identity) AdoptRoster(signed *api.Signed) error {
 	id.saving.Lock()
 	defer id.saving.Unlock()
 	last := id.roster.Load()
-	// Newer keys outrank any version, so that whoever has the old ones cannot keep a node from hearing of their end.
-	if last.signed != nil &&
-		cmp.Or(cmp.Compare(generation, last.Keys.GetGeneration()), cmp.Compare(next.Version, last.Version)) <= 0 {
+	if last.signed != nil && !fleet.Outranks(next.Roster, last.Roster) {
 		return nil
 	}
 	authority, err := id.authorityUnder(next.Keys)

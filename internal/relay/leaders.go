@@ -55,6 +55,9 @@ func (r *relay) hear(ctx context.Context, link *uplink.Session, l *tally.Leader)
 			return context.Canceled
 		}
 
+		if m.Roster != nil {
+			m.Roster = r.id.SignedRoster() // Only the identity knows which keys signed it, and may have refused it.
+		}
 		var err error
 		r.update(func(now time.Duration) {
 			if err = r.core.FromLeader(now, l, m); r.core.Deposed(l) {

@@ -43,6 +43,7 @@ const (
 )
 
 type relay struct {
+	id      *identity.Identity
 	log     *slog.Logger
 	board   *statusboard.Board
 	running sync.WaitGroup
@@ -66,6 +67,7 @@ func Run(ctx context.Context, cfg Config) error {
 // Serve is Run on a server that is already listening. It closes the server.
 func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	r := &relay{
+		id:       cfg.Identity,
 		log:      cfg.Log,
 		board:    statusboard.New(),
 		core:     tally.New(cfg.Identity.Open),

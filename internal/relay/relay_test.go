@@ -24,9 +24,9 @@ const patience = 30 * time.Second
 // A rig is a real relay, with the test at the other end of its connections.
 type rig struct {
 	*identitytest.Fleet
-	t       *testing.T
-	relay   *api.Node
-	uplinks *wire.Listener
+	t                 *testing.T
+	controller, relay *api.Node
+	uplinks           *wire.Listener
 }
 
 func must[T any](v T, err error) T {
@@ -41,8 +41,12 @@ func newRig(t *testing.T) *rig {
 	controllerID := f.Identity(&api.Node{Name: "c", Role: api.Role_ROLE_CONTROLLER})
 	relayID := f.Identity(&api.Node{Name: "r", Role: api.Role_ROLE_RELAY})
 	controller, server := must(wire.Listen("127.0.0.1:0", controllerID)), must(wire.Listen("127.0.0.1:0", relayID))
-	r := &rig{f, t, identitytest.At(relayID, server.Addr().String()), controller.Stream(wire.LeaderLink, api.Role_ROLE_RELAY)}
-	f.SetServers(identitytest.At(controllerID, controller.Addr().String()), r.relay)
+	r := &rig{
+		Fleet: f, t: t, uplinks: controller.Stream(wire.LeaderLink, api.Role_ROLE_RELAY),
+		controller: identitytest.At(controllerID, controller.Addr().String()),
+		relay:      identitytest.At(relayID, server.Addr().String()),
+	}
+	f.SetServers(r.controller, r.relay)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
@@ -206,4 +210,18 @@ func TestStatusIsForOperators(t *testing.T) {
 	if connect.CodeOf(watch.Err()) != connect.CodeNotFound {
 		t.Errorf("a watcher of a service that is gone got %v", watch.Err())
 	}
+}
+
+func TestARosterThatClaimsNewerKeysThanSignedItDisplacesNoOther(t *testing.T) {
+	r := newRig(t)
+	forged := r.Sign(&api.Roster{Version: 1 << 63, Keys: &api.Keys{Generation: 9}})
+	leader := r.lead(&api.FromLeader{Term: 1, Roster: forged})
+	genuine := r.Sign(&api.Roster{Version: 5, Servers: []*api.Node{r.controller, r.relay}})
+	r.send(leader, &api.FromLeader{Term: 1, Roster: genuine})
+	await(t, r.host(1), "the genuine roster", func(m *api.RelayToHost) bool {
+		if proto.Equal(m.Roster, forged) {
+			t.Fatal("the relay passed on a roster that it had itself refused")
+		}
+		return proto.Equal(m.Roster, genuine)
+	})
 }

@@ -33,11 +33,11 @@ type Opener func(signed *api.Signed, into proto.Message) error
 type Relay struct {
 	open Opener
 
-	roster        *api.Signed
-	rosterVersion uint64
-	services      []*service // those with a goal, in the order of their arrival
-	serviceNamed  map[string]*service
-	fleet         directory
+	roster       *api.Signed
+	rosterOpened *api.Roster
+	services     []*service // those with a goal, in the order of their arrival
+	serviceNamed map[string]*service
+	fleet        directory
 
 	hosts     map[uint32]*Host
 	connected *roaring.Bitmap
@@ -90,14 +90,14 @@ func (r *Relay) eachHost(yield func(*Host) bool) {
 
 // AdoptRoster keeps the roster if it is newer than the last. FromLeader calls it, and so may a driver that kept one.
 func (r *Relay) AdoptRoster(signed *api.Signed) error {
-	var roster api.Roster
-	if err := r.open(signed, &roster); err != nil {
+	roster := &api.Roster{}
+	if err := r.open(signed, roster); err != nil {
 		return fmt.Errorf("roster: %w", err)
 	}
-	if r.roster != nil && roster.Version <= r.rosterVersion {
+	if r.roster != nil && !fleet.Outranks(roster, r.rosterOpened) {
 		return nil
 	}
-	r.roster, r.rosterVersion = signed, roster.Version
+	r.roster, r.rosterOpened = signed, roster
 	r.fleet.setStores(roster.Servers)
 	for h := range r.eachHost {
 		r.wake(h)
