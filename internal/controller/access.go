@@ -26,8 +26,9 @@ var (
 	viewers     = slices.Concat(deployers, []api.Role{api.Role_ROLE_VIEW})
 	builders    = []api.Role{api.Role_ROLE_BUILDER}
 	controllers = []api.Role{api.Role_ROLE_CONTROLLER}
-	members     = slices.Concat(viewers, builders, controllers, []api.Role{api.Role_ROLE_RELAY, api.Role_ROLE_STORE, api.Role_ROLE_HOST})
-	trusted     = slices.Concat(admins, builders, controllers)
+	members     = slices.Concat(viewers, builders, controllers,
+		[]api.Role{api.Role_ROLE_RELAY, api.Role_ROLE_STORE, api.Role_ROLE_HOST})
+	trusted = slices.Concat(admins, builders, controllers)
 	// A caller with no certificate, or with one of a retired root, has no role.
 	anybody = slices.Concat(members, []api.Role{api.Role_ROLE_UNSPECIFIED})
 )
@@ -85,7 +86,9 @@ var mayCall = map[string][]api.Role{
 }
 
 // answeredHere are the calls that are about the controller that is asked.
-var answeredHere = []string{apiconnect.ControlDescribeProcedure, apiconnect.ControlOverruleProcedure, apiconnect.ControlRestoreProcedure}
+var answeredHere = []string{
+	apiconnect.ControlDescribeProcedure, apiconnect.ControlOverruleProcedure, apiconnect.ControlRestoreProcedure,
+}
 
 // onBehalfHeader carries the original caller when one controller passes a call to another. It is believed from nobody else.
 const onBehalfHeader = "Fleetwave-On-Behalf-Of"
@@ -154,7 +157,8 @@ func (c *controller) authorise(r *http.Request) (who *api.Node, forwarded bool, 
 	case !known:
 		return nil, false, wire.Refusal(connect.CodeUnimplemented, fmt.Errorf("a controller has no call %.100s", r.URL.Path))
 	case who != nil && c.Identity.Revoked(who.PublicKey):
-		return nil, false, wire.Refusal(connect.CodeUnauthenticated, fmt.Errorf("the key of %s has been revoked: enrol again", who.Name))
+		return nil, false, wire.Refusal(connect.CodeUnauthenticated,
+			fmt.Errorf("the key of %s has been revoked: enrol again", who.Name))
 	case !slices.Contains(allowed, who.GetRole()):
 		return nil, false, wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("%s has the role %s, and this needs %s",
 			who.GetName(), fleet.RoleName(who.GetRole()), fleet.RoleName(weakest(allowed))))

@@ -54,7 +54,8 @@ func TestAStolenCredentialOrdersNothing(t *testing.T) {
 		load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_RELAY)[0].Name)): anyNode,
 		load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_STORE)[0].Name)): anyNode,
 		enrol(t, admin, api.Role_ROLE_VIEW):                               reads,
-		enrol(t, admin, api.Role_ROLE_DEPLOY):                             append(reads, "RegisterBuild", "StartRollout", "Rollback", "Steer", "Freeze", "Thaw"),
+		enrol(t, admin, api.Role_ROLE_DEPLOY): append(reads, "RegisterBuild", "StartRollout",
+			"Rollback", "Steer", "Freeze", "Thaw"),
 	}
 	for id, allowed := range may {
 		web := wire.HTTPClient(id, api.Role_ROLE_CONTROLLER)
@@ -62,11 +63,13 @@ func TestAStolenCredentialOrdersNothing(t *testing.T) {
 			if p == apiconnect.StatusWatchStatusProcedure {
 				continue // A stream puts its error in the body.
 			}
-			want := slices.ContainsFunc(allowed, func(pattern string) bool { ok, _ := filepath.Match(pattern, filepath.Base(p)); return ok })
+			want := slices.ContainsFunc(allowed,
+				func(pattern string) bool { ok, _ := filepath.Match(pattern, filepath.Base(p)); return ok })
 			for _, controller := range fleet.Of(api.Role_ROLE_CONTROLLER) {
 				for _, posingAs := range []*api.Node{nil, admin.Node()} {
 					if got := post(t, web, controller, p, posingAs) != http.StatusForbidden; got != want {
-						t.Errorf("%s, posing as %q, got through to %s on %s: %v", id.Node().Name, posingAs.GetName(), p, controller.Name, got)
+						t.Errorf("%s, posing as %q, got through to %s on %s: %v",
+							id.Node().Name, posingAs.GetName(), p, controller.Name, got)
 					}
 				}
 			}
@@ -78,13 +81,15 @@ func TestARevokedOperatorIsShutOutAndOrdersAreOnRecord(t *testing.T) {
 	fleet := devtest.Start(t)
 	admin := load(t, fleet.Admin())
 	boss, thief := client.New(admin), client.New(enrol(t, admin, api.Role_ROLE_DEPLOY))
-	if _, err := boss.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: &api.Service{Name: "s", Run: &api.Run{Command: []string{"./s"}}}}); err != nil {
+	if _, err := boss.ApplyService(t.Context(),
+		&api.ApplyServiceRequest{Service: &api.Service{Name: "s", Run: &api.Run{Command: []string{"./s"}}}}); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := thief.Freeze(t.Context(), &api.ServiceOrder{Service: "s", Reason: "spite"}); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := boss.ChangeNode(t.Context(), &api.ChangeNodeRequest{Name: "deploy", Action: api.ChangeNodeRequest_ACTION_REVOKE}); err != nil {
+	if _, err := boss.ChangeNode(t.Context(),
+		&api.ChangeNodeRequest{Name: "deploy", Action: api.ChangeNodeRequest_ACTION_REVOKE}); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := thief.Thaw(t.Context(), &api.ServiceOrder{Service: "s"}); err == nil {

@@ -84,7 +84,8 @@ func (c control) Restore(ctx context.Context, in *connect.ClientStream[api.Backu
 	for in.Receive() {
 		reason, backup = cmp.Or(reason, in.Msg().Reason), append(backup, in.Msg().Data...)
 		if len(backup) > consensus.MaxStateBytes {
-			return nil, wire.Refusal(connect.CodeInvalidArgument, fmt.Errorf("a backup has at most %d bytes", consensus.MaxStateBytes))
+			return nil, wire.Refusal(connect.CodeInvalidArgument,
+				fmt.Errorf("a backup has at most %d bytes", consensus.MaxStateBytes))
 		}
 	}
 	if in.Err() != nil {

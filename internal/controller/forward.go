@@ -75,7 +75,8 @@ func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, who *api.Nod
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			if connected.Load() {
-				writeError(w, r, connect.NewError(connect.CodeUnavailable, fmt.Errorf("the leader %s stopped answering: %w", leader.Name, err)))
+				writeError(w, r, connect.NewError(connect.CodeUnavailable,
+					fmt.Errorf("the leader %s stopped answering: %w", leader.Name, err)))
 			} else {
 				writeError(w, r, refusal(fmt.Errorf("the leader %s cannot be reached: %w", leader.Name, err)))
 			}

@@ -29,9 +29,9 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 	status := c.raft.Status()
 	t, _ := c.currentTerm()
 	d := &api.DescribeResponse{
-		Name: c.Identity.Node().Name, IsLeader: t != nil, Leader: status.Leader, Term: status.Term, AppliedIndex: status.Applied,
-		WaitingBecause: status.Waiting, WallUnixMs: clock.Wall().UnixMilli(), Servers: c.Identity.Roster().GetServers(),
-		Voters: status.Voters, UnsecuredBecause: status.Unsecured,
+		Name: c.Identity.Node().Name, IsLeader: t != nil, Leader: status.Leader, Term: status.Term,
+		AppliedIndex: status.Applied, WaitingBecause: status.Waiting, UnsecuredBecause: status.Unsecured,
+		WallUnixMs: clock.Wall().UnixMilli(), Servers: c.Identity.Roster().GetServers(), Voters: status.Voters,
 	}
 	c.machine.Lock()
 	defer c.machine.Unlock()

@@ -44,7 +44,8 @@ func (m *machine) Apply(entry *raft.Log) any {
 	cmd := &api.Command{}
 	if err := proto.Unmarshal(entry.Data, cmd); err != nil {
 		// Going on without the entry would let this controller disagree with the others.
-		panic(fmt.Sprintf("entry %d of the log is damaged (%v): empty this controller's data folder, and it will catch up", entry.Index, err))
+		panic(fmt.Sprintf("entry %d of the log is damaged (%v): empty this controller's data folder, "+
+			"and it will catch up", entry.Index, err))
 	}
 	if err := ledger.CheckKnown(cmd); err != nil {
 		panic(fmt.Sprintf("entry %d of the log was written by a newer controller (%v): upgrade this one", entry.Index, err))

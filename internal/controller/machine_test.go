@@ -40,7 +40,8 @@ func TestWhatANewerControllerWroteIsNotHalfApplied(t *testing.T) {
 	}
 
 	data, _ := proto.Marshal(&api.Ledger{Format: 1, Nodes: []*api.Node{fromTheFuture(&api.Node{})}})
-	if err := newMachine().Restore(io.NopCloser(bytes.NewReader(data))); !strings.Contains(fmt.Sprint(err), "upgrade this one") {
+	restoring := io.NopCloser(bytes.NewReader(data))
+	if err := newMachine().Restore(restoring); !strings.Contains(fmt.Sprint(err), "upgrade this one") {
 		t.Errorf("restoring a snapshot: %v", err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"time"
 
@@ -45,7 +46,8 @@ func tokenHash(secret []byte) []byte {
 
 func (membership) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Credentials, error) {
 	if !identity.HoldsKey(req) {
-		return nil, refusal(&ledger.Rejection{Kind: ledger.Denied, Message: "the request is not signed by the key that it names"})
+		return nil, wire.Refusal(connect.CodePermissionDenied,
+			errors.New("the request is not signed by the key that it names"))
 	}
 	if err := fleet.CheckNode(req.Node); err != nil {
 		return nil, wire.Refusal(connect.CodeInvalidArgument, err)
@@ -122,7 +124,9 @@ func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Creden
 		case n == nil && who.Role == api.Role_ROLE_ADMIN && t.state.Roster().Keys == nil:
 			return who, 0, nil
 		case n == nil || !bytes.Equal(n.PublicKey, who.PublicKey) || t.state.Revoked(n.PublicKey):
-			return nil, 0, &ledger.Rejection{Kind: ledger.Denied, Message: "the fleet does not know this key as " + who.Name + "'s: enrol again"}
+			return nil, 0, &ledger.Rejection{
+				Kind: ledger.Denied, Message: "the fleet does not know this key as " + who.Name + "'s: enrol again",
+			}
 		default:
 			return n, t.state.DecidedIndex(), nil
 		}
@@ -149,7 +153,8 @@ func (t *term) move(ctx context.Context, n *api.Node) error {
 	allowed := t.moves[n.Name].Allow()
 	t.machine.Unlock()
 	if !allowed {
-		return wire.Refusal(connect.CodeResourceExhausted, fmt.Errorf("%s has changed its address too often: wait %v", n.Name, moveEvery))
+		return wire.Refusal(connect.CodeResourceExhausted,
+			fmt.Errorf("%s has changed its address too often: wait %v", n.Name, moveEvery))
 	}
 	_, err := t.order(ctx, &api.Command{Kind: &api.Command_MoveNode{MoveNode: &api.Node{Name: n.Name, Address: n.Address}}})
 	return err

@@ -27,7 +27,9 @@ func done(ctx context.Context, cmd *api.Command) (*api.Done, error) {
 }
 
 // orderThenLook carries out an order, and answers with how things stand after it.
-func orderThenLook[T any](ctx context.Context, cmd *api.Command, look func(t *term, rollout string) (*T, uint64, error)) (*T, error) {
+func orderThenLook[T any](
+	ctx context.Context, cmd *api.Command, look func(t *term, rollout string) (*T, uint64, error),
+) (*T, error) {
 	result, err := termOf(ctx).order(ctx, cmd)
 	if err != nil {
 		return nil, err
@@ -75,17 +77,20 @@ func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildReques
 			return nil, 0, err
 		}
 		return &api.RegisterBuildResponse{
-			Seal: c.Identity.Authority().Sign(&api.Seal{Build: req.Build}), Stores: c.Identity.Servers(api.Role_ROLE_STORE), Base: svc.Base(),
+			Seal:   c.Identity.Authority().Sign(&api.Seal{Build: req.Build}),
+			Stores: c.Identity.Servers(api.Role_ROLE_STORE), Base: svc.Base(),
 		}, 0, nil
 	})
 }
 
 func (control) StartRollout(ctx context.Context, req *api.StartRolloutRequest) (*api.Rollout, error) {
-	return orderThenLook(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_StartRollout{StartRollout: req}}, lookAtRollout)
+	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_StartRollout{StartRollout: req}}
+	return orderThenLook(ctx, cmd, lookAtRollout)
 }
 
 func (control) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Rollout, error) {
-	return orderThenLook(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Rollback{Rollback: req}}, lookAtRollout)
+	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Rollback{Rollback: req}}
+	return orderThenLook(ctx, cmd, lookAtRollout)
 }
 
 func (c control) Steer(ctx context.Context, req *api.SteerRequest) (*api.Rollout, error) {
@@ -94,7 +99,8 @@ func (c control) Steer(ctx context.Context, req *api.SteerRequest) (*api.Rollout
 		return nil, wire.Refusal(failed.Code(), failed.Unwrap())
 	}
 	req.Rollout = r.Id
-	return orderThenLook(ctx, &api.Command{Key: req.Key, Service: r.Service, Kind: &api.Command_Steer{Steer: req}}, lookAtRollout)
+	cmd := &api.Command{Key: req.Key, Service: r.Service, Kind: &api.Command_Steer{Steer: req}}
+	return orderThenLook(ctx, cmd, lookAtRollout)
 }
 
 func (control) ChangeNode(ctx context.Context, req *api.ChangeNodeRequest) (*api.Node, error) {
@@ -118,11 +124,16 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 		token.Controllers = append(token.Controllers, n.Address)
 	}
 
-	record := &api.Token{Hash: tokenHash(token.Secret), Role: req.Role, Name: req.Name, TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds())}
+	record := &api.Token{
+		Hash: tokenHash(token.Secret), Role: req.Role, Name: req.Name,
+		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
+	}
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}
 	return orderThenLook(ctx, cmd, func(t *term, _ string) (*api.CreateTokenResponse, uint64, error) {
 		created, err := t.state.Token(record.Hash)
-		return &api.CreateTokenResponse{Token: token.String(), ExpiresUnixMs: created.GetCreated().GetWallUnixMs() + created.GetTtlMs()}, 0, err
+		return &api.CreateTokenResponse{
+			Token: token.String(), ExpiresUnixMs: created.GetCreated().GetWallUnixMs() + created.GetTtlMs(),
+		}, 0, err
 	})
 }
 

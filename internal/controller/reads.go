@@ -127,7 +127,8 @@ func (control) ListRollouts(ctx context.Context, req *api.ListRolloutsRequest) (
 		for _, svc := range services {
 			rollouts = append(rollouts, svc.Rollouts[max(0, len(svc.Rollouts)-limit(req.Limit)):]...)
 		}
-		slices.SortStableFunc(rollouts, func(a, b *api.Rollout) int { return cmp.Compare(a.Accepted.FleetMs, b.Accepted.FleetMs) })
+		slices.SortStableFunc(rollouts,
+			func(a, b *api.Rollout) int { return cmp.Compare(a.Accepted.FleetMs, b.Accepted.FleetMs) })
 		slices.Reverse(rollouts)
 		list := &api.ListRolloutsResponse{Rollouts: rollouts[:min(len(rollouts), limit(req.Limit))]}
 		return proto.CloneOf(list), restsOn(t, services...), err
@@ -146,7 +147,8 @@ func (control) GetCommit(ctx context.Context, req *api.GetCommitRequest) (*api.G
 				break
 			}
 		}
-		return nil, t.state.DecidedIndex(), cmp.Or[error](err, &ledger.Rejection{Kind: ledger.NotFound, Message: "there are no services yet"})
+		return nil, t.state.DecidedIndex(),
+			cmp.Or[error](err, &ledger.Rejection{Kind: ledger.NotFound, Message: "there are no services yet"})
 	})
 }
 
@@ -212,7 +214,9 @@ func (statusService) GetStatus(ctx context.Context, req *api.StatusRequest) (*ap
 	return termOf(ctx).bulletin.board.GetStatus(ctx, req)
 }
 
-func (statusService) WatchStatus(ctx context.Context, req *api.StatusRequest, stream *connect.ServerStream[api.StatusResponse]) error {
+func (statusService) WatchStatus(
+	ctx context.Context, req *api.StatusRequest, stream *connect.ServerStream[api.StatusResponse],
+) error {
 	t := termOf(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

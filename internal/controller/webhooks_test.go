@@ -33,7 +33,8 @@ func TestWebhooksAreSignedAndOutliveTheirLeader(t *testing.T) {
 		body, _ := io.ReadAll(r.Body)
 		signature, _ := base64.StdEncoding.DecodeString(strings.TrimPrefix(r.Header.Get("Webhook-Signature"), "v1a,"))
 		n := &api.Notification{}
-		if signed := r.Header.Get("Webhook-Id") + "." + r.Header.Get("Webhook-Timestamp") + "." + string(body); !ed25519.Verify(key, []byte(signed), signature) {
+		signed := r.Header.Get("Webhook-Id") + "." + r.Header.Get("Webhook-Timestamp") + "." + string(body)
+		if !ed25519.Verify(key, []byte(signed), signature) {
 			t.Errorf("the signature does not verify: %v", r.Header)
 		} else if err := protojson.Unmarshal(body, n); err != nil || n.Rollout.GetEnding() == nil {
 			t.Errorf("the body is %s (%v)", body, err)

@@ -80,7 +80,8 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 	case seen.After != svc.Head:
 		return reject(Conflict, "the newest commit of %s is %q, not %q", svc.Name(), svc.Head, seen.After)
 	case len(svc.Queue())+len(seen.Commits) > maxQueuedCommits:
-		return reject(Conflict, "%s has %d commits waiting: more are taken when some have shipped", svc.Name(), len(svc.Queue()))
+		return reject(Conflict, "%s has %d commits waiting: more are taken when some have shipped",
+			svc.Name(), len(svc.Queue()))
 	case slices.ContainsFunc(seen.Commits, func(c *api.Commit) bool { return fleet.CheckName("", c.Id) != nil }):
 		return reject(Invalid, "a commit has no proper id")
 	}

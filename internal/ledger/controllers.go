@@ -23,7 +23,8 @@ func (s *State) changeController(by string, change *api.ChangeControllerRequest)
 		case n != nil && !n.Retired && bytes.Equal(n.PublicKey, asked.PublicKey):
 			return nil
 		case asked.Generation != s.data.Roster.Keys.GetGeneration():
-			return reject(Conflict, "the credentials of %s are from before a rotation: make them again, from a running controller's folder", asked.Name)
+			return reject(Conflict, "the credentials of %s are from before a rotation: make them again, "+
+				"from a running controller's folder", asked.Name)
 		case n != nil || asked.Name == firstAdmin:
 			return reject(Conflict, "the name %s is taken, or once was: choose another", asked.Name)
 		}

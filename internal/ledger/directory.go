@@ -67,12 +67,14 @@ func (d *directory) put(n *api.Node) {
 }
 
 func (d *directory) place(host *api.Node, in bool) {
-	i, ok := slices.BinarySearchFunc(d.regions, host.Region, func(r *Region, name string) int { return cmp.Compare(r.Name, name) })
+	i, ok := slices.BinarySearchFunc(d.regions, host.Region,
+		func(r *Region, name string) int { return cmp.Compare(r.Name, name) })
 	if !ok {
 		d.regions = slices.Insert(d.regions, i, &Region{Name: host.Region, Hosts: roaring.New()})
 	}
 	region := d.regions[i]
-	j, ok := slices.BinarySearchFunc(region.Racks, host.Rack, func(r *Rack, name string) int { return cmp.Compare(r.Name, name) })
+	j, ok := slices.BinarySearchFunc(region.Racks, host.Rack,
+		func(r *Rack, name string) int { return cmp.Compare(r.Name, name) })
 	if !ok {
 		region.Racks = slices.Insert(region.Racks, j, &Rack{Name: host.Rack, Hosts: roaring.New()})
 	}

@@ -80,7 +80,9 @@ func TestLongWordsDoNotSwellTheLedger(t *testing.T) {
 	l, long := New(t, 1, nil), strings.Repeat("€", 5000)
 	for i := range 100 {
 		l.Do(&api.Command{Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: long}}})
-		l.Do(&api.Command{Key: fmt.Sprint(i), Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Build: long}}})
+		l.Do(&api.Command{
+			Key: fmt.Sprint(i), Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Build: long}},
+		})
 	}
 	if snapshot, err := l.Snapshot(); err != nil || len(snapshot) > 500_000 {
 		t.Errorf("200 orders left a snapshot of %d bytes (%v)", len(snapshot), err)
@@ -88,7 +90,9 @@ func TestLongWordsDoNotSwellTheLedger(t *testing.T) {
 }
 
 func TestAStoreThatIsShutOutNoLongerMakesABuildReady(t *testing.T) {
-	for _, action := range []api.ChangeNodeRequest_Action{api.ChangeNodeRequest_ACTION_RETIRE, api.ChangeNodeRequest_ACTION_REVOKE} {
+	for _, action := range []api.ChangeNodeRequest_Action{
+		api.ChangeNodeRequest_ACTION_RETIRE, api.ChangeNodeRequest_ACTION_REVOKE,
+	} {
 		l := New(t, 1, nil)
 		before := l.Publish("v1")
 		l.Must(change("store-b", action))
@@ -102,10 +106,16 @@ func TestAStoreThatIsShutOutNoLongerMakesABuildReady(t *testing.T) {
 
 func TestATokenForANameTakesOneKey(t *testing.T) {
 	l := New(t, 1, nil)
-	l.Must(&api.Command{Kind: &api.Command_CreateToken{CreateToken: &api.Token{Hash: Hash("t"), Role: api.Role_ROLE_HOST, Name: "h1", TtlMs: 1000}}})
+	l.Must(&api.Command{Kind: &api.Command_CreateToken{
+		CreateToken: &api.Token{Hash: Hash("t"), Role: api.Role_ROLE_HOST, Name: "h1", TtlMs: 1000},
+	}})
 	for _, key := range []string{"owner", "owner", "thief"} {
-		e := &api.Enrolment{TokenHash: Hash("t"), Node: &api.Node{Name: "h1", Region: "a", Address: "x:1", PublicKey: Hash(key)}}
-		err := l.Must(&api.Command{Kind: &api.Command_Enrol{Enrol: &api.Enrolments{Enrolments: []*api.Enrolment{e}}}}).Enrolled[0].Err
+		e := &api.Enrolment{
+			TokenHash: Hash("t"), Node: &api.Node{Name: "h1", Region: "a", Address: "x:1", PublicKey: Hash(key)},
+		}
+		err := l.Must(&api.Command{
+			Kind: &api.Command_Enrol{Enrol: &api.Enrolments{Enrolments: []*api.Enrolment{e}}},
+		}).Enrolled[0].Err
 		if (err == nil) != (key == "owner") {
 			t.Errorf("the %s got %v", key, err)
 		}
@@ -143,6 +153,8 @@ func TestABuildOutlastsItsUploadHoweverManyFollowIt(t *testing.T) {
 		l.Register(fmt.Sprint("later", i))
 	}
 	// The stores' word can reach the log before the builder's.
-	l.Must(&api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: slow, Stores: []string{"store-a", "store-b"}}}})
+	l.Must(&api.Command{Kind: &api.Command_BuildStored{
+		BuildStored: &api.BuildStored{Build: slow, Stores: []string{"store-a", "store-b"}},
+	}})
 	l.Must(&api.Command{Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: "slow", Build: slow}}})
 }

@@ -50,9 +50,11 @@ func (s *State) retireKeys(by string, before uint32) error {
 		return reject(Conflict, "there are no former keys to retire: `fleetwave keys rotate` comes first")
 	}
 	// A restore can set the fleet's clock back.
-	passed := fleet.Millis(max(s.data.Now.FleetMs-keys.Rotated.GetFleetMs(), s.data.Now.WallUnixMs-keys.Rotated.GetWallUnixMs()))
+	now, rotated := s.data.Now, keys.Rotated
+	passed := fleet.Millis(max(now.FleetMs-rotated.GetFleetMs(), now.WallUnixMs-rotated.GetWallUnixMs()))
 	if left := fleet.RenewalDelay(uint32(len(s.byNumber))) + renewalSlack - passed; left > 0 {
-		return reject(Conflict, "nodes are still taking turns to renew: try again in %v", left.Truncate(time.Second)+time.Second)
+		return reject(Conflict, "nodes are still taking turns to renew: try again in %v",
+			left.Truncate(time.Second)+time.Second)
 	}
 	keys.OldestTrusted = before
 	s.reissueRoster(func(r *api.Roster) { r.Keys = keys })

@@ -19,7 +19,8 @@ func TestRotationLeavesNobodyBehind(t *testing.T) {
 		return &api.Command{Kind: &api.Command_ChangeController{ChangeController: &api.ChangeControllerRequest{
 			Action: api.ChangeControllerRequest_ACTION_ADD,
 			Controller: &api.Node{
-				Name: name, Role: api.Role_ROLE_CONTROLLER, Region: "a", Address: "a:1", PublicKey: Hash(name), Generation: generation,
+				Name: name, Role: api.Role_ROLE_CONTROLLER, Region: "a", Address: "a:1",
+				PublicKey: Hash(name), Generation: generation,
 			},
 		}}}
 	}

@@ -75,7 +75,8 @@ func Restore(snapshot []byte) (*State, error) {
 		return nil, fmt.Errorf("reading a snapshot: %w", err)
 	}
 	if data.Format != format {
-		return nil, fmt.Errorf("the snapshot has format %d and this program reads format %d: run the version that wrote it", data.Format, format)
+		return nil, fmt.Errorf("the snapshot has format %d and this program reads format %d: "+
+			"run the version that wrote it", data.Format, format)
 	}
 	if err := CheckKnown(data); err != nil {
 		return nil, fmt.Errorf("the snapshot was written by a newer controller (%w): upgrade this one", err)

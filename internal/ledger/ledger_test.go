@@ -24,7 +24,9 @@ func hostsUpTo(n int) []byte {
 }
 
 func open(id string, wave int) *api.Command {
-	return &api.Command{Kind: &api.Command_OpenWave{OpenWave: &api.OpenWave{Rollout: id, Wave: uint32(wave), AddHosts: hostsUpTo(1)}}}
+	return &api.Command{
+		Kind: &api.Command_OpenWave{OpenWave: &api.OpenWave{Rollout: id, Wave: uint32(wave), AddHosts: hostsUpTo(1)}},
+	}
 }
 
 func reach(id string, wave int) *api.Command {
@@ -44,7 +46,9 @@ func rollback() *api.Command {
 }
 
 func change(name string, action api.ChangeNodeRequest_Action) *api.Command {
-	return &api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: &api.ChangeNodeRequest{Name: name, Action: action, Reason: "repairs"}}}
+	return &api.Command{By: "ann", Kind: &api.Command_ChangeNode{
+		ChangeNode: &api.ChangeNodeRequest{Name: name, Action: action, Reason: "repairs"},
+	}}
 }
 
 // opened starts a rollout of a ready build, and opens its first wave.
@@ -160,7 +164,8 @@ func TestUndoingASuccessIsANewRecord(t *testing.T) {
 	if !proto.Equal(svc.Latest().Ending, ending) || svc.Latest().Withdrawal.GetOrderedBy() != "ann" || svc.FrozenBecause == "" {
 		t.Errorf("want the ending kept, a withdrawal by ann and a freeze; got %v", svc.ServiceRecord)
 	}
-	if g := svc.Goal; g.Epoch <= epoch || g.Stable.Build != BuildID("v1") || g.Fallback != nil || !slices.Contains(g.Withdrawn, BuildID("v2")) {
+	if g := svc.Goal; g.Epoch <= epoch || g.Stable.Build != BuildID("v1") || g.Fallback != nil ||
+		!slices.Contains(g.Withdrawn, BuildID("v2")) {
 		t.Errorf("the goal is %v", g)
 	}
 	rejected(l, Start("v2"), "barred")
@@ -193,14 +198,17 @@ func TestAKeyGetsItsFirstAnswer(t *testing.T) {
 }
 
 func TestAnAmnesicTermTrustsNoClockAlone(t *testing.T) {
-	for wallOffset, survives := range map[time.Duration]bool{0: true, time.Minute: true, time.Hour: false, -3 * time.Hour: false} {
+	for wallOffset, survives := range map[time.Duration]bool{
+		0: true, time.Minute: true, time.Hour: false, -3 * time.Hour: false,
+	} {
 		l := New(t, 3, nil)
 		opened(l, "v1")
 		epoch := l.Svc().Goal.Epoch
 		l.WallOffset = wallOffset
 		l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{Amnesic: true}}})
 		if running := l.Svc().Running() != nil; running != survives || l.Svc().Goal.Epoch < epoch+1_000_000 {
-			t.Errorf("with the wall clock %v off: running is %v, and the epoch went from %d to %d", wallOffset, running, epoch, l.Svc().Goal.Epoch)
+			t.Errorf("with the wall clock %v off: running is %v, and the epoch went from %d to %d",
+				wallOffset, running, epoch, l.Svc().Goal.Epoch)
 		}
 	}
 }
@@ -208,8 +216,12 @@ func TestAnAmnesicTermTrustsNoClockAlone(t *testing.T) {
 func TestANameHasOneKeyAndOneNumber(t *testing.T) {
 	l := New(t, 3, nil)
 	enrol := func(token, name, key string) ledger.Enrolled {
-		e := &api.Enrolment{TokenHash: Hash(token), Node: &api.Node{Name: name, Region: "a", Address: "x:1", PublicKey: Hash(key)}}
-		return l.Must(&api.Command{Kind: &api.Command_Enrol{Enrol: &api.Enrolments{Enrolments: []*api.Enrolment{e}}}}).Enrolled[0]
+		e := &api.Enrolment{
+			TokenHash: Hash(token), Node: &api.Node{Name: name, Region: "a", Address: "x:1", PublicKey: Hash(key)},
+		}
+		return l.Must(&api.Command{
+			Kind: &api.Command_Enrol{Enrol: &api.Enrolments{Enrolments: []*api.Enrolment{e}}},
+		}).Enrolled[0]
 	}
 	if again := enrol("ROLE_HOST", "h2", "h2"); again.Node.GetNumber() != 2 {
 		t.Errorf("a retry gave %v", again)
@@ -217,7 +229,9 @@ func TestANameHasOneKeyAndOneNumber(t *testing.T) {
 	if posing := enrol("ROLE_HOST", "h2", "thief"); posing.Err == nil {
 		t.Error("an ordinary token took over a name")
 	}
-	l.Must(&api.Command{Kind: &api.Command_CreateToken{CreateToken: &api.Token{Hash: Hash("named"), Role: api.Role_ROLE_HOST, Name: "h2", TtlMs: 1000}}})
+	l.Must(&api.Command{Kind: &api.Command_CreateToken{
+		CreateToken: &api.Token{Hash: Hash("named"), Role: api.Role_ROLE_HOST, Name: "h2", TtlMs: 1000},
+	}})
 	if rekeyed := enrol("named", "h2", "new"); rekeyed.Node.GetNumber() != 2 || !l.Revoked(Hash("h2")) {
 		t.Errorf("replacing a key gave %v, and must revoke the old one", rekeyed)
 	}
@@ -322,7 +336,8 @@ func FuzzApply(f *testing.F) {
 				}
 			}
 			for i, r := range svc.Rollouts {
-				if old := endings[r.Id]; old != nil && !proto.Equal(old, r.Ending) || r.Ending == nil && i < len(svc.Rollouts)-1 {
+				if old := endings[r.Id]; old != nil && !proto.Equal(old, r.Ending) ||
+					r.Ending == nil && i < len(svc.Rollouts)-1 {
 					t.Fatalf("rollout %v, whose ending was %v", r, old)
 				}
 				endings[r.Id] = proto.CloneOf(r.Ending)
@@ -336,7 +351,9 @@ func play(l *Log, step byte) {
 	switch step % 16 {
 	case 0:
 		l.Do(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: BuildID(word)}}})
-		l.Do(&api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: BuildID(word), Stores: []string{"store-a", "store-b"}}}})
+		l.Do(&api.Command{Kind: &api.Command_BuildStored{
+			BuildStored: &api.BuildStored{Build: BuildID(word), Stores: []string{"store-a", "store-b"}},
+		}})
 	case 1:
 		l.Do(Start(word))
 	case 2:
@@ -358,11 +375,15 @@ func play(l *Log, step byte) {
 			After: l.Svc().Head, Rewritten: step > 127, Fork: "v0", Commits: []*api.Commit{{Id: word}},
 		}}})
 	case 10:
-		l.Do(&api.Command{Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: word, Build: BuildID(word)}}})
+		l.Do(&api.Command{
+			Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: word, Build: BuildID(word)}},
+		})
 	case 11:
 		l.Do(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: uint64(step >> 4)}}})
 	case 12:
-		l.Do(&api.Command{Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: id, Action: api.SteerRequest_Action(step >> 4 % 5)}}})
+		l.Do(&api.Command{Kind: &api.Command_Steer{
+			Steer: &api.SteerRequest{Rollout: id, Action: api.SteerRequest_Action(step >> 4 % 5)},
+		}})
 	case 13:
 		l.Do(change(fmt.Sprint("h", step>>6+1), api.ChangeNodeRequest_Action(step>>4%4+1)))
 	case 14:

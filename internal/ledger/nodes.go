@@ -99,7 +99,8 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 		Address: asked.GetAddress(), Labels: asked.GetLabels(), PublicKey: asked.GetPublicKey(),
 	}
 	if asked.GetRole() != api.Role_ROLE_UNSPECIFIED && asked.GetRole() != token.Role {
-		return nil, reject(Denied, "the token is for a %s: make one with `fleetwave token create --role %s`", fleet.RoleName(token.Role), fleet.RoleName(asked.GetRole()))
+		return nil, reject(Denied, "the token is for a %s: make one with `fleetwave token create --role %s`",
+			fleet.RoleName(token.Role), fleet.RoleName(asked.GetRole()))
 	}
 	if err := checkNode(n); err != nil {
 		return nil, reject(Invalid, "%v", err)
@@ -116,7 +117,8 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 	case old != nil && old.Role != n.Role:
 		return nil, reject(Conflict, "the name %s belongs to a %s: choose another", n.Name, fleet.RoleName(old.Role))
 	case (old != nil || n.Name == firstAdmin) && token.Name == "" && !bytes.Equal(old.GetPublicKey(), n.PublicKey):
-		return nil, reject(Conflict, "the name %[1]s is taken: to replace its key, use a token from `fleetwave token create --name %[1]s`", n.Name)
+		return nil, reject(Conflict,
+			"the name %[1]s is taken: to replace its key, use a token from `fleetwave token create --name %[1]s`", n.Name)
 	case s.nextNumber() > fleet.MaxHostNumber:
 		return nil, reject(Conflict, "the fleet has used all %d host numbers", fleet.MaxHostNumber)
 	}
@@ -135,7 +137,9 @@ func (s *State) enrol(n *api.Node) *api.Node {
 	case n.Role == api.Role_ROLE_HOST:
 		if n.Number = s.nextNumber(); n.Number > s.data.Roster.HostNumberLimit {
 			s.data.Serial++
-			s.reissueRoster(func(r *api.Roster) { r.HostNumberLimit = n.Number + min(max(n.Number/8, minNumberStep), maxNumberStep) })
+			s.reissueRoster(func(r *api.Roster) {
+				r.HostNumberLimit = n.Number + min(max(n.Number/8, minNumberStep), maxNumberStep)
+			})
 		}
 	default:
 		s.record(n.Name, "enrolled as %s", fleet.RoleName(n.Role))

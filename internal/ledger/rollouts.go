@@ -81,7 +81,8 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	running := svc.Running()
 	switch {
 	case svc.FrozenBecause != "" && !req.DespiteFreeze:
-		return nil, reject(Conflict, "%[1]s is frozen (%[2]s): run `fleetwave thaw %[1]s`, or ship with --despite-freeze", svc.Name(), svc.FrozenBecause)
+		return nil, reject(Conflict, "%[1]s is frozen (%[2]s): run `fleetwave thaw %[1]s`, or ship with --despite-freeze",
+			svc.Name(), svc.FrozenBecause)
 	case running != nil && req.IfIdle:
 		return nil, reject(Conflict, "rollout %s of %s is still running", running.Id, svc.Name())
 	}
@@ -90,7 +91,8 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 		return nil, err
 	}
 	if running != nil {
-		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN, fmt.Sprintf("overtaken by rollout %s, ordered by %s", r.Id, cmd.By))
+		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN,
+			fmt.Sprintf("overtaken by rollout %s, ordered by %s", r.Id, cmd.By))
 	}
 	svc.accept(r)
 	s.record(cmd.By, "started rollout %s of build %s to %s", r.Id, fleet.Short(build.Id), svc.Name())
@@ -113,7 +115,8 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 	case c.Build == "":
 		return nil, nil, reject(Conflict, "commit %[1]s has no build: see `fleetwave where %[1]s`", fleet.Short(c.Id))
 	case svc.Build(c.Build) == nil:
-		return nil, nil, reject(NotFound, "the build of commit %s is no longer kept: build it and use `fleetwave ship`", fleet.Short(c.Id))
+		return nil, nil, reject(NotFound, "the build of commit %s is no longer kept: build it and use `fleetwave ship`",
+			fleet.Short(c.Id))
 	}
 	return svc.Build(c.Build), c, nil
 }
@@ -236,7 +239,8 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 	counted := Hosts(r.CountedHosts)
 	healthy := int(counted.AndCardinality(proven))
 	if !InLastWave(r) || healthy < Needed(r) {
-		return reject(Conflict, "rollout %s has %d hosts proven healthy in wave %d, and needs %d in the last", r.Id, healthy, len(r.Waves), Needed(r))
+		return reject(Conflict, "rollout %s has %d hosts proven healthy in wave %d, and needs %d in the last",
+			r.Id, healthy, len(r.Waves), Needed(r))
 	}
 	if err := s.finishBake(r, success.Findings); err != nil {
 		return err
@@ -313,7 +317,8 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 		}
 	}
 	if _, meant, _ := s.FindRollout(req.Rollout); req.Rollout != "" && meant != r {
-		return nil, reject(Conflict, "a rollback now would undo rollout %s, not %s: see `fleetwave history %s`", r.Id, req.Rollout, svc.Name())
+		return nil, reject(Conflict, "a rollback now would undo rollout %s, not %s: see `fleetwave history %s`",
+			r.Id, req.Rollout, svc.Name())
 	}
 
 	reason := "rolled back by " + cmd.By + suffix(": ", req.Reason)
@@ -353,7 +358,8 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 		did, r.PausedBy = "resumed", ""
 	case api.SteerRequest_ACTION_PROMOTE:
 		if OpenWave(r).GetReached() == nil || InLastWave(r) {
-			return nil, reject(Conflict, "rollout %s is not in the bake of an early wave, and nothing else can be cut short", r.Id)
+			return nil, reject(Conflict,
+				"rollout %s is not in the bake of an early wave, and nothing else can be cut short", r.Id)
 		}
 		did, OpenWave(r).PromotedBy = "promoted", cmd.By
 	case api.SteerRequest_ACTION_ABORT:

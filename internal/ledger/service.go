@@ -100,7 +100,8 @@ func (s *State) applyService(by string, spec *api.Service) (*Service, error) {
 		slices.SortFunc(s.data.Services, func(a, b *api.ServiceRecord) int { return cmp.Compare(a.Spec.Name, b.Spec.Name) })
 	case !proto.Equal(svc.Spec.Hosts, spec.Hosts):
 		if r := svc.Running(); r != nil {
-			return nil, reject(Conflict, "the hosts of %s cannot change while rollout %s is counting them: freeze the service, and wait for it or abort it", spec.Name, r.Id)
+			return nil, reject(Conflict, "the hosts of %s cannot change while rollout %s is counting them: "+
+				"freeze the service, and wait for it or abort it", spec.Name, r.Id)
 		}
 		svc.members, svc.membersVersion = roaring.New(), 0
 	}

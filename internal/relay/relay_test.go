@@ -107,7 +107,9 @@ func await[M any, P interface {
 }
 
 func (r *rig) goal(epoch uint64, padding int) []*api.Signed {
-	return []*api.Signed{r.Sign(&api.Goal{Service: "web", Epoch: epoch, Stable: &api.Release{Id: "v1"}, WaveHosts: make([]byte, padding)})}
+	return []*api.Signed{
+		r.Sign(&api.Goal{Service: "web", Epoch: epoch, Stable: &api.Release{Id: "v1"}, WaveHosts: make([]byte, padding)}),
+	}
 }
 
 func TestAHostAndALeaderHearEachOtherAcrossAFailover(t *testing.T) {
@@ -130,7 +132,9 @@ func TestAHostAndALeaderHearEachOtherAcrossAFailover(t *testing.T) {
 
 	leader.Close()
 	leader = r.lead(&api.FromLeader{Term: 2, Challenges: []*api.Challenge{{Service: "web", Nonce: nonce}}})
-	r.send(host, &api.HostToRelay{Report: &api.Report{Number: 2, Services: []*api.ServiceReport{{Service: "web", Trouble: "still"}}}})
+	r.send(host, &api.HostToRelay{
+		Report: &api.Report{Number: 2, Services: []*api.ServiceReport{{Service: "web", Trouble: "still"}}},
+	})
 	await(t, leader, "the report", func(m *api.ToLeader) bool {
 		return len(m.Summary.GetTallies()) == 1 && m.Summary.Tallies[0].Troubles[7] == "still"
 	})
@@ -182,7 +186,8 @@ func TestStatusIsForOperators(t *testing.T) {
 	}}}})
 	await(t, leader, "a summary", func(m *api.ToLeader) bool { return m.Summary != nil })
 
-	if _, err := as(api.Role_ROLE_HOST).GetStatus(ctx, &api.StatusRequest{}); connect.CodeOf(err) != connect.CodePermissionDenied {
+	if _, err := as(api.Role_ROLE_HOST).GetStatus(ctx,
+		&api.StatusRequest{}); connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Errorf("a host got %v", err)
 	}
 	viewer := as(api.Role_ROLE_VIEW)

@@ -75,7 +75,8 @@ func newCensus(now time.Duration) *census {
 // Summary takes a relay's news.
 func (l *Leader) Summary(relay string, s *api.Summary) error {
 	c := l.census
-	i, known := slices.BinarySearchFunc(c.relays, relay, func(v *relayView, name string) int { return cmp.Compare(v.name, name) })
+	i, known := slices.BinarySearchFunc(c.relays, relay,
+		func(v *relayView, name string) int { return cmp.Compare(v.name, name) })
 	if !known {
 		c.relays = slices.Insert(c.relays, i, &relayView{name: relay, present: roaring.New(), tallies: map[string]*tally{}})
 	}

@@ -48,7 +48,8 @@ func BenchmarkSummaryAndStep(b *testing.B) {
 			says(api.Fact_KIND_HOLDS, r.Release.Build, present), says(api.Fact_KIND_STARTED, r.Id, present),
 			says(api.Fact_KIND_SERVES, r.Release.Id, switched), says(api.Fact_KIND_HEALTHY, r.Release.Id, switched),
 		}}}}
-		leader.Summary(fmt.Sprint(i%relays), &api.Summary{PresentHosts: fleet.EncodeHosts(present), Tallies: summaries[i].Tallies})
+		leader.Summary(fmt.Sprint(i%relays),
+			&api.Summary{PresentHosts: fleet.EncodeHosts(present), Tallies: summaries[i].Tallies})
 		step()
 	}
 

@@ -97,7 +97,8 @@ func TestWithdrawnCommitsWaitForTheFixAndAreNotHalved(t *testing.T) {
 		r.mergeAndBuild("c1")
 		r.runUntil("c1 live", func() bool { return r.stageOf("c1") == "live" })
 		r.mergeAndBuild("c2", "c3", "c4")
-		r.runUntil("c4 out", func() bool { return r.stageOf("c4") == map[bool]string{true: "live", false: "rolling_out"}[succeeded] })
+		r.runUntil("c4 out",
+			func() bool { return r.stageOf("c4") == map[bool]string{true: "live", false: "rolling_out"}[succeeded] })
 		r.order(rollback())
 		r.runFor(10 * time.Second)
 		for _, c := range r.Svc().Commits {
@@ -121,7 +122,9 @@ func TestALostBuildIsMadeAgainThoughTheHeadIsBroken(t *testing.T) {
 	r := newRig(t, 3, nil)
 	r.Merge("c1", "c2", "c3")
 	for _, id := range []string{"c1", "c2"} {
-		r.Must(&api.Command{Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: id, Build: r.Register(id)}}})
+		r.Must(&api.Command{
+			Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: id, Build: r.Register(id)}},
+		})
 	}
 	r.Broke("c3")
 	r.runFor(time.Minute)

@@ -242,7 +242,8 @@ func (l *Leader) Order(at *api.Stamp, cmd *api.Command) (p *Proposal, now bool, 
 // mayRevoke is true of the orders that can take a release from a host. The ledger rejects any that this misses.
 func mayRevoke(cmd *api.Command) bool {
 	switch cmd.Kind.(type) {
-	case *api.Command_ApplyService, *api.Command_DeleteService, *api.Command_StartRollout, *api.Command_Rollback, *api.Command_Steer:
+	case *api.Command_ApplyService, *api.Command_DeleteService, *api.Command_StartRollout, *api.Command_Rollback,
+		*api.Command_Steer:
 		return true
 	}
 	return false

@@ -43,7 +43,9 @@ func (l *Leader) prove(v view) decision {
 	enough, allAnswered := count(proven) >= ledger.Needed(v.Rollout), roaring.AndNot(v.healthy, call.answered).IsEmpty()
 	switch {
 	case enough && (allAnswered || age >= rollCallGrace):
-		success := &api.Succeed{Rollout: v.Id, ProvenHosts: fleet.EncodeHosts(proven), Reasons: map[uint32]string{}, Findings: v.findings()}
+		success := &api.Succeed{
+			Rollout: v.Id, ProvenHosts: fleet.EncodeHosts(proven), Reasons: map[uint32]string{}, Findings: v.findings(),
+		}
 		for host := range roaring.Values(roaring.AndNot(v.counted, proven)) {
 			success.Reasons[host] = l.whyNotHealthy(v, host)
 		}
@@ -51,7 +53,10 @@ func (l *Leader) prove(v view) decision {
 	case !enough && allAnswered && age >= rollCallRetry:
 		return l.callRoll(v)
 	}
-	return decision{wait: waitf("proofs of health through the last bake: %d of the %d needed are in", count(proven), ledger.Needed(v.Rollout))}
+	return decision{
+		wait: waitf("proofs of health through the last bake: %d of the %d needed are in",
+			count(proven), ledger.Needed(v.Rollout)),
+	}
 }
 
 func (l *Leader) callRoll(v view) decision {
@@ -81,7 +86,8 @@ func (l *Leader) Proofs(batch *api.ProofBatch) {
 		case host == nil || call.proven.Contains(number):
 		case len(batch.Macs[i]) == 0:
 			call.answered.Add(number)
-		case !l.state.Revoked(host.PublicKey) && (proves(l.cfg.Secret) || l.cfg.FormerSecret != nil && proves(l.cfg.FormerSecret)):
+		case !l.state.Revoked(host.PublicKey) &&
+			(proves(l.cfg.Secret) || l.cfg.FormerSecret != nil && proves(l.cfg.FormerSecret)):
 			call.answered.Add(number)
 			call.proven.Add(number)
 		}

@@ -60,7 +60,8 @@ func newRig(t *testing.T, hosts int, policy *api.Policy) *rig {
 
 // elect replaces the leader with one that knows only the ledger.
 func (r *rig) elect() {
-	r.leader = rollout.NewLeader(r.State, r.Stamp(), rollout.Config{Begin: &api.BeginTerm{}, Secret: secret, Entropy: rand.NewChaCha8([32]byte{byte(r.Index())})})
+	r.leader = rollout.NewLeader(r.State, r.Stamp(),
+		rollout.Config{Begin: &api.BeginTerm{}, Secret: secret, Entropy: rand.NewChaCha8([32]byte{byte(r.Index())})})
 	r.leader.Inventory("store-a2", &api.Inventory{})
 }
 
@@ -161,7 +162,8 @@ func (r *rig) report() {
 				set.Add(h.Number)
 			}
 		}
-		tally.Facts = append(tally.Facts, &api.FactSet{Fact: &api.Fact{Kind: kind, Subject: subject}, Hosts: fleet.EncodeHosts(set)})
+		tally.Facts = append(tally.Facts,
+			&api.FactSet{Fact: &api.Fact{Kind: kind, Subject: subject}, Hosts: fleet.EncodeHosts(set)})
 	}
 	for _, stage := range r.goal.GetStage() {
 		says(api.Fact_KIND_HOLDS, stage.Build, func(h *host) bool { return !h.slow })
@@ -177,7 +179,8 @@ func (r *rig) report() {
 		}
 	}
 	r.lie(tally)
-	if err := r.leader.Summary("relay", &api.Summary{PresentHosts: fleet.EncodeHosts(present), Tallies: []*api.Tally{tally}}); err != nil {
+	if err := r.leader.Summary("relay",
+		&api.Summary{PresentHosts: fleet.EncodeHosts(present), Tallies: []*api.Tally{tally}}); err != nil {
 		r.T.Fatal(err)
 	}
 }

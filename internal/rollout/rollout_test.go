@@ -113,7 +113,8 @@ func TestOneHostTooManyRunsOutOfTimeAcrossFailovers(t *testing.T) {
 		r.WallOffset -= 3 * time.Hour
 	}
 	wantCause(t, v1.Ending, api.Cause_CAUSE_DEADLINE)
-	if took := v1.Ending.Ended.FleetMs - v1.Accepted.FleetMs; took > 180_000 || !strings.Contains(v1.Ending.Reason, "397 of the 398") {
+	if took := v1.Ending.Ended.FleetMs - v1.Accepted.FleetMs; took > 180_000 ||
+		!strings.Contains(v1.Ending.Reason, "397 of the 398") {
 		t.Errorf("it took %d ms, and the reason is %q", took, v1.Ending.Reason)
 	}
 }
@@ -193,7 +194,9 @@ func TestAPauseHoldsTheWavesButNotTheClock(t *testing.T) {
 	r := newRig(t, 20, threeWaves())
 	v1 := r.ship("v1")
 	r.runFor(4 * time.Second)
-	r.order(&api.Command{By: "ann", Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: v1.Id, Action: api.SteerRequest_ACTION_PAUSE}}})
+	r.order(&api.Command{By: "ann", Kind: &api.Command_Steer{
+		Steer: &api.SteerRequest{Rollout: v1.Id, Action: api.SteerRequest_ACTION_PAUSE},
+	}})
 	wantCause(t, r.ending(v1), api.Cause_CAUSE_DEADLINE)
 	if len(v1.Waves) != 1 || !strings.Contains(v1.Ending.Reason, "paused by ann") {
 		t.Errorf("%d waves opened, and the reason is %q", len(v1.Waves), v1.Ending.Reason)
@@ -231,14 +234,16 @@ func TestReadinessFollowsTheStores(t *testing.T) {
 }
 
 func FuzzSummary(f *testing.F) {
-	f.Add(fleet.EncodeHosts(roaring.BitmapOf(1, 2, 99)), fleet.EncodeHosts(roaring.BitmapOf(3, 1<<20)), int32(api.Fact_KIND_FALTERED))
+	f.Add(fleet.EncodeHosts(roaring.BitmapOf(1, 2, 99)), fleet.EncodeHosts(roaring.BitmapOf(3, 1<<20)),
+		int32(api.Fact_KIND_FALTERED))
 	f.Fuzz(func(t *testing.T, present, hosts []byte, kind int32) {
 		r := newRig(t, 3, &api.Policy{BakeMs: 5000})
 		v1 := r.ship("v1")
 		r.runFor(time.Second)
 		tally := &api.Tally{Service: service}
 		for _, subject := range []string{v1.Id, v1.Release.Id, v1.Release.Build} {
-			tally.Facts = append(tally.Facts, &api.FactSet{Fact: &api.Fact{Kind: api.Fact_Kind(kind), Subject: subject}, Hosts: hosts})
+			tally.Facts = append(tally.Facts,
+				&api.FactSet{Fact: &api.Fact{Kind: api.Fact_Kind(kind), Subject: subject}, Hosts: hosts})
 		}
 		_ = r.leader.Summary("hostile", &api.Summary{PresentHosts: present, Tallies: []*api.Tally{tally}})
 		r.runFor(time.Second)

@@ -38,7 +38,9 @@ func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
 	if next := svc.Next; svc.Shippable(svc.Commit(next.GetSeq())) && l.time()-fleet.Millis(next.At.FleetMs) < 3*lane.lead() {
 		pick = next
 	}
-	if last := svc.Latest(); last.GetRelease().GetBuild() == svc.Commit(pick.Seq).Build && last.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK {
+	last := svc.Latest()
+	if last.GetRelease().GetBuild() == svc.Commit(pick.Seq).Build &&
+		last.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK {
 		if retry := fleet.Millis(last.Ending.Ended.FleetMs) + retryPause; l.time() < retry {
 			return decision{wait: waitf("a moment before trying the same build again").until(retry)}
 		}
@@ -58,7 +60,8 @@ func choose(svc *ledger.Service, waiting []*api.Commit) *api.Pick {
 	unready := func(c *api.Commit) bool { return !svc.Shippable(c) }
 	suspects := slices.DeleteFunc(slices.Clone(waiting[:max(firstBad, 0)]), unready)
 	later := slices.DeleteFunc(slices.Clone(waiting[lastBad+1:]), unready)
-	if slices.ContainsFunc(waiting, func(c *api.Commit) bool { return svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_OPERATOR }) {
+	byOperator := func(c *api.Commit) bool { return svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_OPERATOR }
+	if slices.ContainsFunc(waiting, byOperator) {
 		suspects = nil
 	}
 
@@ -70,7 +73,10 @@ func choose(svc *ledger.Service, waiting []*api.Commit) *api.Pick {
 	case len(later) == 0:
 		return nil
 	case lastBad >= 0:
-		return &api.Pick{Seq: later[len(later)-1].Seq, Because: "the newest ready commit, which may fix " + fleet.Short(waiting[lastBad].Id)}
+		return &api.Pick{
+			Seq:     later[len(later)-1].Seq,
+			Because: "the newest ready commit, which may fix " + fleet.Short(waiting[lastBad].Id),
+		}
 	default:
 		return &api.Pick{Seq: later[len(later)-1].Seq, Because: "the newest ready commit"}
 	}
@@ -135,7 +141,9 @@ func (l *Leader) stageNext(svc *ledger.Service, r *api.Rollout, lane *lane) *api
 	}
 	for _, c := range slices.Backward(queue) {
 		if c.Seq > max(r.ToSeq, svc.Next.GetSeq()) && svc.Shippable(c) {
-			return &api.Command{Kind: &api.Command_StageNext{StageNext: &api.Pick{Seq: c.Seq, Because: "the newest commit that was ready in time to be staged"}}}
+			return &api.Command{Kind: &api.Command_StageNext{
+				StageNext: &api.Pick{Seq: c.Seq, Because: "the newest commit that was ready in time to be staged"},
+			}}
 		}
 	}
 	return nil

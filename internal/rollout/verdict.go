@@ -25,7 +25,8 @@ func (l *Leader) judge(v view) string {
 	told := count(v.assigned)
 	switch faltered, gaveUp := count(v.faltered), count(v.gaveUp); {
 	case faltered > told/flakyOneIn:
-		return fmt.Sprintf("the build failed on %d of the %d hosts told to run it (%s)", faltered, told, l.example(v, v.faltered))
+		return fmt.Sprintf("the build failed on %d of the %d hosts told to run it (%s)",
+			faltered, told, l.example(v, v.faltered))
 	case gaveUp > fleet.MayBeMissing(int(v.HostCount)):
 		return fmt.Sprintf("%d hosts could not keep the build alive, and a success can do without %d (%s)",
 			gaveUp, fleet.MayBeMissing(int(v.HostCount)), l.example(v, v.gaveUp))
@@ -33,7 +34,8 @@ func (l *Leader) judge(v view) string {
 
 	for i, r := range v.readings {
 		if r.badInARow >= badReadings {
-			return fmt.Sprintf("the comparison %s failed %d times in a row in wave %d: %s", v.Policy.Comparisons[i].Name, r.badInARow, len(v.Waves), r.last.Saw)
+			return fmt.Sprintf("the comparison %s failed %d times in a row in wave %d: %s",
+				v.Policy.Comparisons[i].Name, r.badInARow, len(v.Waves), r.last.Saw)
 		}
 	}
 
@@ -46,7 +48,8 @@ func (l *Leader) judge(v view) string {
 	if v.silentSince = cmp.Or(v.silentSince, l.time()); l.time()-v.silentSince < deadlySilence {
 		return ""
 	}
-	return fmt.Sprintf("%d of the %d hosts that started the build have been silent for %v, while the others are heard (%s is one)",
+	return fmt.Sprintf(
+		"%d of the %d hosts that started the build have been silent for %v, while the others are heard (%s is one)",
 		count(silent), count(v.started), deadlySilence, l.state.Host(silent.Minimum()).Name)
 }
 

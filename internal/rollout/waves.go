@@ -128,7 +128,9 @@ func (l *Leader) advance(svc *ledger.Service, r *api.Rollout, lane *lane) decisi
 
 func (l *Leader) fail(v view, cause api.Cause, reason string) decision {
 	if v.failure.GetFail().GetCause() != cause {
-		v.failure = &api.Command{Decided: l.now, Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: v.Id, Cause: cause, Reason: reason}}}
+		v.failure = &api.Command{
+			Decided: l.now, Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: v.Id, Cause: cause, Reason: reason}},
+		}
 	}
 	return decision{command: v.failure}
 }
@@ -174,7 +176,9 @@ func (l *Leader) bake(v view) (d decision, baked bool) {
 	ends, reached := ledger.BakedAt(v.Rollout)
 	switch {
 	case !reached && (v.Policy.BakeMs > 0 || len(v.readings) > 0):
-		return decision{command: &api.Command{Kind: &api.Command_ReachWave{ReachWave: &api.ReachWave{Rollout: v.Id, Wave: uint32(wave)}}}}, false
+		return decision{command: &api.Command{
+			Kind: &api.Command_ReachWave{ReachWave: &api.ReachWave{Rollout: v.Id, Wave: uint32(wave)}},
+		}}, false
 	case l.time() < ends:
 		return decision{wait: waitf("%s to bake", name).until(ends)}, false
 	}
@@ -229,7 +233,10 @@ func (l *Leader) open(v view, wave int) decision {
 	}
 	size := ledger.WaveSize(v.Rollout, wave)
 	if count(v.holding) < size || !l.everyRegionHolds(v) && 2*count(v.holding) < count(v.present) {
-		return decision{wait: waitf("the build to reach the hosts of wave %d: %d of %d hold it", wave+1, count(v.holding), v.HostCount)}
+		return decision{
+			wait: waitf("the build to reach the hosts of wave %d: %d of %d hold it",
+				wave+1, count(v.holding), v.HostCount),
+		}
 	}
 	return decision{command: v.openWave(wave, l.draw(v, size-count(v.assigned)))}
 }

@@ -188,7 +188,8 @@ func (p *Planner) revise(old plan, survey *Survey, goal *api.Goal, news *roaring
 		}
 	}
 	next.placed = roaring.AndNot(next.selected, survey.absent)
-	if old.layout != nil && next.placed.Equals(old.placed) && !next.placed.Intersects(news) && slices.Equal(survey.stores, p.last.stores) {
+	if old.layout != nil && next.placed.Equals(old.placed) && !next.placed.Intersects(news) &&
+		slices.Equal(survey.stores, p.last.stores) {
 		return next
 	}
 	var hosts []*api.Node

@@ -56,7 +56,9 @@ func goal(service string, epoch uint64, regions ...string) *api.Signed {
 }
 
 func healthy(service string, epoch uint64, release string) *api.ServiceReport {
-	return &api.ServiceReport{Service: service, Epoch: epoch, Facts: []*api.Fact{{Kind: api.Fact_KIND_HEALTHY, Subject: release}}}
+	return &api.ServiceReport{
+		Service: service, Epoch: epoch, Facts: []*api.Fact{{Kind: api.Fact_KIND_HEALTHY, Subject: release}},
+	}
 }
 
 func nonce(n byte) []byte { return bytes.Repeat([]byte{n}, fleet.NonceBytes) }
@@ -92,7 +94,8 @@ func (b *bench) report(h *Host, services ...*api.ServiceReport) {
 }
 
 func (b *bench) ask(h *Host, n byte, release string) {
-	b.must(b.FromHost(b.now, h, &api.HostToRelay{Ask: &api.Ask{Nonce: nonce(n), Activation: &api.Activation{Service: "web", Release: release}}}))
+	b.must(b.FromHost(b.now, h,
+		&api.HostToRelay{Ask: &api.Ask{Nonce: nonce(n), Activation: &api.Activation{Service: "web", Release: release}}}))
 }
 
 func (b *bench) pass(d time.Duration) {
@@ -199,7 +202,8 @@ func TestGoalsReachThoseTheyConcern(t *testing.T) {
 
 	forged := goal("web", 9)
 	forged.Signature = nil
-	err := b.FromLeader(b.now, l, &api.FromLeader{Goals: []*api.Signed{goal("web", 2, "eu"), forged, goal("web", 4, "eu"), goal("web", 3, "us")}})
+	err := b.FromLeader(b.now, l,
+		&api.FromLeader{Goals: []*api.Signed{goal("web", 2, "eu"), forged, goal("web", 4, "eu"), goal("web", 3, "us")}})
 	b.want("forgery", err, "goal: forged")
 	b.want("only the highest", b.down(eu), []string{"web@4"})
 
@@ -351,7 +355,8 @@ func TestSummariesAddUpToTheLiveReports(t *testing.T) {
 					t.Skip()
 				}
 				live[n], at[n] = nil, b.now
-				for _, service := range rapid.SliceOfDistinct(rapid.SampledFrom([]string{"a", "b"}), rapid.ID).Draw(t, "services") {
+				for _, service := range rapid.SliceOfDistinct(rapid.SampledFrom([]string{"a", "b"}),
+					rapid.ID).Draw(t, "services") {
 					said := healthy(service, 1, word.Draw(t, "release"))
 					said.Trouble = word.Draw(t, "trouble")
 					said.Flows = []*api.Flow{{Build: "b", WanBytes: rapid.Int64Range(0, 3).Draw(t, "bytes")}}

@@ -58,7 +58,9 @@ func (f *testFleet) addHosts(region, rack string, count int) []*member {
 
 func (f *testFleet) addHost(region, rack string, disk depot.Options) *member {
 	m, number := &member{dir: f.t.TempDir(), disk: disk}, len(f.hosts)+1
-	node := &api.Node{Name: fmt.Sprint("h", number), Role: api.Role_ROLE_HOST, Region: region, Rack: rack, Number: uint32(number)}
+	node := &api.Node{
+		Name: fmt.Sprint("h", number), Role: api.Role_ROLE_HOST, Region: region, Rack: rack, Number: uint32(number),
+	}
 	f.start(m, f.Identity(node), "127.0.0.1:0")
 	f.hosts = append(f.hosts, m)
 	return m

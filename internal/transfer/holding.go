@@ -98,7 +98,8 @@ func (n *Node) holding(id string) *holding {
 
 // needsOpening is also true of a copy in trouble, since beginning it again mends what can be, and repeats a last sync.
 func (h *holding) needsOpening() bool {
-	return h.copy == nil || h.stale || h.stage != nil && (h.trouble != nil || h.begunAs == nil || h.begunAs.Base != h.stage.Base)
+	return h.copy == nil || h.stale ||
+		h.stage != nil && (h.trouble != nil || h.begunAs == nil || h.begunAs.Base != h.stage.Base)
 }
 
 // open finds or begins the depot's copy. That can take as long as hashing or copying the build.

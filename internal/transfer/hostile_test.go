@@ -64,7 +64,9 @@ func TestAFalseManifestIsNeverStored(t *testing.T) {
 			return &api.SealedManifest{Manifest: b.Manifest.Bytes(), Seal: f.newBuild(100).seal}
 		},
 		"sealed by another fleet": func(f *testFleet, b *testBuild) *api.SealedManifest {
-			return &api.SealedManifest{Manifest: b.Manifest.Bytes(), Seal: identitytest.NewFleet(f.t).Sign(&api.Seal{Build: b.stage.Build})}
+			return &api.SealedManifest{
+				Manifest: b.Manifest.Bytes(), Seal: identitytest.NewFleet(f.t).Sign(&api.Seal{Build: b.stage.Build}),
+			}
 		},
 		"with no seal": func(f *testFleet, b *testBuild) *api.SealedManifest {
 			return &api.SealedManifest{Manifest: b.Manifest.Bytes()}

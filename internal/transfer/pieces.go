@@ -211,7 +211,8 @@ func (n *Node) readAnswer(l *link, length int64) error {
 	n.update(func(now swarm.Time) {
 		outcome, lie := settle(now)
 		if lie != nil {
-			n.Log.Warn("a neighbour sent wrong bytes; asking others", "neighbour", l.peer.Node.Name, "build", fleet.Short(build), "error", lie)
+			n.Log.Warn("a neighbour sent wrong bytes; asking others",
+				"neighbour", l.peer.Node.Name, "build", fleet.Short(build), "error", lie)
 		}
 		if !l.isClosed() {
 			n.core.Answered(now, l.peer, outcome, int(length))

@@ -37,13 +37,16 @@ func TestAStolenRelayAndHostForgeNoSuccess(t *testing.T) {
 			must(0, thief.Open(signed, goal))(t)
 			lie.Summary = &api.Summary{PresentHosts: everybody, Tallies: []*api.Tally{{
 				Service: service, Troubles: map[uint32]string{1: "x" + strings.Repeat("€", 200)},
-				Facts: []*api.FactSet{{Fact: &api.Fact{Kind: api.Fact_KIND_HEALTHY, Subject: goal.Candidate.GetId()}, Hosts: everybody}},
+				Facts: []*api.FactSet{
+					{Fact: &api.Fact{Kind: api.Fact_KIND_HEALTHY, Subject: goal.Candidate.GetId()}, Hosts: everybody},
+				},
 			}}}
 		}
 		for _, c := range m.Challenges {
 			proofs := slices.Repeat([][]byte{fleet.Prove(accomplice.ProofKey(), c)}, 6)
 			mine := accomplice.Node().Number
-			lie.Proofs = append(lie.Proofs, &api.ProofBatch{Nonce: c.Nonce, Hosts: []uint32{1, 2, 3, 1000, mine, mine}, Macs: proofs})
+			lie.Proofs = append(lie.Proofs,
+				&api.ProofBatch{Nonce: c.Nonce, Hosts: []uint32{1, 2, 3, 1000, mine, mine}, Macs: proofs})
 			challenged = true
 		}
 		conn.Send(lie)
@@ -67,7 +70,8 @@ func TestAStolenRelayReplaysThePastToANewHostInVain(t *testing.T) {
 	goal, oldNonce := new(api.Goal), make([]byte, fleet.NonceBytes)
 	must(0, thief.Open(past.Goals[0], goal))(t)
 	conn.Send(&api.ToLeader{Asks: &api.AskBatch{
-		Root: fleet.NewNonceTree([][]byte{oldNonce}).Root(), Wanted: []*api.Activation{{Service: service, Release: goal.Stable.Id}},
+		Root:   fleet.NewNonceTree([][]byte{oldNonce}).Root(),
+		Wanted: []*api.Activation{{Service: service, Release: goal.Stable.Id}},
 	}})
 	answer := new(api.FromLeader)
 	for len(answer.Grants) == 0 {

@@ -41,8 +41,11 @@ func TestEveryDoorIsShutOrHoldsAgainstNoise(t *testing.T) {
 		thief := f.steal(role)
 		thieves.Go(func() {
 			for _, n := range f.Nodes {
-				for _, protocol := range []string{wire.HostLink, wire.LeaderLink, wire.Swarm, wire.Raft, wire.Guard, wire.Upload} {
-					if admitted := f.makeNoise(thief, n, protocol); admitted != slices.Contains(open, door{role, n.Role, protocol}) {
+				for _, protocol := range []string{
+					wire.HostLink, wire.LeaderLink, wire.Swarm, wire.Raft, wire.Guard, wire.Upload,
+				} {
+					if admitted := f.makeNoise(thief, n, protocol); admitted != slices.Contains(open,
+						door{role, n.Role, protocol}) {
 						t.Errorf("%s got into %s on %s: %v", thief.Node().Name, protocol, n.Name, admitted)
 					}
 				}

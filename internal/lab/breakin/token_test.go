@@ -38,7 +38,9 @@ func TestAStolenTokenTakesOverNobody(t *testing.T) {
 		t.Errorf("enrolling a controller's key: %v", err)
 	}
 
-	for _, as := range []*api.Node{{Name: victim.Name}, {Name: boss.Name}, {Name: identity.FirstAdmin}, {Name: "boss", Role: api.Role_ROLE_ADMIN}} {
+	for _, as := range []*api.Node{
+		{Name: victim.Name}, {Name: boss.Name}, {Name: identity.FirstAdmin}, {Name: "boss", Role: api.Role_ROLE_ADMIN},
+	} {
 		as.Region, as.Address = "r", "127.0.0.1:1"
 		if _, err := client.Enrol(t.Context(), "", anyHost, as); err == nil {
 			t.Errorf("a host's token enrolled %v", as)
@@ -50,7 +52,8 @@ func TestAStolenTokenTakesOverNobody(t *testing.T) {
 	}
 
 	f.Do(t, "token", "revoke")
-	if _, err := client.Enrol(t.Context(), "", anyHost, &api.Node{Name: "late", Region: "r", Address: "127.0.0.1:1"}); err == nil {
+	if _, err := client.Enrol(t.Context(), "",
+		anyHost, &api.Node{Name: "late", Region: "r", Address: "127.0.0.1:1"}); err == nil {
 		t.Error("a revoked token still works")
 	}
 }
@@ -63,7 +66,8 @@ func TestNobodyRenewsIntoAControllersPlaceOrFillsTheLog(t *testing.T) {
 	ip, _, _ := strings.Cut(boss.Address, ":")
 	for _, role := range []api.Role{host, relay, store, view} {
 		thief := client.New(f.steal(role))
-		if _, err := thief.Renew(t.Context(), &api.RenewRequest{Address: "\x1bc:x"}); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		if _, err := thief.Renew(t.Context(),
+			&api.RenewRequest{Address: "\x1bc:x"}); connect.CodeOf(err) != connect.CodeInvalidArgument {
 			t.Errorf("%v, moving to nonsense: %v", role, err)
 		}
 		// curl knows nothing of roles, and would send this certificate's holder what it means for the controller.

@@ -28,10 +28,13 @@ type Log struct {
 // regions in racks of ten.
 func New(t testing.TB, hosts int, policy *api.Policy) *Log {
 	l := &Log{State: ledger.New(), T: t}
-	l.Enrol(api.Role_ROLE_STORE, &api.Node{Name: "store-a", Region: "a"}, &api.Node{Name: "store-a2", Region: "a"}, &api.Node{Name: "store-b", Region: "b"})
+	l.Enrol(api.Role_ROLE_STORE, &api.Node{Name: "store-a", Region: "a"}, &api.Node{Name: "store-a2", Region: "a"},
+		&api.Node{Name: "store-b", Region: "b"})
 	var nodes []*api.Node
 	for i := range hosts {
-		nodes = append(nodes, &api.Node{Name: fmt.Sprint("h", i+1), Region: string(rune('a' + i%3)), Rack: fmt.Sprint("r", i/30)})
+		nodes = append(nodes, &api.Node{
+			Name: fmt.Sprint("h", i+1), Region: string(rune('a' + i%3)), Rack: fmt.Sprint("r", i/30),
+		})
 	}
 	l.Enrol(api.Role_ROLE_HOST, nodes...)
 	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: &api.Service{
@@ -107,7 +110,9 @@ func (l *Log) Publish(word string) string { return l.Register(word, "store-a", "
 
 // Start is the order to roll a build out.
 func Start(word string) *api.Command {
-	return &api.Command{By: "ann", Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Build: BuildID(word), DespiteFreeze: true}}}
+	return &api.Command{By: "ann", Kind: &api.Command_StartRollout{
+		StartRollout: &api.StartRolloutRequest{Build: BuildID(word), DespiteFreeze: true},
+	}}
 }
 
 // Merge adds commits to the branch.
@@ -124,7 +129,9 @@ func (l *Log) Merge(ids ...string) {
 func (l *Log) Built(ids ...string) {
 	l.T.Helper()
 	for _, id := range ids {
-		l.Must(&api.Command{Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: id, Build: l.Publish(id)}}})
+		l.Must(&api.Command{
+			Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: id, Build: l.Publish(id)}},
+		})
 	}
 }
 
@@ -132,7 +139,9 @@ func (l *Log) Built(ids ...string) {
 func (l *Log) Broke(ids ...string) {
 	l.T.Helper()
 	for _, id := range ids {
-		l.Must(&api.Command{Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: id, Failure: "exit status 1"}}})
+		l.Must(&api.Command{
+			Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: id, Failure: "exit status 1"}},
+		})
 	}
 }
 
