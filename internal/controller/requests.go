@@ -83,15 +83,15 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 func (t *term) submit(cmd *api.Command) outcome {
 	done := make(chan outcome, 1)
 	t.machine.Lock()
-	p, now, err := t.leader.Order(t.machine.now(), cmd)
-	if err == nil && !now {
+	p, atOnce, err := t.leader.Order(t.machine.now(), cmd)
+	if err == nil && !atOnce {
 		t.orders[p] = done
 	}
 	t.machine.Unlock()
 	switch {
 	case err != nil:
 		return outcome{err: notProposed{err}}
-	case now:
+	case atOnce:
 		return t.commit(p)
 	}
 

@@ -15,6 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/ledger"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 const (
@@ -67,10 +68,8 @@ func (t *term) deliver(svc *ledger.Service, notice *api.Notice) {
 			return
 		}
 		t.Log.Warn("a webhook failed; will try again", "id", notice.Id, "after", pause, "err", err)
-		select {
-		case <-t.ctx.Done():
+		if !wait.Sleep(t.ctx, pause) {
 			return
-		case <-time.After(pause):
 		}
 	}
 }

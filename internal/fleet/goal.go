@@ -3,6 +3,7 @@ package fleet
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,6 +41,17 @@ func inWave(g *api.Goal, number uint32) bool {
 	}
 	wave, err := DecodeHosts(g.WaveHosts)
 	return err == nil && wave.Contains(number)
+}
+
+// Releases returns those that a goal names: its candidate, its stable release and its fallback, as far as it has them.
+func Releases(g *api.Goal) []*api.Release {
+	all := []*api.Release{g.GetCandidate(), g.GetStable(), g.GetFallback()}
+	return slices.DeleteFunc(all, func(r *api.Release) bool { return r == nil })
+}
+
+// Names reports whether a release is one of the goal's.
+func Names(g *api.Goal, release string) bool {
+	return slices.ContainsFunc(Releases(g), func(r *api.Release) bool { return r.Id == release })
 }
 
 // ReleaseID names a build together with the way to run it.

@@ -330,7 +330,7 @@ func FuzzApply(f *testing.F) {
 				t.Fatalf("goal %v followed %v", svc.Goal, last)
 			}
 			last = proto.CloneOf(svc.Goal)
-			for _, release := range ledger.Named(svc.Goal) {
+			for _, release := range fleet.Releases(svc.Goal) {
 				if svc.Barred(release.Build) != nil {
 					t.Fatalf("the goal names the barred build %s", release.Build)
 				}

@@ -206,10 +206,10 @@ func (s *State) Revokes(cmd *api.Command) []string {
 		}
 	case *api.Command_ApplyService:
 		if !proto.Equal(svc.Spec.Hosts, cmp.Or(kind.ApplyService.GetHosts(), &api.Selector{})) {
-			taken = Named(goal)
+			taken = fleet.Releases(goal)
 		}
 	case *api.Command_DeleteService:
-		taken = Named(goal)
+		taken = fleet.Releases(goal)
 	}
 
 	var ids []string
@@ -227,10 +227,4 @@ func (svc *Service) takenByRollBack() []*api.Release {
 		return []*api.Release{svc.Goal.Candidate, svc.Goal.Fallback}
 	}
 	return []*api.Release{svc.Goal.Candidate}
-}
-
-// Named returns the releases that a goal names.
-func Named(goal *api.Goal) []*api.Release {
-	named := []*api.Release{goal.GetCandidate(), goal.GetStable(), goal.GetFallback()}
-	return slices.DeleteFunc(named, func(r *api.Release) bool { return r == nil })
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/ledger"
 )
 
 // A lane is what the leader holds in memory for one service. Its goal changes one command at a time, and no service
@@ -38,7 +37,7 @@ func (l *Leader) lane(service string) *lane {
 func (ln *lane) show(goal *api.Goal) {
 	ln.shown = goal
 	for release := range ln.granted {
-		if !names(goal, release) {
+		if !fleet.Names(goal, release) {
 			delete(ln.granted, release)
 		}
 	}
@@ -74,14 +73,10 @@ func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 	return grant
 }
 
-func names(goal *api.Goal, release string) bool {
-	return slices.ContainsFunc(ledger.Named(goal), func(r *api.Release) bool { return r.Id == release })
-}
-
 // assigns reports whether some host may activate the release. In the last wave the fallback is nobody's, and a permit
 // for it would only let whoever asks hold up the success.
 func assigns(goal *api.Goal, release string) bool {
-	return names(goal, release) && (!goal.LastWave || release == goal.Candidate.Id || release == goal.Stable.GetId())
+	return fleet.Names(goal, release) && (!goal.LastWave || release == goal.Candidate.Id || release == goal.Stable.GetId())
 }
 
 // A decision is a command, or else the reason why there is none yet.

@@ -194,7 +194,7 @@ func (l *Leader) decide(svc *ledger.Service, lane *lane) decision {
 	}
 	r := svc.Running()
 	if r == nil {
-		return l.stockFirst(svc, l.depart(svc, lane))
+		return l.orStoreNews(svc, l.depart(svc, lane))
 	}
 	if lane.progress == nil || lane.progress.rollout != r.Id {
 		lane.progress = newProgress(r)
@@ -203,20 +203,20 @@ func (l *Leader) decide(svc *ledger.Service, lane *lane) decision {
 	if next.command == nil {
 		next.command = l.stageNext(svc, r, lane)
 	}
-	return l.stockFirst(svc, next)
+	return l.orStoreNews(svc, next)
 }
 
-// stockFirst fills an idle turn with news of which stores hold what.
-func (l *Leader) stockFirst(svc *ledger.Service, d decision) decision {
+// orStoreNews fills an idle turn with news of which stores hold what.
+func (l *Leader) orStoreNews(svc *ledger.Service, d decision) decision {
 	if d.command == nil {
 		d.command = l.stores.news(svc)
 	}
 	return d
 }
 
-// Order takes an operator's or a builder's command. The Proposal comes out of a later Step, unless now is true, in
+// Order takes an operator's or a builder's command. The Proposal comes out of a later Step, unless atOnce is true, in
 // which case it can change no goal's assignments and the driver commits it straight away.
-func (l *Leader) Order(at *api.Stamp, cmd *api.Command) (p *Proposal, now bool, err error) {
+func (l *Leader) Order(at *api.Stamp, cmd *api.Command) (p *Proposal, atOnce bool, err error) {
 	l.now = at
 	if l.stuck() {
 		return nil, false, ErrStuck

@@ -10,7 +10,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/ledger"
 	"github.com/fleetwave/fleetwave/internal/ledger/ledgertest"
 	"github.com/fleetwave/fleetwave/internal/rollout"
 )
@@ -168,7 +167,7 @@ func (r *rig) report() {
 	for _, stage := range r.goal.GetStage() {
 		says(api.Fact_KIND_HOLDS, stage.Build, func(h *host) bool { return !h.slow })
 	}
-	for _, release := range ledger.Named(r.goal) {
+	for _, release := range fleet.Releases(r.goal) {
 		says(api.Fact_KIND_HEALTHY, release.Id, func(h *host) bool { return h.serving.GetId() == release.Id })
 		says(api.Fact_KIND_STARTED, release.Rollout, func(h *host) bool { return h.started[release.Rollout] })
 		says(api.Fact_KIND_FALTERED, release.Rollout, func(h *host) bool { return h.faltered == release.Rollout })

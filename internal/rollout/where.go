@@ -34,7 +34,7 @@ func (l *Leader) Where(now *api.Stamp, svc *ledger.Service, c *api.Commit) *api.
 // hostsRunning returns the hosts that are healthy on a release that contains the commit.
 func (l *Leader) hostsRunning(svc *ledger.Service, c *api.Commit) *roaring.Bitmap {
 	hosts := roaring.New()
-	for _, release := range ledger.Named(svc.Goal) {
+	for _, release := range fleet.Releases(svc.Goal) {
 		if tip := svc.CommitByID(release.Commit); tip.GetSeq() == c.Seq || tip.GetSeq() > c.Seq && !c.Dropped {
 			hosts.Or(l.census.hosts(svc.Name(), api.Fact_KIND_HEALTHY, release.Id))
 		}

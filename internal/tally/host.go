@@ -38,9 +38,6 @@ type part struct {
 	unsentPlace   *api.Neighbourhood // nil once sent
 }
 
-// Node returns who the host is.
-func (h *Host) Node() *api.Node { return h.node }
-
 func (h *Host) part(s *service) *part {
 	if i := slices.IndexFunc(h.parts, func(p *part) bool { return p.service == s }); i >= 0 {
 		return h.parts[i]

@@ -39,16 +39,12 @@ func (r *Relay) takeAsk(now time.Duration, h *Host, m *api.Ask) error {
 	}
 	a := ask{host: h, at: now, nonce: m.Nonce}
 	// Passing on only what a goal names keeps a hostile host from swelling the batch that it shares with others.
-	if s := r.serviceNamed[m.Activation.GetService()]; s != nil && names(s.goal, m.Activation.GetRelease()) {
+	if s := r.serviceNamed[m.Activation.GetService()]; s != nil && fleet.Names(s.goal, m.Activation.GetRelease()) {
 		a.want = &api.Activation{Service: s.goal.Service, Release: m.Activation.Release}
 	}
 	h.asks++
 	r.waiting = append(r.waiting, a)
 	return nil
-}
-
-func names(g *api.Goal, release string) bool {
-	return release != "" && (release == g.Candidate.GetId() || release == g.Stable.GetId() || release == g.Fallback.GetId())
 }
 
 func (r *Relay) batchAsks(l *Leader) *api.AskBatch {
