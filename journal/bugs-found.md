@@ -49,3 +49,6 @@ One line each: what was wrong, how it was found, and the fix.
 - A link capped at 30 Mbit/s carried 33.3, because all nine importers of a region spent the same saved-up time at once. Found by `TestLimitsHoldAndChangeLive`. They now wake at different moments, and save less.
 - `plan` called a service unchanged if only its `notify` had changed. Found by reading; shown by `TestAPlanNamesTheSectionThatChanges`. It compares that too.
 - A relay ranked rosters by version alone, where every other node puts newer keys first. So one roster signed with a stolen old key kept it from passing on any later one, until it restarted. Found by reading; shown by `TestHostsHearOfNewKeysWhateverVersionTheOldOnesSigned` and `TestARosterThatClaimsNewerKeysThanSignedItDisplacesNoOther`. There is now one rule, and a relay passes on only what it has itself adopted.
+- Hosts left a relay that was only slow, and their handshakes kept it so: 120,000 never recovered. Found by `swell`. They hesitate in proportion to their number, and relays greet them in turn.
+- Replacing a wave's stragglers voided the permits on their way and so made more, without end. Found by `swell` at 120,000. The wait grows with the fleet; not yet run again at that size.
+- Watchers whose relay restarted stayed on the controllers for good. Found by `swell`. They go back after 10 s.
