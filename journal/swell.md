@@ -35,5 +35,5 @@ Then they would not be the agent's code, so they do not. The stand-ins were not 
 
 **Still open.** A host costs about 80 µs of a core each second when idle, and a relay about as much for it again. So 120,000
 take over half of 32 cores before anything is shipped. And after every relay was killed, 60,000 hosts needed 32 s, and
-about as many connections again were lost on the way. The suspect is handshakes that time out in the relay's queue just
-as they finish; that was not confirmed.
+about as many connections again were lost on the way. The suspect is the relay's queue for handshakes: it greets the
+oldest first, and also puts out the oldest first. That was not confirmed.
