@@ -187,7 +187,7 @@ func (m *Machine) Usage() (u Usage) {
 	for _, cpu := range m.cpu {
 		u.CPU += cpu
 	}
-	u.RSSBytes, u.PeakRSSBytes = memoryBytes(m.main, "VmRSS"), m.peakRSSBytes
+	u.RSSBytes, u.PeakRSSBytes = RSSBytes(m.main), m.peakRSSBytes
 	return u
 }
 

@@ -108,6 +108,9 @@ func CPU(pid int) time.Duration {
 	return s.cpu
 }
 
+// RSSBytes is the memory of one process, or zero if that has ended.
+func RSSBytes(pid int) int64 { return memoryBytes(pid, "VmRSS") }
+
 // MeterCores returns a function that says what percentage of all the computer's cores has been in use since.
 func MeterCores() (busyPercent func() float64) {
 	read := func() (idle, all float64) {

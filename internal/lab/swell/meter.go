@@ -6,13 +6,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/client"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
@@ -88,8 +88,8 @@ func sample(ctx context.Context, processes []*process) (busiest Usage, totalCore
 	for first, more := true, true; ; first, more = false, wait.Sleep(ctx, sampleEvery) {
 		for i, p := range processes {
 			pid := p.pid.Load()
-			seconds, mb, ok := readUsage(pid)
-			if !ok {
+			seconds, mb := machine.CPU(int(pid)).Seconds(), float64(machine.RSSBytes(int(pid)))/1e6
+			if mb == 0 {
 				continue
 			}
 			if !first {
@@ -117,19 +117,6 @@ func machineTicks() (busy, all float64) {
 	fmt.Sscan(string(text), &name, &user, &nice, &system, &idle, &disk, &hard, &soft)
 	busy = user + nice + system + hard + soft
 	return busy, busy + idle + disk
-}
-
-func readUsage(pid int64) (cpuSeconds, rssMB float64, ok bool) {
-	// These are the positions after the name, which may hold anything.
-	const user, system, resident, ticksPerSecond = 11, 12, 21, 100
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	fields := strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:]))
-	if len(fields) <= resident {
-		return 0, 0, false
-	}
-	var userTicks, systemTicks, pages float64
-	_, err := fmt.Sscan(fields[user]+" "+fields[system]+" "+fields[resident], &userTicks, &systemTicks, &pages)
-	return (userTicks + systemTicks) / ticksPerSecond, pages * float64(os.Getpagesize()) / 1e6, err == nil
 }
 
 // watchers are the people who look on. Each follows a service as `fleetwave watch` does, and also asks a relay for its
