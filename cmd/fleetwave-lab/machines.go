@@ -29,7 +29,10 @@ func requiredFlag(c *cobra.Command, into *string, name, usage string) {
 }
 
 func prepareCommand() *cobra.Command {
-	c := &cobra.Command{Use: "prepare FILE --credentials DIR", Short: "Make the credentials, and say what each machine will run", Args: cobra.ExactArgs(1)}
+	c := &cobra.Command{
+		Use: "prepare FILE --credentials DIR", Short: "Make the credentials, and say what each machine will run",
+		Args: cobra.ExactArgs(1),
+	}
 	var credentials string
 	requiredFlag(c, &credentials, "credentials", "a new `DIR`, to be copied to every machine")
 	c.RunE = func(_ *cobra.Command, args []string) error {
@@ -107,7 +110,8 @@ func shareCommand() *cobra.Command {
 func driveCommand() *cobra.Command {
 	c := &cobra.Command{Use: "drive FILE", Short: "Play the steps, beside a share that has a door", Args: cobra.ExactArgs(1)}
 	f := addApartFlags(c)
-	c.Flags().BoolVar(&f.config.WholeChecks, "whole-checks", false, "have programs check every byte at each start, as power cuts call for")
+	c.Flags().BoolVar(&f.config.WholeChecks, "whole-checks", false,
+		"have programs check every byte at each start, as power cuts call for")
 	c.RunE = func(c *cobra.Command, args []string) (err error) {
 		if f.data, err = os.MkdirTemp("", "lab"); err != nil {
 			return err
@@ -129,7 +133,10 @@ func driveCommand() *cobra.Command {
 }
 
 func mergeCommand() *cobra.Command {
-	c := &cobra.Command{Use: "merge DRIVER SHARES --out DIR", Short: "Make one history and one result of the records, and judge them", Args: cobra.ExactArgs(2)}
+	c := &cobra.Command{
+		Use: "merge DRIVER SHARES --out DIR", Short: "Make one history and one result of the records, and judge them",
+		Args: cobra.ExactArgs(2),
+	}
 	var out string
 	requiredFlag(c, &out, "out", "the `DIR` for history.jsonl and result.json")
 	faults := c.Flags().String("faults", "", "a `FILE` of the operator's faults that stopped no machine, one a line")

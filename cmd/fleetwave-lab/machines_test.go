@@ -57,7 +57,8 @@ func TestSeparateMachines(t *testing.T) {
 	shares := []*exec.Cmd{share(0), share(1), share(2)}
 	driver := start("drive", "--addresses", in("addresses"), "--out", in("driver"))
 	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
-		if text, _ := os.ReadFile(filepath.Join(in("driver"), history.FileName)); strings.Contains(string(text), `"StartRollout"`) &&
+		text, _ := os.ReadFile(filepath.Join(in("driver"), history.FileName))
+		if strings.Contains(string(text), `"StartRollout"`) &&
 			strings.Contains(string(text), string(history.ClockStarted)) {
 			break
 		} else if time.Since(began) > 5*time.Minute {
@@ -77,7 +78,8 @@ func TestSeparateMachines(t *testing.T) {
 	if !r.OK || r.FaultsApplied != 1 || r.ProbeRequests == 0 {
 		t.Fatal("want an ok run, in which clients were seen and one machine stopped")
 	}
-	if s := r.Steps[0]; s.Outcome != scenario.Succeeded || *s.Staged < *s.Floor || min(*s.CopiesPerRack, *s.WANCopiesPerRegion) < 0.9 {
+	if s := r.Steps[0]; s.Outcome != scenario.Succeeded || *s.Staged < *s.Floor ||
+		min(*s.CopiesPerRack, *s.WANCopiesPerRegion) < 0.9 {
 		t.Error("the first step beat the floor, or its bytes were not counted")
 	}
 	if r.Steps[1].HostsExposed == 0 {

@@ -18,12 +18,17 @@ func simCommand() *cobra.Command {
 	var out string
 	var seed uint64
 	var res sim.Resolution
-	c := &cobra.Command{Use: "sim FILE --out DIR", Short: "Play a scenario on a model of links and disks", Args: cobra.ExactArgs(1)}
+	c := &cobra.Command{
+		Use: "sim FILE --out DIR", Short: "Play a scenario on a model of links and disks", Args: cobra.ExactArgs(1),
+	}
 	c.Flags().StringVar(&out, "out", "", "the `DIR` for history.jsonl and result.json")
 	c.Flags().Uint64Var(&seed, "seed", 0, "use this seed in place of the file's")
-	c.Flags().IntVar(&res.RackHosts, "rack-hosts", 0, "simulate at most `N` hosts of each rack (default: all, or 8 in a fleet of over 2,000)")
-	c.Flags().IntVar(&res.Pieces, "pieces", 0, "cut a build into at most `N` pieces (default: as the product does, or 1,536 in a fleet of over 2,000)")
-	c.Flags().IntVar(&res.DeltaPieces, "delta-pieces", 0, "the same, for a service that ships only deltas (default: as --pieces, or 192 in a fleet of over 2,000)")
+	c.Flags().IntVar(&res.RackHosts, "rack-hosts", 0,
+		"simulate at most `N` hosts of each rack (default: all, or 8 in a fleet of over 2,000)")
+	c.Flags().IntVar(&res.Pieces, "pieces", 0,
+		"cut a build into at most `N` pieces (default: as the product does, or 1,536 in a fleet of over 2,000)")
+	c.Flags().IntVar(&res.DeltaPieces, "delta-pieces", 0,
+		"the same, for a service that ships only deltas (default: as --pieces, or 192 in a fleet of over 2,000)")
 	c.MarkFlagRequired("out")
 	c.RunE = func(_ *cobra.Command, args []string) error {
 		s, err := scenario.Load(args[0])

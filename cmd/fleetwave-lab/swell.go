@@ -34,7 +34,8 @@ func swellCommand() *cobra.Command {
 	flags.StringVar(&config.Logs, "out", filepath.Join("out", "swell"), "the `DIR` for result.json and the logs")
 	data := flags.String("data", "", "the `DIR` in which nodes keep their files (default: $TMPDIR)")
 	c.RunE = func(*cobra.Command, []string) error {
-		if err := errors.Join(os.RemoveAll(filepath.Join(config.Logs, "result.json")), os.MkdirAll(config.Logs, 0o755)); err != nil {
+		if err := errors.Join(os.RemoveAll(filepath.Join(config.Logs, "result.json")),
+			os.MkdirAll(config.Logs, 0o755)); err != nil {
 			return err
 		}
 		// With a network of its own, the fleet does not use up the machine's ports.

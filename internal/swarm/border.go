@@ -97,7 +97,8 @@ func (n *Node) survey(now Time, d *download) {
 		d.progress = progress
 		for _, w := range d.watchers {
 			if w.peer.tier != sameRack {
-				w.peer.send(n.pace.reviews(now, calmBeats), Note{Kind: Progress, Slot: w.slot, Span: Span{Bits: uint64(progress)}})
+				w.peer.send(n.pace.reviews(now, calmBeats),
+					Note{Kind: Progress, Slot: w.slot, Span: Span{Bits: uint64(progress)}})
 			}
 		}
 	}
@@ -162,7 +163,8 @@ func (n *Node) claim(now Time, d *download, beyond tier, span Span) {
 	}
 	d.borders[beyond].backlog += bits.OnesCount64(span.Bits)
 	for _, w := range d.watchers {
-		if t := w.peer.tier; t == sameRack && w.standing&isDoor != 0 || t == sameRegion && beyond == far && w.standing&isGateway != 0 {
+		if t := w.peer.tier; t == sameRack && w.standing&isDoor != 0 ||
+			t == sameRegion && beyond == far && w.standing&isGateway != 0 {
 			w.peer.send(by, Note{Kind: Claim, Slot: w.slot, Span: span})
 		}
 	}

@@ -149,7 +149,8 @@ func (n *Node) chase(now Time, p *Peer) {
 
 // inRack says whether the piece has come into the rack by some other way.
 func (d *download) inRack(piece int32) bool {
-	return piece != Manifest && slices.ContainsFunc(d.sources, func(s *source) bool { return s.peer.tier == sameRack && s.has.has(int(piece)) })
+	return piece != Manifest &&
+		slices.ContainsFunc(d.sources, func(s *source) bool { return s.peer.tier == sameRack && s.has.has(int(piece)) })
 }
 
 // trusts says whether the peer can be expected to deliver in good time. One that was slow gets another chance once it

@@ -33,7 +33,8 @@ func FuzzAHostilePeerCannotStopADownload(f *testing.F) {
 	const pieces, everything = 100, ^uint64(0)
 	watch := Note{Kind: Watch, Slot: 1, Span: Span{Bits: everything}, Subject: &Subject{someBuild, someBuild}}
 	both := func(kind Kind) []byte {
-		return encode(watch, Note{Kind: kind, Slot: 1, Span: Span{0, everything}}, Note{Kind: kind, Slot: 1, Span: Span{1, everything}})
+		return encode(watch, Note{Kind: kind, Slot: 1, Span: Span{0, everything}},
+			Note{Kind: kind, Slot: 1, Span: Span{1, everything}})
 	}
 	for _, kind := range []Kind{Have, Claim, Ask, Lost, Progress, Spent, Unwatch} {
 		for outcome := range byte(4) {

@@ -68,7 +68,8 @@ func (c *pace) queue(d *download) time.Duration {
 func (n *Node) room(now Time, d *download, s *source, size int) int {
 	p := s.peer
 	room := min((max(p.window, size, minWindowBytes)-p.askedBytes)/size, MaxAsks-len(p.asks))
-	if room <= 0 || now < p.shunUntil || !s.trusted && len(p.asks) > 0 || !n.intake.allows(now) || !n.arrivals.allows(now) || !p.wan.allows(now) {
+	if room <= 0 || now < p.shunUntil || !s.trusted && len(p.asks) > 0 || !n.intake.allows(now) ||
+		!n.arrivals.allows(now) || !p.wan.allows(now) {
 		return 0
 	}
 	// Each tier has room of its own, so that requests which spend their time in a long pipe do not starve the rest.

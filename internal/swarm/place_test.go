@@ -14,7 +14,9 @@ import (
 func FuzzNeighbourhood(f *testing.F) {
 	for _, seats := range []string{"", "me", "a b c d e f g h", "a a a a a a a me", "me me me me me me me me me"} {
 		names := strings.Fields(seats)
-		seed, _ := proto.Marshal(&api.Neighbourhood{Doors: names, Gateways: names, RegionHosts: 1<<32 - 1, Neighbours: []*api.Node{{}, {Name: "me"}}})
+		seed, _ := proto.Marshal(&api.Neighbourhood{
+			Doors: names, Gateways: names, RegionHosts: 1<<32 - 1, Neighbours: []*api.Node{{}, {Name: "me"}},
+		})
 		f.Add(seed, seed[:0])
 		f.Add(seed[:0], seed)
 	}
@@ -23,7 +25,9 @@ func FuzzNeighbourhood(f *testing.F) {
 		n.Want(now, "s", []*api.Stage{{Build: build}})
 		n.Described(now, build, 64, 1<<16)
 		n.Opened(now, build, "", nil)
-		for _, node := range []*api.Node{{Name: "a", Region: "r"}, {Name: "b", Region: "r", Rack: "other"}, {Name: "c", Region: "far"}} {
+		for _, node := range []*api.Node{
+			{Name: "a", Region: "r"}, {Name: "b", Region: "r", Rack: "other"}, {Name: "c", Region: "far"},
+		} {
 			p := n.Connected(now, node)
 			n.Receive(now, p, Note{Kind: Watch, Slot: 1, Span: Span{Bits: ^uint64(0) >> 61}, Subject: &Subject{Build: build}})
 			n.Receive(now, p, Note{Kind: Have, Slot: 1, Span: Span{Bits: 0xffff << (16 * len(n.peers))}})

@@ -48,8 +48,10 @@ func (m *merger) measure(events []history.Event) {
 	}
 	slices.Sort(busy)
 	r.CPUBusyPercent = result.Of(busy[len(busy)-1])
-	r.Notes = append(r.Notes, fmt.Sprintf("%d separate machines, whose clocks are placed to within %v. The links between regions were "+
-		"the operator's. cpu_busy_percent is the busiest machine's, and the median is %.0f", len(busy), doubt.Round(time.Millisecond), busy[len(busy)/2]))
+	r.Notes = append(r.Notes,
+		fmt.Sprintf("%d separate machines, whose clocks are placed to within %v. The links between regions were "+
+			"the operator's. cpu_busy_percent is the busiest machine's, and the median is %.0f",
+			len(busy), doubt.Round(time.Millisecond), busy[len(busy)/2]))
 	check.Judge(events, r)
 }
 
@@ -106,7 +108,8 @@ func (l *life) around(from, until time.Duration) (first, last sample) {
 
 func add(sum, more network.Traffic) {
 	for _, pair := range [][2]map[string]int64{
-		{sum.Into, more.Into}, {sum.IntoRack, more.IntoRack}, {sum.IntoRegion, more.IntoRegion}, {sum.OutOfStore, more.OutOfStore},
+		{sum.Into, more.Into}, {sum.IntoRack, more.IntoRack}, {sum.IntoRegion, more.IntoRegion},
+		{sum.OutOfStore, more.OutOfStore},
 	} {
 		for key, bytes := range pair[1] {
 			pair[0][key] += bytes

@@ -259,7 +259,8 @@ func (m *merger) addOperatorsFaults(path string) error {
 		from, until, within := at(f.From), at(f.Until), f.Within.Duration()
 		if f.Do == "" || from < m.begin.At || until < from+2*within ||
 			slices.ContainsFunc(f.Machines, func(index int) bool { return uint(index) >= uint(len(m.lives)) }) {
-			return fmt.Errorf("%s: line %d: give a do, a from and a later until within the run, and machines that there are", path, i+1)
+			return fmt.Errorf(
+				"%s: line %d: give a do, a from and a later until within the run, and machines that there are", path, i+1)
 		}
 		m.addFault(f.Fault, f.Machines, [4]time.Duration{from - within, from + within, until - within, until + within})
 	}

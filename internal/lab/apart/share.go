@@ -64,7 +64,8 @@ func Share(ctx context.Context, c testbed.Config, peers []netip.AddrPort, door b
 	if a.Share, err = network.OpenShare(&c.Scenario.Fleet, a.Plan, a.Machine, peers, life.tellTime); err != nil {
 		return err
 	}
-	err = errors.Join(durable.MkdirAll(c.Out, 0o755), durable.MkdirAll(c.Sandbox.Scratch, 0o755), durable.WriteFile(used, nil, 0o644))
+	err = errors.Join(durable.MkdirAll(c.Out, 0o755), durable.MkdirAll(c.Sandbox.Scratch, 0o755),
+		durable.WriteFile(used, nil, 0o644))
 	if err != nil {
 		return err
 	}

@@ -102,7 +102,8 @@ func (b builder) build(svc *service, c *commit) {
 	})
 	finish := func(done *api.FinishCommitRequest) {
 		done.Service, done.Commit, done.TookMs = svc.Name, c.id, (b.now() - began).Milliseconds()
-		b.order(&api.Command{Service: svc.Name, Kind: &api.Command_FinishCommit{FinishCommit: done}}, func(ledger.Result) { next() })
+		b.order(&api.Command{Service: svc.Name, Kind: &api.Command_FinishCommit{FinishCommit: done}},
+			func(ledger.Result) { next() })
 	}
 	b.after(gitTime+svc.Build.Duration(), func() {
 		switch {

@@ -28,8 +28,9 @@ func checkFaults(s *scenario.Scenario) error {
 		default:
 			continue
 		}
-		refusals = append(refusals, fmt.Errorf("fault %d: the simulator has no %s, and cannot do %s to a %s: use `fleetwave-lab run`",
-			i+1, lacks, f.Do, role))
+		refusals = append(refusals,
+			fmt.Errorf("fault %d: the simulator has no %s, and cannot do %s to a %s: use `fleetwave-lab run`",
+				i+1, lacks, f.Do, role))
 	}
 	return errors.Join(refusals...)
 }
@@ -45,7 +46,9 @@ type faults struct {
 }
 
 func newFaults() faults {
-	return faults{fired: map[int]int{}, firstAt: map[int]time.Duration{}, partitions: map[[2]string]int{}, joined: map[string]int{}}
+	return faults{
+		fired: map[int]int{}, firstAt: map[int]time.Duration{}, partitions: map[[2]string]int{}, joined: map[string]int{},
+	}
 }
 
 type activeFault struct {
@@ -62,7 +65,8 @@ func (w *world) fireDue() {
 	w.undo(func(a *activeFault) bool { return w.Now() >= a.until })
 	for i, f := range w.Faults {
 		n := w.fired[i]
-		due := n == 0 && w.due(f.When) || n > 0 && n < f.When.Times && w.Now() >= w.firstAt[i]+time.Duration(n)*f.When.Every.Duration()
+		due := n == 0 && w.due(f.When) ||
+			n > 0 && n < f.When.Times && w.Now() >= w.firstAt[i]+time.Duration(n)*f.When.Every.Duration()
 		if !due || (f.Target.Leader != nil || f.SidesWithLeader()) && w.term == nil {
 			continue
 		}
@@ -99,9 +103,11 @@ func (w *world) due(when scenario.When) bool {
 			case when.On == scenario.OnBuildReady:
 				return record.Build(build).GetReady() != nil
 			case when.HostsSwitchedPercent != nil:
-				return svc.count(func(h *host) bool { return svc.serves(h, build) }) >= scenario.Share(len(svc.hosts), *when.HostsSwitchedPercent)
+				return svc.count(func(h *host) bool { return svc.serves(h, build) }) >=
+					scenario.Share(len(svc.hosts), *when.HostsSwitchedPercent)
 			}
-			return svc.count(func(h *host) bool { return h.bytes.Holds(build) }) >= scenario.Share(len(svc.hosts), *when.HostsWithBuildPercent)
+			return svc.count(func(h *host) bool { return h.bytes.Holds(build) }) >=
+				scenario.Share(len(svc.hosts), *when.HostsWithBuildPercent)
 		})
 	}
 }

@@ -55,7 +55,8 @@ func (k *keeper) take(from *part, order *api.KeeperOrder) {
 func (k *keeper) launch(order *api.StartProgram) {
 	k.pids++
 	p := &api.Program{
-		Id: order.Program, Release: order.Release, Phase: api.Program_PHASE_STARTING, StartedNs: int64(k.now()), Pid: 1000*int32(k.life) + k.pids,
+		Id: order.Program, Release: order.Release, Phase: api.Program_PHASE_STARTING, StartedNs: int64(k.now()),
+		Pid: 1000*int32(k.life) + k.pids,
 	}
 	if k.programs = append(k.programs, p); p.StartedNs >= order.ByNs {
 		k.end(p, api.Program_FAULT_HOST, "was not started: its permit ran out")

@@ -33,7 +33,9 @@ func (r Resolution) orDefault(s *scenario.Scenario) Resolution {
 	if len(s.Fleet.Hosts()) <= exactHosts {
 		return Resolution{cmp.Or(r.RackHosts, unlimited), cmp.Or(r.Pieces, unlimited), cmp.Or(r.DeltaPieces, r.Pieces, unlimited)}
 	}
-	return Resolution{cmp.Or(r.RackHosts, defaultRackHosts), cmp.Or(r.Pieces, defaultPieces), cmp.Or(r.DeltaPieces, defaultDeltaPieces)}
+	return Resolution{
+		cmp.Or(r.RackHosts, defaultRackHosts), cmp.Or(r.Pieces, defaultPieces), cmp.Or(r.DeltaPieces, defaultDeltaPieces),
+	}
 }
 
 func (r Resolution) piecesOf(s *scenario.Scenario, service string) int {

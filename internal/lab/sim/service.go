@@ -98,7 +98,10 @@ func (svc *service) next(content scenario.Content, behaviour scenario.Behaviour,
 	if w.builds[id] != nil {
 		return w.builds[id], nil
 	}
-	b := &build{payload: p, service: svc.Name, behaviour: behaviour, confined: w.Confined(svc.Name, behaviour), gains: map[string]*moments{}}
+	b := &build{
+		payload: p, service: svc.Name, behaviour: behaviour, confined: w.Confined(svc.Name, behaviour),
+		gains: map[string]*moments{},
+	}
 	b.Build = &swarmsim.Build{ID: id, Pieces: len(p.rewritten), ChunkBytes: p.chunkBytes, DeltaBytes: func(base string, piece int) int {
 		return p.delta(w.builds[base].payload, piece)
 	}}
@@ -107,7 +110,9 @@ func (svc *service) next(content scenario.Content, behaviour scenario.Behaviour,
 	}
 	w.builds[id] = b
 	w.swarm.Publish(b.Build)
-	w.record(history.Event{Program: &history.Program{ID: id, Service: svc.Name, Step: step, Build: id, Behaviour: behaviour, Hosts: b.confined}})
+	w.record(history.Event{Program: &history.Program{
+		ID: id, Service: svc.Name, Step: step, Build: id, Behaviour: behaviour, Hosts: b.confined,
+	}})
 	return b, nil
 }
 
@@ -123,7 +128,9 @@ func (svc *service) fresh(size int64) *payload {
 		pieces = most
 	}
 	number := len(w.builds) + 1
-	return &payload{number: number, lineage: number, size: size, chunkBytes: int(max(1, size/pieces)), rewritten: make([]int, pieces)}
+	return &payload{
+		number: number, lineage: number, size: size, chunkBytes: int(max(1, size/pieces)), rewritten: make([]int, pieces),
+	}
 }
 
 // segmentSlack is room for what goes with a piece.

@@ -124,7 +124,8 @@ func TestEveryStepAndFault(t *testing.T) {
 	if back := r.Steps[2]; back.Rollback == nil || *back.Rollback == 0 {
 		t.Errorf("the rollback took %v", back.Rollback)
 	}
-	if !slices.Contains(r.Steps[4].Culprits, 3) || slices.ContainsFunc(r.Steps[4].Culprits, func(c int) bool { return c != 3 && c != 8 }) {
+	if !slices.Contains(r.Steps[4].Culprits, 3) ||
+		slices.ContainsFunc(r.Steps[4].Culprits, func(c int) bool { return c != 3 && c != 8 }) {
 		t.Errorf("the culprits are %v", r.Steps[4].Culprits)
 	}
 }
@@ -160,7 +161,8 @@ func TestAWrongExpectationIsAViolation(t *testing.T) {
 
 func TestFaultsWithNoMeaningAreRefusedByName(t *testing.T) {
 	s := parse(t, smallFleet+oneShip+"faults: [{when: {at_s: 1}, do: clock_skew, s: 5, target: {role: host}}]")
-	if _, _, err := Run(s, Resolution{}, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), "clock_skew") {
+	if _, _, err := Run(s, Resolution{}, slog.New(slog.DiscardHandler)); err == nil ||
+		!strings.Contains(err.Error(), "clock_skew") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -156,7 +156,8 @@ func (st *step) watch() {
 	w.record(history.Event{Step: &history.Step{Number: st.number, Ended: true, Outcome: st.outcome()}})
 	w.say("step ended", "number", st.number, "outcome", st.outcome(), "after", (st.ended - st.began).Round(ms))
 	if st.Rollback != nil && st.refusal == nil {
-		w.operator.order(&api.Command{Service: st.service.Name, Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}}, func(ledger.Result) {})
+		w.operator.order(&api.Command{Service: st.service.Name, Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}},
+			func(ledger.Result) {})
 	}
 	if st.Rollback != nil {
 		st.stopMeter()
@@ -244,7 +245,8 @@ func (st *step) outcome() string {
 func (st *step) carriers() []*shown {
 	svc, carriers, carried := st.service, make([]*shown, len(st.commits)), 0
 	for _, r := range svc.shown {
-		for r.outcome() == scenario.Succeeded && carried < len(carriers) && svc.place(st.commits[carried].id) <= svc.place(r.Release.Commit) {
+		for r.outcome() == scenario.Succeeded && carried < len(carriers) &&
+			svc.place(st.commits[carried].id) <= svc.place(r.Release.Commit) {
 			carriers[carried] = r
 			carried++
 		}

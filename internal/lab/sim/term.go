@@ -91,7 +91,8 @@ func (w *world) roundTrips(c *process) (trips []time.Duration) {
 
 func newTerm(c *process, number uint64, random *rand.Rand) *term {
 	t := &term{process: c, number: number, answers: map[*rollout.Proposal]func(ledger.Result){}, goals: map[string]*api.Signed{}}
-	t.leader = rollout.NewLeader(c.w.state, t.stamp(), rollout.Config{Begin: &api.BeginTerm{}, Secret: fleetSecret, Entropy: entropy{random}})
+	t.leader = rollout.NewLeader(c.w.state, t.stamp(),
+		rollout.Config{Begin: &api.BeginTerm{}, Secret: fleetSecret, Entropy: entropy{random}})
 	t.while(rollout.StepEvery, func() bool { t.step(); return !t.over })
 	t.while(fleet.BeatEvery, func() bool { t.beat(); return !t.over })
 	return t
@@ -263,7 +264,8 @@ func (t *term) attach(p *process, lost func(name string)) *session {
 	s, state := &session{connection: connect(p, t.process), term: t, lost: lost}, t.w.state
 	t.sessions = append(t.sessions, s)
 	first := &api.FromLeader{
-		Term: t.number, Roster: sign(state.Roster()), Directory: state.HostsSince(0), AbsentHosts: t.absent, Catalogue: t.catalogue(),
+		Term: t.number, Roster: sign(state.Roster()), Directory: state.HostsSince(0), AbsentHosts: t.absent,
+		Catalogue: t.catalogue(),
 	}
 	for _, svc := range t.w.services {
 		if goal := t.goals[svc.Name]; goal != nil {

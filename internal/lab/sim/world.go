@@ -73,7 +73,8 @@ type region struct {
 func newWorld(s *scenario.Scenario, res Resolution, log *slog.Logger) *world {
 	w := &world{
 		Scenario: s, Clock: &swarmsim.Clock{}, res: res, log: log, state: ledger.New(), faults: newFaults(), loggedAt: time.Now(),
-		regions: map[string]*region{}, machines: map[string]*process{}, hostNamed: map[string]*host{}, builds: map[string]*build{},
+		regions: map[string]*region{}, machines: map[string]*process{}, hostNamed: map[string]*host{},
+		builds: map[string]*build{},
 	}
 	w.Run(time.Second) // The product takes a time of zero for never.
 	var names []string
@@ -95,7 +96,9 @@ func newWorld(s *scenario.Scenario, res Resolution, log *slog.Logger) *world {
 // populate enrols and starts the fleet.
 func (w *world) populate() {
 	for _, role := range roles {
-		w.apply(&api.Command{Kind: &api.Command_CreateToken{CreateToken: &api.Token{Hash: []byte{byte(role)}, Role: role, TtlMs: tokenLife.Milliseconds()}}})
+		w.apply(&api.Command{Kind: &api.Command_CreateToken{
+			CreateToken: &api.Token{Hash: []byte{byte(role)}, Role: role, TtlMs: tokenLife.Milliseconds()},
+		}})
 	}
 	w.add(w.Fleet.Nodes())
 }

@@ -122,7 +122,8 @@ func (t *trial) timeRollout(ctx context.Context, p *Phase) error {
 	}
 	last := r.Waves[len(r.Waves)-1]
 	for i, wave := range r.Waves {
-		p.note(fmt.Sprint("seconds for the goal of wave ", i+1, " to reach 99.5% of hosts"), seconds(wave.Opened.WallUnixMs, took(firstWave+i)), 1)
+		p.note(fmt.Sprint("seconds for the goal of wave ", i+1, " to reach 99.5% of hosts"),
+			seconds(wave.Opened.WallUnixMs, took(firstWave+i)), 1)
 	}
 	p.note("seconds for the goal of the success to do so", seconds(r.Ending.Ended.WallUnixMs, took(ended)), 1)
 	p.note("seconds from opening the last wave until 99.5% have switched", seconds(last.Opened.WallUnixMs, took(switched)), 0)
@@ -190,7 +191,8 @@ func (t *trial) missing(ctx context.Context, p *Phase) error {
 	if err := t.awaitHealth(ctx); err != nil {
 		return err
 	}
-	p.note("seconds from that verdict until every host, those too, is back", seconds(r.Ending.Decided.WallUnixMs, clock.Wall().UnixMilli()), 0)
+	p.note("seconds from that verdict until every host, those too, is back",
+		seconds(r.Ending.Decided.WallUnixMs, clock.Wall().UnixMilli()), 0)
 	return t.apply(ctx, mainService, patience)
 }
 

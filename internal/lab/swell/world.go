@@ -120,7 +120,8 @@ func raiseLoopback() {
 		return
 	}
 	defer unix.Close(socket)
-	if lo, err := unix.NewIfreq("lo"); err == nil && unix.IoctlIfreq(socket, unix.SIOCGIFFLAGS, lo) == nil && lo.Uint16()&unix.IFF_UP == 0 {
+	if lo, err := unix.NewIfreq("lo"); err == nil && unix.IoctlIfreq(socket, unix.SIOCGIFFLAGS, lo) == nil &&
+		lo.Uint16()&unix.IFF_UP == 0 {
 		lo.SetUint16(lo.Uint16() | unix.IFF_UP)
 		_ = unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, lo)
 	}
@@ -217,7 +218,8 @@ func (w *world) startCrowds() error {
 		p.logFile = w.newLog(p.name)
 		// The hosts are short of cores and not of memory.
 		p.env = []string{
-			crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), "GOGC=400", "GOMEMLIMIT=3500MiB", "GODEBUG=madvdontneed=0",
+			crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), "GOGC=400", "GOMEMLIMIT=3500MiB",
+			"GODEBUG=madvdontneed=0",
 			fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/crowds)),
 		}
 		var ends pipes

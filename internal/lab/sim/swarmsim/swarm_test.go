@@ -73,7 +73,8 @@ func (f trial) await(b *Build, floors float64, machines []*Machine) {
 		lacking = slices.DeleteFunc(lacking, func(m *Machine) bool { return m.Lacks(b) == 0 })
 	}
 	if len(lacking) > 0 {
-		f.t.Fatalf("after %.2f floors %d machines lack %s; %s lacks %d pieces", floors, len(lacking), b.ID, lacking[0].Node.Name, lacking[0].Lacks(b))
+		f.t.Fatalf("after %.2f floors %d machines lack %s; %s lacks %d pieces",
+			floors, len(lacking), b.ID, lacking[0].Node.Name, lacking[0].Lacks(b))
 	}
 	f.t.Logf("%s took %.2f floors", b.ID, float64(f.Now()-start)/float64(floor))
 }
@@ -221,7 +222,8 @@ func TestLimitsHoldAndChangeLive(t *testing.T) {
 
 	between := func(from, to string) func() int64 { return func() int64 { return f.BytesBetween(from, to) } }
 	limits := &api.Limits{WanMbit: 30, WanOverrides: []*api.WanLimit{{RegionA: "south", RegionB: "east", Mbit: 10}}}
-	if got := mbit(limits, between("east", "west"), between("east", "south")); got[0] > 31 || got[0] < 24 || got[1] > 10.5 || got[1] < 8 {
+	if got := mbit(limits, between("east", "west"), between("east", "south")); got[0] > 31 || got[0] < 24 ||
+		got[1] > 10.5 || got[1] < 8 {
 		t.Errorf("links capped at 30 and 10 Mbit/s carried %.1f", got)
 	}
 	into := func() int64 { in, _ := f.in("south")[0].Traffic(); return in }
