@@ -45,9 +45,8 @@ type Machine struct {
 }
 
 type copyOf struct {
-	have    []bool
-	lacks   int
-	wholeAt time.Duration
+	have  []bool
+	lacks int
 	// deltasAgainst is the base of the deltas that it came as, and encodedAt is when a store had made others.
 	deltasAgainst string
 	encodedAt     map[encoding]time.Duration
@@ -114,9 +113,6 @@ func (m *Machine) RackTraffic() int64 { return m.uplink.in.carried }
 
 // Traffic is the bytes that have crossed the machine's link.
 func (m *Machine) Traffic() (in, out int64) { return m.link.in.carried, m.link.out.carried }
-
-// LongestWait is the worst queue that a packet has met on the machine's link.
-func (m *Machine) LongestWait() time.Duration { return max(m.link.in.longest, m.link.out.longest) }
 
 // SetNeighbourhood is as in package transfer.
 func (m *Machine) SetNeighbourhood(place *api.Neighbourhood) {
@@ -191,14 +187,6 @@ func (m *Machine) Lacks(b *Build) int {
 		return c.lacks
 	}
 	return b.Pieces
-}
-
-// WholeAt is when the machine gained the build's last piece, if it has them all.
-func (m *Machine) WholeAt(b *Build) (time.Duration, bool) {
-	if m.Lacks(b) > 0 {
-		return 0, false
-	}
-	return m.copies[b.ID].wholeAt, true
 }
 
 // do makes a change if the machine runs, and carries out what its core then decides.
@@ -282,7 +270,6 @@ func (m *Machine) set(b *Build, piece int, held bool) {
 	if !held {
 		c.lacks++
 	} else if c.lacks--; c.lacks == 0 {
-		c.wholeAt = m.clock.now
 		for _, id := range slices.Sorted(maps.Keys(m.bases)) {
 			if m.bases[id] == b.ID {
 				m.rebase(id)

@@ -31,9 +31,8 @@ type wire struct {
 	cut    bool
 	freeAt time.Duration
 	held   []*segment // that wait beyond the horizon
-	// carried counts bytes as a kernel would, and longest is the worst wait that a packet has met.
+	// carried counts bytes as a kernel would.
 	carried int64
-	longest time.Duration
 }
 
 func newWire(clock *Clock, mbit float64, delay time.Duration) *wire {
@@ -69,7 +68,7 @@ func (w *wire) admit() {
 func (w *wire) carry(now time.Duration, bytes int) (wait, left time.Duration) {
 	wait = max(w.freeAt-now, 0)
 	left = wait + time.Duration(float64(bytes)/w.rate*float64(time.Second))
-	w.freeAt, w.carried, w.longest = now+left, w.carried+int64(bytes), max(w.longest, wait)
+	w.freeAt, w.carried = now+left, w.carried+int64(bytes)
 	return wait, left
 }
 
