@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"cmp"
+	"hash/fnv"
 	"maps"
 	"math/bits"
 	"slices"
@@ -229,11 +230,9 @@ func names(seats [lanes]*place) []string {
 
 // hashName is FNV-1a, mixed so that names which differ in one letter land far apart.
 func hashName(name string) uint64 {
-	h := uint64(14695981039346656037)
-	for i := range len(name) {
-		h = (h ^ uint64(name[i])) * 1099511628211
-	}
-	return mix(h)
+	h := fnv.New64a()
+	h.Write([]byte(name))
+	return mix(h.Sum64())
 }
 
 // mix is the finaliser of SplitMix64: a one-to-one scramble.
