@@ -1,7 +1,7 @@
 # What the models taught
 
 `model/guard.pml` and `model/permit.pml` were written after the code, from the rules. `go test ./model` has spin search
-them, and refute 21 flawed variants: 8 s on six cores. `MODEL_LONG=1` adds the last two rows, and one more flaw.
+them, and refute 21 flawed variants: 8 s on six cores. `-tags long` adds the last two rows, and one more flaw.
 
 | Model | Bounds | States |
 |---|---|---|

@@ -12,12 +12,10 @@ import (
 
 // A size is a model with its bounds.
 var (
-	permits     = []string{"permit.pml"}
-	three       = []string{"guard.pml", "CAMPAIGNS=3", "WIPES=2"}
-	twoStores   = []string{"guard.pml", "CAMPAIGNS=2", "STORES=2", "STORE_WIPES=1"}
-	five        = []string{"guard.pml", "N=5", "CAMPAIGNS=2", "CANDIDATES=2"}
-	fiveLonger  = []string{"guard.pml", "N=5", "CAMPAIGNS=4", "CANDIDATES=2", "NO_WITNESSES"}
-	threeLonger = []string{"guard.pml", "CAMPAIGNS=3", "STORES=2", "STORE_WIPES=1", "WIPES=2"}
+	permits   = []string{"permit.pml"}
+	three     = []string{"guard.pml", "CAMPAIGNS=3", "WIPES=2"}
+	twoStores = []string{"guard.pml", "CAMPAIGNS=2", "STORES=2", "STORE_WIPES=1"}
+	five      = []string{"guard.pml", "N=5", "CAMPAIGNS=2", "CANDIDATES=2"}
 )
 
 var flaws = map[string][]string{
@@ -57,15 +55,6 @@ func TestEveryFlawIsRefuted(t *testing.T) {
 	for flaw, size := range flaws {
 		refuted(t, size, flaw)
 	}
-}
-
-func TestLargerBounds(t *testing.T) {
-	if os.Getenv("MODEL_LONG") == "" {
-		t.Skip("takes minutes and gigabytes: set MODEL_LONG=1")
-	}
-	holds(t, threeLonger)
-	holds(t, fiveLonger)
-	refuted(t, fiveLonger, "PREVOTE_KEEPS_TERM")
 }
 
 func holds(t *testing.T, size []string) {

@@ -1,0 +1,17 @@
+//go:build long
+
+package model
+
+import "testing"
+
+var (
+	fiveLonger  = []string{"guard.pml", "N=5", "CAMPAIGNS=4", "CANDIDATES=2", "NO_WITNESSES"}
+	threeLonger = []string{"guard.pml", "CAMPAIGNS=3", "STORES=2", "STORE_WIPES=1", "WIPES=2"}
+)
+
+// This takes minutes and gigabytes: go test -tags long ./model
+func TestLargerBounds(t *testing.T) {
+	holds(t, threeLonger)
+	holds(t, fiveLonger)
+	refuted(t, fiveLonger, "PREVOTE_KEEPS_TERM")
+}
