@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -85,21 +86,25 @@ func (p *port) heldByOther(group int) bool {
 	return false
 }
 
-// listeners returns the sockets that listen on the port, named as in /proc/PID/fd. It asks through sock_diag(7):
-// /proc/net/tcp walks the table of all the machine's connections, which doubled the time that a start takes.
 func (p *port) listeners() (map[string]bool, error) {
+	return socketsOn(p.number, 1<<unix.BPF_TCP_LISTEN)
+}
+
+// socketsOn returns a port's sockets that are in a set of states, named as in /proc/PID/fd. It asks through sock_diag(7):
+// /proc/net/tcp walks the table of all the machine's connections, which doubled the time that a start takes.
+func socketsOn(port int, states uint32) (map[string]bool, error) {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
 		return nil, err
 	}
 	defer unix.Close(fd)
 	sockets := map[string]bool{}
-	err = p.listenersOf(fd, unix.AF_INET, sockets)
-	_ = p.listenersOf(fd, unix.AF_INET6, sockets) // a kernel need not have IPv6
+	err = socketsOf(fd, unix.AF_INET, port, states, sockets)
+	_ = socketsOf(fd, unix.AF_INET6, port, states, sockets) // a kernel need not have IPv6
 	return sockets, err
 }
 
-func (p *port) listenersOf(fd int, family uint8, sockets map[string]bool) error {
+func socketsOf(fd int, family uint8, port int, states uint32, sockets map[string]bool) error {
 	// These are struct inet_diag_req_v2, and where the inode is in struct inet_diag_msg.
 	request := struct {
 		header           unix.NlMsghdr
@@ -108,12 +113,12 @@ func (p *port) listenersOf(fd int, family uint8, sockets map[string]bool) error 
 		states           uint32
 		port             [2]byte
 		_                [46]byte
-	}{family: family, protocol: unix.IPPROTO_TCP, states: 1 << unix.BPF_TCP_LISTEN}
+	}{family: family, protocol: unix.IPPROTO_TCP, states: states}
 	const inodeAt = 68
 	request.header = unix.NlMsghdr{
 		Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP,
 	}
-	binary.BigEndian.PutUint16(request.port[:], uint16(p.number))
+	binary.BigEndian.PutUint16(request.port[:], uint16(port))
 	buffer, _ := binary.Append(make([]byte, 0, 32<<10), binary.NativeEndian, request)
 	if _, err := unix.Write(fd, buffer); err != nil {
 		return err
@@ -154,16 +159,18 @@ func groupHolds(group int, sockets map[string]bool) bool {
 		// A program can hide its files from a keeper that is not root. It must still be able to run.
 		return len(found) == len(sockets) || os.IsPermission(err)
 	}
-	if search(group) {
-		return true
-	}
+	return search(group) || slices.ContainsFunc(members(group), search)
+}
+
+// members lists the processes of a group.
+func members(group int) (pids []int) {
 	everything, _ := os.ReadDir("/proc")
 	for _, entry := range everything {
 		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			if its, _ := unix.Getpgid(pid); its == group && search(pid) {
-				return true
+			if its, _ := unix.Getpgid(pid); its == group {
+				pids = append(pids, pid)
 			}
 		}
 	}
-	return false
+	return pids
 }

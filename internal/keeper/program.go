@@ -227,6 +227,9 @@ func (p *program) drain(wasReady bool) {
 	p.transport.CloseIdleConnections()
 	p.process.signal(stopSignal(p.run.GetStopSignal()))
 	<-whole.Done()
+	if p.inherits() && p.process.gone.Err() == nil {
+		p.awaitLull()
+	}
 }
 
 func stopSignal(name string) syscall.Signal {
