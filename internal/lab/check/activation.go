@@ -73,17 +73,17 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 	case !o.succeeded():
 		return "", ""
 	case r.alone(h, a):
-		if a.from > o.withdrawn && r.knew(h, o, a.from) {
+		if a.from > o.recalled && r.knew(h, o, a.from) {
 			return "P5", "cut off, but knowing that rollout " + o.Id + " was withdrawn"
 		}
 		return "", ""
-	case a.from > o.withdrawn:
+	case a.from > o.recalled:
 		return "P5", "after rollout " + o.Id + " was withdrawn"
 	}
 	// A withdrawal makes the build before it stable again, and may have been ordered as soon as the success was there.
 	var newer []*rollout
 	for _, n := range later {
-		if n.succeeded() && n.ended < a.from && n.build() != o.build() && !r.mayBeWithdrawn(n, a.until) {
+		if n.succeeded() && n.ended < a.from && n.build() != o.build() && !r.mayBeRecalled(n, a.until) {
 			newer = append(newer, n)
 		}
 	}
@@ -93,9 +93,16 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 	return "", ""
 }
 
-func (r *record) mayBeWithdrawn(o *rollout, by moment) bool {
-	return o.withdrawn != never && slices.ContainsFunc(r.orders("Rollback"), func(order *order) bool {
-		return order.invoked <= by && (order.answer() == o.Id || order.done == nil)
+// mayBeRecalled reports whether the build of a success may have been taken back by some moment.
+func (r *record) mayBeRecalled(o *rollout, by moment) bool {
+	return o.recalled != never && slices.ContainsFunc(r.rolloutsOf(o.Service), func(same *rollout) bool {
+		if same.build() != o.build() || same.rejected() == never {
+			return false
+		}
+		return !same.succeeded() && same.running <= by && same.ordered <= by ||
+			slices.ContainsFunc(r.orders("Rollback"), func(order *order) bool {
+				return order.invoked <= by && (order.answer() == same.Id || order.done == nil)
+			})
 	})
 }
 
@@ -140,7 +147,7 @@ func (r *record) alone(h *instance, a activation) bool {
 // withdrawn one, which takes a permit, and it has not lost its disk.
 func (r *record) knew(h *instance, o *rollout, by moment) bool {
 	return slices.ContainsFunc(h.processes, func(p *process) bool {
-		return p.forked > o.withdrawn && p.started < by && p.Build != o.build() &&
+		return p.forked > o.recalled && p.started < by && p.Build != o.build() &&
 			!r.alone(h, activation{process: p, until: p.started}) && !r.struck(h.Name, p.forked, by, damages...)
 	})
 }
@@ -253,7 +260,7 @@ func (r *record) hasGoodBuild(h *instance, t moment) bool {
 	var newest *api.Release
 	for _, o := range r.rolloutsOf(h.service) {
 		if o.succeeded() && o.ordered < t {
-			if newest = o.Release; o.withdrawn != never || o.ended+settling > t ||
+			if newest = o.Release; o.recalled != never || o.ended+settling > t ||
 				r.mayBeCutOff(h, o.ended, o.ended+settling) {
 				newest = nil
 			}

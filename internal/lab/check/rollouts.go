@@ -25,6 +25,8 @@ type rollout struct {
 	sightings []sighting
 	// It was accepted between ordered and seen. It ended between running and ended, and was withdrawn by withdrawn.
 	ordered, seen, running, ended, withdrawn moment
+	// recalled is when its build was withdrawn or rejected, in this rollout or in a later one of the same build.
+	recalled moment
 }
 
 type sighting struct {
@@ -39,6 +41,15 @@ func (o *rollout) succeeded() bool { return o.Ending.GetOutcome() == api.Outcome
 // undone is when the rollout's build was first known to have been taken back, during it or after.
 func (o *rollout) undone() moment {
 	if o.Ending != nil && !o.succeeded() {
+		return o.ended
+	}
+	return o.withdrawn
+}
+
+// rejected is when a verdict or an operator was first known to have barred the rollout's build.
+func (o *rollout) rejected() moment {
+	cause := o.Ending.GetCause()
+	if (cause == api.Cause_CAUSE_VERDICT || cause == api.Cause_CAUSE_OPERATOR) && o.build() != o.Previous.GetBuild() {
 		return o.ended
 	}
 	return o.withdrawn
@@ -107,6 +118,14 @@ func (r *record) gatherRollouts() {
 		for _, g := range r.goals[o.Service] {
 			if g.ActiveRollout == o.Id {
 				o.seen, o.running = min(o.seen, g.returned), max(o.running, g.invoked)
+			}
+		}
+	}
+	for i, o := range r.rollouts {
+		o.recalled = never
+		for _, same := range r.rollouts[i:] {
+			if same.Service == o.Service && same.build() == o.build() {
+				o.recalled = min(o.recalled, same.rejected())
 			}
 		}
 	}

@@ -108,7 +108,7 @@ func (r *record) hostsReachTheGoal() {
 		var want *api.Release
 		moved := false
 		for _, o := range r.rolloutsOf(service.Name) {
-			if moved = moved || o.ended > last.invoked; o.succeeded() && o.withdrawn == never && !r.barred(o) {
+			if moved = moved || o.ended > last.invoked; o.succeeded() && o.recalled == never {
 				want = o.Release
 			}
 		}
@@ -127,13 +127,6 @@ func (r *record) hostsReachTheGoal() {
 			}
 		}
 	}
-}
-
-// barred reports whether the build of a success was withdrawn in another rollout.
-func (r *record) barred(o *rollout) bool {
-	return slices.ContainsFunc(r.rollouts, func(other *rollout) bool {
-		return other.build() == o.build() && other.withdrawn != never
-	})
 }
 
 // P7: no wave opens for a build that is not ready, a ready build is whole on the disks of two regions, and so is the goal
