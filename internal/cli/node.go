@@ -16,6 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/metrics"
+	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
 // A node is what every role is started with.
@@ -54,7 +55,7 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 				return err
 			}
 		}
-		if n.id, err = a.loadOrEnrol(ctx, asked, token); err != nil {
+		if n.id, err = a.loadOrEnrol(ctx, asked, token, n.listen); err != nil {
 			if ctx.Err() != nil {
 				return nil
 			}
@@ -106,14 +107,14 @@ func (a *app) newLogger(verbose bool) *slog.Logger {
 	return slog.New(slog.NewTextHandler(a.stderr, options))
 }
 
-func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token string) (*identity.Identity, error) {
+func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token, listen string) (*identity.Identity, error) {
 	dir := cmp.Or(a.identityDir, os.Getenv(identityEnv))
 	if dir == "" {
 		return nil, usageError("give --identity FOLDER, for this node's credentials")
 	}
 	id, err := identity.Load(dir)
 	if errors.Is(err, identity.ErrNotEnrolled) {
-		id, err = enrol(ctx, dir, asked, token)
+		id, err = enrol(ctx, dir, asked, token, listen)
 	}
 	if err != nil {
 		return nil, err
@@ -144,7 +145,7 @@ func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token string) (*
 	return id, nil
 }
 
-func enrol(ctx context.Context, dir string, asked *api.Node, token string) (*identity.Identity, error) {
+func enrol(ctx context.Context, dir string, asked *api.Node, token, listen string) (*identity.Identity, error) {
 	role := fleet.RoleName(asked.Role)
 	switch {
 	case asked.Role == api.Role_ROLE_CONTROLLER:
@@ -157,6 +158,12 @@ func enrol(ctx context.Context, dir string, asked *api.Node, token string) (*ide
 		return nil, usageError("give --region: it decides which nodes this one talks to")
 	case asked.Address == "" && asked.Role != api.Role_ROLE_BUILDER:
 		return nil, usageError("give --advertise HOST:PORT, at which other nodes can reach this one")
+	}
+	// A host that enrolled and then could not start would be a silent one, for which every rollout waits.
+	if asked.Role != api.Role_ROLE_BUILDER {
+		if err := wire.CheckPort(listen, asked); err != nil {
+			return nil, err
+		}
 	}
 	if asked.Name == "" {
 		machine, err := os.Hostname()

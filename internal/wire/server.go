@@ -45,8 +45,25 @@ type Server struct {
 
 // Listen opens the port. An empty address means the port in the node's certificate, on every interface.
 func Listen(address string, id *identity.Identity) (*Server, error) {
+	tcp, err := openPort(address, id.Node())
+	if err != nil {
+		return nil, err
+	}
+	return Serve(tcp, id), nil
+}
+
+// CheckPort reports whether Listen would work now, for a node that has no identity yet.
+func CheckPort(address string, node *api.Node) error {
+	tcp, err := openPort(address, node)
+	if err != nil {
+		return err
+	}
+	return tcp.Close()
+}
+
+func openPort(address string, node *api.Node) (*net.TCPListener, error) {
 	if address == "" {
-		_, port, _ := net.SplitHostPort(id.Node().Address)
+		_, port, _ := net.SplitHostPort(node.Address)
 		address = ":" + port
 	}
 	tcp, err := net.Listen("tcp", address)
@@ -57,7 +74,7 @@ func Listen(address string, id *identity.Identity) (*Server, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return Serve(tcp.(*net.TCPListener), id), nil
+	return tcp.(*net.TCPListener), nil
 }
 
 // Serve is Listen for a port that is already open.
