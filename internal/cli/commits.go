@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/client"
 	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
@@ -28,7 +29,10 @@ func (a *app) whereCommand() *cobra.Command {
 				return a.awaitCommit(ctx, &request, patience)
 			}
 			found, err := a.client.GetCommit(ctx, &request)
-			if err != nil {
+			if connect.CodeOf(err) == connect.CodeNotFound {
+				return fmt.Errorf("%s: if it was pushed just now add --wait 1m, and otherwise see `fleetwave status`",
+					client.Message(err))
+			} else if err != nil {
 				return err
 			}
 			return a.show(found, func() { a.sayCommit(found) })
@@ -56,7 +60,8 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, pa
 			return &exitError{code: ExitRolledBack}
 		case err == nil && stage != lastStage:
 			if lastStage = stage; !a.json {
-				a.say("%6.1fs  %s: %s", time.Since(began).Seconds(), stageName(stage), found.Explanation)
+				gist, _, _ := strings.Cut(found.Explanation, "\n")
+				a.say("%6.1fs  %s: %s", time.Since(began).Seconds(), stageName(stage), gist)
 			}
 		}
 		wait.Sleep(ctx, commitPoll)
@@ -71,7 +76,11 @@ func (a *app) sayCommit(found *api.GetCommitResponse) {
 	commit := found.Commit
 	t := newTable()
 	t.addf("Commit", "%s of %s: %s (%s)", short(commit.GetId()), found.Service, commit.GetSubject(), commit.GetAuthor())
-	t.addf("Stage", "%s: %s", stageName(found.Stage), found.Explanation)
+	label := "Stage"
+	for line := range strings.Lines(stageName(found.Stage) + ": " + found.Explanation) {
+		t.add(label, line)
+		label = ""
+	}
 	if found.Rollout != "" {
 		t.add("Rollout", found.Rollout)
 	}
@@ -79,7 +88,7 @@ func (a *app) sayCommit(found *api.GetCommitResponse) {
 	t.addf("Time", "%s queued, %s building, %s spreading, %s starting, %s baking",
 		millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
 	a.say("%s", t)
-	if commit.GetBuildFailure() != "" {
+	if commit.GetBuildFailure() != "" && found.Stage != "live" {
 		a.say("\nSee `fleetwave logs build %s`.", short(commit.Id))
 	}
 }

@@ -55,8 +55,10 @@ func (s *search[T]) consider(id string, candidate T) {
 
 func (s *search[T]) result() (found T, err error) {
 	switch {
-	case s.id == "":
+	case s.id == "" && len(s.prefix) < minPrefix:
 		return found, reject(NotFound, "no %s %q is known: give at least %d characters of its id", s.what, s.prefix, minPrefix)
+	case s.id == "":
+		return found, reject(NotFound, "no %s %q is known", s.what, s.prefix)
 	case s.ambiguous:
 		return found, reject(Invalid, "more than one %s starts with %q: give more characters", s.what, s.prefix)
 	}

@@ -46,6 +46,8 @@ func (l *Leader) stageOf(svc *ledger.Service, c *api.Commit, carrier *api.Rollou
 	waiting := l.lane(svc.Name()).waiting.what
 	culprit, claim, undone := culpritBefore(svc, c), l.claimOn(svc, c), svc.Latest()
 	switch {
+	case c.ShippedIn != "" && c.Dropped:
+		return "dropped", "it shipped in rollout " + c.ShippedIn + ", and then a force push took it off the branch"
 	case c.ShippedIn != "":
 		return "live", "it shipped in rollout " + c.ShippedIn
 	case c.Dropped:
@@ -57,8 +59,9 @@ func (l *Leader) stageOf(svc *ledger.Service, c *api.Commit, carrier *api.Rollou
 		return "held", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit", undone.Id, undone.Withdrawal.OrderedBy)
 	case culprit == c:
 		return "failed", "it is the culprit, and ships with its fix: " + c.CulpritBecause + suffix(c.BuildFailure)
-	case culprit != nil && !l.fixedBetween(svc, culprit, c):
-		return "held", fmt.Sprintf("it is on top of the culprit %s (%s), and ships with the fix", fleet.Short(culprit.Id), culprit.Subject)
+	case culprit != nil && c.Built != nil && !l.fixedBetween(svc, culprit, c): // Until it is built it may be the fix.
+		return "held", fmt.Sprintf("it is on top of the culprit %s (%s), and ships with the fix",
+			fleet.Short(culprit.Id), culprit.Subject) + suffix(c.BuildFailure)
 	case c.BuildFailure != "":
 		return "failed", "it does not build, and ships with the first later commit that does" + suffix(c.BuildFailure)
 	case svc.Barred(c.Build) != nil:
