@@ -2857,11 +2857,13 @@ type ServiceStatus struct {
 	FrozenBecause       string `protobuf:"bytes,9,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
 	QueuedCommits       uint32 `protobuf:"varint,10,opt,name=queued_commits,json=queuedCommits,proto3" json:"queued_commits,omitempty"`
 	// The build that the counts are about: the running rollout's, or else the stable one.
-	Build         string          `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
-	Counts        *Counts         `protobuf:"bytes,12,opt,name=counts,proto3" json:"counts,omitempty"`
-	Regions       []*RegionStatus `protobuf:"bytes,13,rep,name=regions,proto3" json:"regions,omitempty"`
-	Flow          *Flow           `protobuf:"bytes,14,opt,name=flow,proto3" json:"flow,omitempty"`
-	Deleted       bool            `protobuf:"varint,15,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Build   string          `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
+	Counts  *Counts         `protobuf:"bytes,12,opt,name=counts,proto3" json:"counts,omitempty"`
+	Regions []*RegionStatus `protobuf:"bytes,13,rep,name=regions,proto3" json:"regions,omitempty"`
+	Flow    *Flow           `protobuf:"bytes,14,opt,name=flow,proto3" json:"flow,omitempty"`
+	Deleted bool            `protobuf:"varint,15,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Why new commits may be going unseen or unbuilt, and what to do.
+	SourceTrouble string `protobuf:"bytes,16,opt,name=source_trouble,json=sourceTrouble,proto3" json:"source_trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2999,6 +3001,13 @@ func (x *ServiceStatus) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *ServiceStatus) GetSourceTrouble() string {
+	if x != nil {
+		return x.SourceTrouble
+	}
+	return ""
 }
 
 type Counts struct {
@@ -3592,7 +3601,9 @@ func (x *ObserveCommitsRequest) GetFork() string {
 }
 
 type ClaimCommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The services whose branch this builder cannot follow at present, and why.
+	Unreadable    map[string]string `protobuf:"bytes,1,rep,name=unreadable,proto3" json:"unreadable,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3625,6 +3636,13 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
 }
 
 type ClaimCommitResponse struct {
@@ -4062,7 +4080,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xbd\x04\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xe4\x04\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -4080,7 +4098,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06counts\x18\f \x01(\v2\x14.fleetwave.v1.CountsR\x06counts\x124\n" +
 	"\aregions\x18\r \x03(\v2\x1a.fleetwave.v1.RegionStatusR\aregions\x12&\n" +
 	"\x04flow\x18\x0e \x01(\v2\x12.fleetwave.v1.FlowR\x04flow\x12\x18\n" +
-	"\adeleted\x18\x0f \x01(\bR\adeleted\"\xbe\x01\n" +
+	"\adeleted\x18\x0f \x01(\bR\adeleted\x12%\n" +
+	"\x0esource_trouble\x18\x10 \x01(\tR\rsourceTrouble\"\xbe\x01\n" +
 	"\x06Counts\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\rR\apresent\x12\x18\n" +
@@ -4125,8 +4144,14 @@ const file_control_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12.\n" +
 	"\acommits\x18\x03 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\x12\x1c\n" +
 	"\trewritten\x18\x04 \x01(\bR\trewritten\x12\x12\n" +
-	"\x04fork\x18\x05 \x01(\tR\x04fork\"\x14\n" +
-	"\x12ClaimCommitRequest\"t\n" +
+	"\x04fork\x18\x05 \x01(\tR\x04fork\"\xa5\x01\n" +
+	"\x12ClaimCommitRequest\x12P\n" +
+	"\n" +
+	"unreadable\x18\x01 \x03(\v20.fleetwave.v1.ClaimCommitRequest.UnreadableEntryR\n" +
+	"unreadable\x1a=\n" +
+	"\x0fUnreadableEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"t\n" +
 	"\x13ClaimCommitResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\"F\n" +
@@ -4203,7 +4228,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -4268,44 +4293,45 @@ var file_control_proto_goTypes = []any{
 	(*ExtendClaimRequest)(nil),          // 60: fleetwave.v1.ExtendClaimRequest
 	(*ExtendClaimResponse)(nil),         // 61: fleetwave.v1.ExtendClaimResponse
 	(*FinishCommitRequest)(nil),         // 62: fleetwave.v1.FinishCommitRequest
-	(*Service)(nil),                     // 63: fleetwave.v1.Service
-	(*Goal)(nil),                        // 64: fleetwave.v1.Goal
-	(*Signed)(nil),                      // 65: fleetwave.v1.Signed
-	(*Node)(nil),                        // 66: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 67: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 68: fleetwave.v1.Commit
-	(*Selector)(nil),                    // 69: fleetwave.v1.Selector
-	(Role)(0),                           // 70: fleetwave.v1.Role
-	(*Limits)(nil),                      // 71: fleetwave.v1.Limits
-	(*Stamp)(nil),                       // 72: fleetwave.v1.Stamp
-	(*Build)(nil),                       // 73: fleetwave.v1.Build
+	nil,                                 // 63: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	(*Service)(nil),                     // 64: fleetwave.v1.Service
+	(*Goal)(nil),                        // 65: fleetwave.v1.Goal
+	(*Signed)(nil),                      // 66: fleetwave.v1.Signed
+	(*Node)(nil),                        // 67: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 68: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 69: fleetwave.v1.Commit
+	(*Selector)(nil),                    // 70: fleetwave.v1.Selector
+	(Role)(0),                           // 71: fleetwave.v1.Role
+	(*Limits)(nil),                      // 72: fleetwave.v1.Limits
+	(*Stamp)(nil),                       // 73: fleetwave.v1.Stamp
+	(*Build)(nil),                       // 74: fleetwave.v1.Build
 }
 var file_control_proto_depIdxs = []int32{
-	63, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	63, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	64, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
+	64, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	64, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	65, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
 	8,  // 3: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	65, // 4: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
-	66, // 5: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	67, // 6: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	66, // 4: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
+	67, // 5: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	68, // 6: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,  // 7: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	68, // 8: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	68, // 9: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	69, // 10: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	69, // 8: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	69, // 9: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	70, // 10: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	27, // 11: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	66, // 12: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	67, // 12: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	28, // 13: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,  // 14: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	70, // 15: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	71, // 16: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	71, // 15: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	72, // 16: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	36, // 17: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	72, // 18: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	66, // 19: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	73, // 18: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	67, // 19: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
 	2,  // 20: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	66, // 21: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	67, // 21: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
 	48, // 22: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	72, // 23: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	67, // 24: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	73, // 23: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	68, // 24: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
 	49, // 25: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
 	50, // 26: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
 	52, // 27: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
@@ -4313,92 +4339,93 @@ var file_control_proto_depIdxs = []int32{
 	52, // 29: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
 	51, // 30: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
 	49, // 31: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	66, // 32: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	65, // 33: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
-	68, // 34: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	63, // 35: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	68, // 36: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	4,  // 37: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	6,  // 38: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	7,  // 39: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	9,  // 40: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	6,  // 41: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	6,  // 42: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	11, // 43: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	14, // 44: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	15, // 45: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	16, // 46: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	17, // 47: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	19, // 48: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	20, // 49: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	21, // 50: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	23, // 51: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	25, // 52: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	29, // 53: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	31, // 54: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	30, // 55: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	33, // 56: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	34, // 57: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	40, // 58: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	42, // 59: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	41, // 60: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	41, // 61: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	37, // 62: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	39, // 63: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	43, // 64: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	45, // 65: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	46, // 66: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	46, // 67: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	53, // 68: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	54, // 69: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	56, // 70: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	57, // 71: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	58, // 72: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	60, // 73: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	62, // 74: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	5,  // 75: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,  // 76: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	8,  // 77: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	10, // 78: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,  // 79: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,  // 80: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	12, // 81: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	73, // 82: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	67, // 83: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	67, // 84: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	18, // 85: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	67, // 86: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	67, // 87: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	22, // 88: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	24, // 89: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	26, // 90: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	66, // 91: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	32, // 92: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,  // 93: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,  // 94: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	35, // 95: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,  // 96: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	43, // 97: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,  // 98: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,  // 99: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	38, // 100: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,  // 101: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	44, // 102: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,  // 103: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	47, // 104: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	47, // 105: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	55, // 106: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	55, // 107: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	65, // 108: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	3,  // 109: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	59, // 110: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	61, // 111: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,  // 112: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	75, // [75:113] is the sub-list for method output_type
-	37, // [37:75] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	67, // 32: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	66, // 33: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
+	69, // 34: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	63, // 35: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	64, // 36: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	69, // 37: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	4,  // 38: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	6,  // 39: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	7,  // 40: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	9,  // 41: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	6,  // 42: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	6,  // 43: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	11, // 44: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	14, // 45: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	15, // 46: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	16, // 47: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	17, // 48: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	19, // 49: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	20, // 50: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	21, // 51: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	23, // 52: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	25, // 53: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	29, // 54: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	31, // 55: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	30, // 56: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	33, // 57: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	34, // 58: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	40, // 59: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	42, // 60: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	41, // 61: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	41, // 62: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	37, // 63: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	39, // 64: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	43, // 65: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	45, // 66: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	46, // 67: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	46, // 68: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	53, // 69: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	54, // 70: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	56, // 71: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	57, // 72: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	58, // 73: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	60, // 74: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	62, // 75: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	5,  // 76: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,  // 77: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	8,  // 78: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	10, // 79: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,  // 80: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,  // 81: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	12, // 82: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	74, // 83: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	68, // 84: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	68, // 85: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	18, // 86: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	68, // 87: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	68, // 88: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	22, // 89: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	24, // 90: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	26, // 91: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	67, // 92: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	32, // 93: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,  // 94: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,  // 95: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	35, // 96: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,  // 97: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	43, // 98: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,  // 99: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,  // 100: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	38, // 101: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,  // 102: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	44, // 103: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,  // 104: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	47, // 105: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	47, // 106: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	55, // 107: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	55, // 108: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	66, // 109: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	3,  // 110: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	59, // 111: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	61, // 112: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,  // 113: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	76, // [76:114] is the sub-list for method output_type
+	38, // [38:76] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4413,7 +4440,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -46,7 +46,7 @@ func (b *builder) work(ctx context.Context) {
 	trouble := complaint{log: b.log, what: "asking for a commit to build"}
 	for pause, rest := time.Duration(0), minRest; wait.Sleep(ctx, pause); {
 		b.claiming.Lock()
-		claim, err := call(ctx, b.controllers.ClaimCommit, &api.ClaimCommitRequest{})
+		claim, err := call(ctx, b.controllers.ClaimCommit, &api.ClaimCommitRequest{Unreadable: b.unreadable()})
 		b.claiming.Unlock()
 		if trouble.note(ctx, err); claim.GetCommit() == nil {
 			pause = idleGap

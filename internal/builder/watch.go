@@ -4,10 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -18,11 +20,15 @@ import (
 // maxBatch bounds the commits in one call, and so in one entry of the controllers' log.
 const maxBatch = 100
 
+// maxGistBytes bounds what the controllers are told of a failure. The log has all of it.
+const maxGistBytes = 300
+
 // A watcher follows one service's branch.
 type watcher struct {
 	service string
 	source  *api.Source
 	head    atomic.Value // string: the controllers' newest commit, as last heard. Only a hint that there is work.
+	failure atomic.Value // string: why the last look failed, if it did
 	nudged  chan struct{}
 	stop    context.CancelFunc
 }
@@ -61,6 +67,19 @@ func (b *builder) nudge(branch string) {
 	}
 }
 
+// unreadable says which services' branches cannot be followed, and why.
+func (b *builder) unreadable() map[string]string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	reasons := map[string]string{}
+	for name, w := range b.watchers {
+		if why, _ := w.failure.Load().(string); why != "" {
+			reasons[name] = why
+		}
+	}
+	return reasons
+}
+
 func (b *builder) watch(ctx context.Context, w *watcher) {
 	space, release := b.workspace(w.service)
 	defer release()
@@ -69,7 +88,14 @@ func (b *builder) watch(ctx context.Context, w *watcher) {
 		// Builders that polled in step would see a commit no sooner than one alone.
 		every := fleet.Millis(w.source.PollMs)
 		next := time.After(every - rand.N(every/4+1))
-		trouble.note(ctx, b.look(ctx, w, space.mirror))
+		err := b.look(ctx, w, space.mirror)
+		trouble.note(ctx, err)
+		// The controllers need not be told of their own failures.
+		gist := ""
+		if err != nil && connect.CodeOf(err) == connect.CodeUnknown {
+			gist, _, _ = strings.Cut(err.Error(), "\n")
+		}
+		w.failure.Store(fleet.Clip(gist, maxGistBytes))
 		select {
 		case <-ctx.Done():
 			return

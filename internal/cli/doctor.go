@@ -68,6 +68,7 @@ func (a *app) doctorCommand() *cobra.Command {
 			}
 			if leader := c.controllers(ctx); leader != nil {
 				c.servers(ctx, leader)
+				c.sources(ctx)
 				c.hosts(ctx, leader)
 			}
 
@@ -215,6 +216,15 @@ func (c *checkup) servers(ctx context.Context, leader *api.DescribeResponse) {
 		c.find(problem, "relays", "none is working, so no host can hear its goal: start `fleetwave relay` in each region")
 	} else {
 		c.find(fine, "relays", "working in %v", working)
+	}
+}
+
+func (c *checkup) sources(ctx context.Context) {
+	status, _ := c.client.GetStatus(ctx, &api.StatusRequest{})
+	for _, s := range status.GetServices() {
+		if s.SourceTrouble != "" {
+			c.find(warning, s.Service, "%s", s.SourceTrouble)
+		}
 	}
 }
 

@@ -66,6 +66,9 @@ func serviceState(s *api.ServiceStatus) string {
 	if waiting := waitingFor(s); waiting != "" {
 		parts = append(parts, waiting)
 	}
+	if s.SourceTrouble != "" {
+		parts = append(parts, s.SourceTrouble)
+	}
 	if len(parts) == 0 {
 		return "idle"
 	}

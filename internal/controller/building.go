@@ -24,11 +24,12 @@ func (building) FinishCommit(ctx context.Context, req *api.FinishCommitRequest) 
 	return done(ctx, &api.Command{Service: req.Service, Kind: &api.Command_FinishCommit{FinishCommit: req}})
 }
 
-func (building) ClaimCommit(ctx context.Context, _ *api.ClaimCommitRequest) (*api.ClaimCommitResponse, error) {
+func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*api.ClaimCommitResponse, error) {
 	t, claim := termOf(ctx), &api.ClaimCommitResponse{}
 	waiting, cancel := context.WithTimeout(ctx, claimWait)
 	defer cancel()
 	err := t.await(waiting, func() bool {
+		t.leader.Unreadable(t.machine.now(), caller(ctx).Name, req.Unreadable)
 		svc, commit := t.leader.Claim(t.machine.now(), caller(ctx).Name)
 		if commit != nil {
 			claim.Service, claim.Commit = svc.Spec, proto.CloneOf(commit)

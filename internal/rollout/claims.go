@@ -28,6 +28,8 @@ type claims struct {
 	// served is when each service last got a builder, and calledOff when one was last taken off a backlog.
 	served    map[string]time.Duration
 	calledOff time.Duration
+	// heard is when any builder last asked for a commit or extended a claim.
+	heard time.Duration
 }
 
 type claimKey struct{ service, commit string }
@@ -60,6 +62,7 @@ func newClaims() *claims {
 // Claim gives a builder the most urgent commit that nobody is building, or nothing. Services take turns.
 func (l *Leader) Claim(now *api.Stamp, builder string) (*ledger.Service, *api.Commit) {
 	l.now = now
+	l.claims.heard = l.time()
 	for key, c := range l.claims.held {
 		if c.expires <= l.time() {
 			delete(l.claims.held, key)
@@ -130,6 +133,7 @@ func (l *Leader) claimOn(svc *ledger.Service, c *api.Commit) *claim {
 // ExtendClaim reports whether a builder should go on with a commit.
 func (l *Leader) ExtendClaim(now *api.Stamp, builder, service, commit string) bool {
 	l.now = now
+	l.claims.heard = l.time()
 	svc, err := l.state.Service(service)
 	if err != nil {
 		return false

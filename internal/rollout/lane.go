@@ -25,6 +25,8 @@ type lane struct {
 	progress *progress
 	// stagingTakes is how long hosts last needed to fetch a build.
 	stagingTakes time.Duration
+
+	complaint complaint
 }
 
 func (l *Leader) lane(service string) *lane {

@@ -15,6 +15,7 @@ import (
 type StatusMark struct {
 	changed, news, presence, hosts uint64
 	waiting                        wait
+	sourceTrouble                  string
 }
 
 // Mark returns the present StatusMark of a service.
@@ -22,6 +23,7 @@ func (l *Leader) Mark(svc *ledger.Service) StatusMark {
 	return StatusMark{
 		changed: svc.ChangedIndex, news: l.census.changes[svc.Name()], presence: l.census.changes[""],
 		hosts: l.state.Members(svc).GetCardinality(), waiting: l.lane(svc.Name()).waiting,
+		sourceTrouble: l.sourceTrouble(svc),
 	}
 }
 
@@ -34,7 +36,7 @@ func (l *Leader) Status(svc *ledger.Service) *api.ServiceStatus {
 		StableBuild: svc.Stable().GetBuild(), StableCommit: svc.Stable().GetCommit(),
 		Rollout:    proto.CloneOf(svc.Latest()),
 		WaitingFor: waiting.what, WaitingUntilFleetMs: waiting.ends.Milliseconds(),
-		FrozenBecause: svc.FrozenBecause, Build: subject.GetBuild(),
+		FrozenBecause: svc.FrozenBecause, SourceTrouble: l.sourceTrouble(svc), Build: subject.GetBuild(),
 		Flow: l.census.flow(svc.Name(), subject.GetBuild(), ""),
 	}
 	if status.Rollout != nil {

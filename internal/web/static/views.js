@@ -46,10 +46,11 @@ export function servicePage({status, rollout, detail, now, mayOrder}) {
 }
 
 function waiting(status, now) {
-  const left = status.waitingUntilFleetMs - now, {frozenBecause, waitingFor} = status;
+  const left = status.waitingUntilFleetMs - now, {frozenBecause, sourceTrouble, waitingFor} = status;
   const [, what = waitingFor, why] = waitingFor.match(/^([^:(]*): (.*)$/s) ?? [];
   return [
     frozenBecause && h('p.note.warn', h('span', h('b', 'Frozen until someone thaws it'), h('span.why', sentence(frozenBecause)))),
+    sourceTrouble && h('p.note.warn', h('span', h('b', 'New commits may go unseen'), h('span.why', sentence(sourceTrouble)))),
     waitingFor && !(frozenBecause && waitingFor.includes(frozenBecause)) && h('p.note.busy', h('span', h('b', 'Waiting for '), what, h('span.why', why)),
       left > 0 && h('small', `${duration(left)} at most`)),
   ];
