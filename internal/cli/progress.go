@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -159,10 +160,12 @@ func (p *progress) plainLine() string {
 func (p *progress) draw() {
 	lines := append([]string{""}, regionTable(p.status, true).lines()...)
 	lines = append(lines, "", waveLine(p.status.Rollout))
-	lines = append(lines, p.notes()...)
 
-	// A line that wrapped, or one that scrolled away, could not be erased.
+	// A line that the terminal wrapped, or one that scrolled away, could not be erased.
 	columns, rows := terminalSize(p.terminal)
+	for _, note := range p.notes() {
+		lines = append(lines, wrap(note, columns-1)...)
+	}
 	lines = lines[max(0, len(lines)-max(1, rows-1)):]
 	text := p.erase()
 	for _, line := range lines {
@@ -171,6 +174,18 @@ func (p *progress) draw() {
 	}
 	io.WriteString(p.out, text)
 	p.drawn = len(lines)
+}
+
+// wrap breaks text between words, into lines of at most width characters unless one word has more.
+func wrap(text string, width int) (lines []string) {
+	for _, word := range strings.Fields(text) {
+		if last := len(lines) - 1; last >= 0 && utf8.RuneCountInString(lines[last]+word) < width {
+			lines[last] += " " + word
+		} else {
+			lines = append(lines, word)
+		}
+	}
+	return lines
 }
 
 // notes says what is moving, and what the rollout waits for.

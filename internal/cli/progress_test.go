@@ -46,6 +46,13 @@ func TestPipedProgressPrintsNewsAndNotEveryStatus(t *testing.T) {
 	}
 }
 
+func TestANarrowTerminalLosesNoWordOfTheReason(t *testing.T) {
+	const want = "waiting for|wave 1|(44m0s at|most)"
+	if got := strings.Join(wrap("waiting for wave 1\n(44m0s at most)", 11), "|"); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
 func TestSizesAndBarsStayInBounds(t *testing.T) {
 	for got, want := range map[string]string{
 		size(0): "0 B", size(999): "999 B", size(999_600): "1 MB", size(10e9): "10 GB",
