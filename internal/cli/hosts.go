@@ -30,6 +30,10 @@ func (a *app) hostsCommand() *cobra.Command {
 				return err
 			}
 			return a.show(list, func() {
+				if len(list.Hosts) == 0 && request.OnlyTroubled {
+					a.say("No host is in trouble.")
+					return
+				}
 				slices.SortFunc(list.Hosts,
 					func(a, b *api.HostStatus) int { return strings.Compare(a.Node.Name, b.Node.Name) })
 				t := newTable("HOST", "REGION", "RACK", "STATE", "SERVICES")

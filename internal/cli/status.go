@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -63,7 +64,8 @@ func serviceState(s *api.ServiceStatus) string {
 	if s.FrozenBecause != "" {
 		parts = append(parts, "frozen: "+s.FrozenBecause)
 	}
-	if waiting := waitingFor(s); waiting != "" {
+	// The wait for a thaw gives the same reason again.
+	if waiting := waitingFor(s); waiting != "" && !strings.Contains(waiting, "("+s.FrozenBecause+")") {
 		parts = append(parts, waiting)
 	}
 	if s.SourceTrouble != "" {
@@ -114,7 +116,7 @@ func regionTable(s *api.ServiceStatus, withBars bool) *table {
 	for _, region := range s.Regions {
 		add(region.Region, region.Counts, region.Flow)
 		for _, rack := range region.Racks {
-			add("  "+rack.Rack, rack.Counts, nil)
+			add("  "+cmp.Or(rack.Rack, "(no rack)"), rack.Counts, nil)
 		}
 	}
 	add("all", s.Counts, s.Flow)
