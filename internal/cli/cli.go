@@ -168,7 +168,9 @@ func (a *app) connect() error {
 	if err != nil {
 		return err
 	}
-	if a.id, err = identity.Load(dir); err != nil {
+	if a.id, err = identity.Load(dir); errors.Is(err, identity.ErrNotEnrolled) {
+		return fmt.Errorf("%w: name the folder that has your cert.pem, or run `fleetwave login` with a token", err)
+	} else if err != nil {
 		return err
 	}
 	a.client = client.New(a.id)

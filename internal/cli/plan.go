@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/artifact"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/servicefile"
 )
@@ -60,7 +59,7 @@ func (a *app) planCommand() *cobra.Command {
 			}
 			p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
 			if len(args) > 1 {
-				source, err := artifact.Cut(args[1])
+				source, err := cut(args[1])
 				if err != nil {
 					return err
 				}

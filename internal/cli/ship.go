@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -86,7 +87,7 @@ func (a *app) lacking() string {
 // register makes the program at path known to the fleet, and returns its name and the way to upload it.
 func (a *app) register(ctx context.Context, service, path string, view *progress) (build string,
 	upload func(context.Context) error, err error) {
-	source, err := artifact.Cut(path)
+	source, err := cut(path)
 	if err != nil {
 		return "", nil, err
 	}
@@ -108,6 +109,14 @@ func (a *app) register(ctx context.Context, service, path string, view *progress
 		}
 		return nil
 	}, nil
+}
+
+func cut(path string) (*artifact.Source, error) {
+	source, err := artifact.Cut(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: PATH is the file or folder that your build left", err)
+	}
+	return source, err
 }
 
 // notOrdered is for a failure before the order was sent.

@@ -29,7 +29,9 @@ func Template(service string) string { return strings.ReplaceAll(template, "NAME
 // Read parses the file at path. A repository given as ".", "./x" or "../x" is taken from the file's folder.
 func Read(path string) (*api.Service, error) {
 	f, err := os.Open(path)
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w: check the path, or write a service file with `fleetwave init NAME`", err)
+	} else if err != nil {
 		return nil, err
 	}
 	defer f.Close()

@@ -67,6 +67,7 @@ func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 		good + "replicas: 3": "f:4: replicas is not a known key: the keys here are hosts, name, " +
 			"notify, rollout, run, source",
 		good + "name: b":                          "f:4: this is not YAML",
+		good + "\tenv: {}":                        "f:4: this is not YAML: indent with spaces",
 		good + "  env: [a":                        "f:4: this is not YAML",
 		good + "  drain: 30":                      `f:4: run.drain is "30", and must be a duration`,
 		good + "  drain: 0s":                      "f:4: run.drain must be at least 1ms",

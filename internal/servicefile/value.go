@@ -39,7 +39,11 @@ func (r *reader) parse(text []byte) (root value, ok bool) {
 	}
 	file, err := parser.ParseBytes(text, 0)
 	if syntax, isSyntax := errors.AsType[yaml.Error](err); isSyntax && syntax.GetToken() != nil {
-		fail(syntax.GetToken().Position.Line, "this is not YAML: %s", syntax.GetMessage())
+		why := syntax.GetMessage()
+		if strings.Contains(why, "\t") {
+			why = "indent with spaces, not tabs"
+		}
+		fail(syntax.GetToken().Position.Line, "this is not YAML: %s", why)
 	} else if err != nil {
 		fail(1, "this is not YAML: %v", err)
 	} else if docs := slices.DeleteFunc(file.Docs, func(d *ast.DocumentNode) bool { return d.Body == nil }); len(docs) != 1 {
