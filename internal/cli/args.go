@@ -74,6 +74,20 @@ func (a *app) completeServices(c *cobra.Command, args []string, _ string) (names
 	return names, cobra.ShellCompDirectiveNoFileComp
 }
 
+// completeHosts offers the first page of hosts, which in a large fleet is not all of them.
+func (a *app) completeHosts(c *cobra.Command, _ []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+	if a.connect() == nil {
+		a.briefly(c.Context(), func(ctx context.Context) error {
+			list, err := a.client.ListHosts(ctx, &api.ListHostsRequest{})
+			for _, h := range list.GetHosts() {
+				names = append(names, h.Node.GetName())
+			}
+			return err
+		})
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
+}
+
 // onService completes a command's argument with the fleet's services.
 func (a *app) onService(c *cobra.Command) *cobra.Command {
 	c.ValidArgsFunction = a.completeServices

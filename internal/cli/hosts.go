@@ -69,6 +69,9 @@ func (a *app) hostsCommand() *cobra.Command {
 			"Revoked the key of %s. To bring it back, empty its --identity folder "+
 				"and give it a token made with --name %[1]s."), "reason"),
 	)
+	for _, sub := range c.Commands() {
+		sub.ValidArgsFunction = a.completeHosts
+	}
 	return c
 }
 

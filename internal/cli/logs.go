@@ -69,7 +69,13 @@ func (a *app) programLogCommand() *cobra.Command {
 			return err
 		}))
 	c.Flags().Int64Var(&request.MaxBytes, "bytes", 64<<10, "how much to print")
-	return a.onService(c)
+	c.ValidArgsFunction = func(c *cobra.Command, args []string, typed string) ([]string, cobra.ShellCompDirective) {
+		if len(args) == 0 {
+			return a.completeServices(c, args, typed)
+		}
+		return a.completeHosts(c, args, typed)
+	}
+	return c
 }
 
 // A logWriter prints text that someone else wrote.
