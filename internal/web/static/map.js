@@ -44,7 +44,7 @@ export function mapCard(status) {
       sizeOf(status) > 0 && h('div.fetched', bar([['staged', +(r.flow?.doneBytes ?? 0)]], sizeOf(status) * r.counts.hosts),
         `${percent(Math.min(1, (r.flow?.doneBytes ?? 0) / sizeOf(status) / r.counts.hosts), 1)} fetched`)))),
     h('p.pointed', {id: 'pointed', 'aria-live': 'polite'}, pointed
-      ? [h('b', `${regions[cursor.region].region} / ${pointed.rack}`), `: ${describe(pointed.counts)}`]
+      ? [h('b', `${regions[cursor.region].region} / ${pointed.rack || 'no rack'}`), `: ${describe(pointed.counts)}`]
       : regions.length ? 'Each cell is a rack. Point at one, or choose it to list its hosts.' : 'No host matches this service.'));
 }
 

@@ -180,7 +180,7 @@ export function commitFound(found) {
 export const hostsFound = (query, {hosts, total}) => h('section',
   h('h2', query, h('small', hosts.length < total ? `${number(hosts.length)} of ${count(total, 'host')}` : count(total, 'host'))),
   table(['Host', 'Where', 'Service', 'State', 'Serves', 'Goal', ''], hosts.flatMap(host => (host.services.length ? host.services : [null]).map(s => [
-    host.node.name, `${host.node.region} / ${host.node.rack}`, s?.service, badge(hostState(host, s)),
+    host.node.name, `${host.node.region} / ${host.node.rack || 'no rack'}`, s?.service, badge(hostState(host, s)),
     h('code', s?.servingBuild.slice(0, 8)), h('code', s?.goalBuild.slice(0, 8)),
     s?.trouble || host.node.excludedBecause && `excluded: ${host.node.excludedBecause}`]))));
 
