@@ -52,3 +52,6 @@ One line each: what was wrong, how it was found, and the fix.
 - Hosts left a relay that was only slow, and their handshakes kept it so: 120,000 never recovered. Found by `swell`. They hesitate in proportion to their number, and relays greet them in turn.
 - Replacing a wave's stragglers voided the permits on their way and so made more, without end. Found by `swell` at 120,000. The wait grows with the fleet; not yet run again at that size.
 - Watchers whose relay restarted stayed on the controllers for good. Found by `swell`. They go back after 10 s.
+- An agent whose port was in use enrolled before it failed, and left a silent host that no rollout in a small fleet could do without. Found by making mistakes while following the guide. The port is now tried first.
+- With no builder, or a mistyped repository, `status` said "idle" and `doctor` found nothing. Found the same way. Builders now tell the leader what they cannot fetch, and both commands say so.
+- `where` called a commit "live", on 0 hosts, after a force push had removed it, and called a fix "held" while it was being built. Found by hand.
