@@ -47,6 +47,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | | |
 |---|---|
 | [relays](relays.md) | A relay keeps state and no queues, so a slow host delays nobody. |
+| [swell](swell.md) | What broke under a very large fleet: rules that are right for one host, and ruinous for thousands. |
 | [status-to-relays](status-to-relays.md) | Status once crowded out permits, and is now paced. |
 | [switchover](switchover.md) | When a host blames a build, gives up, and comes back. |
 | [keeper](keeper.md) | Starting inside a permit, and switching without losing a request. |
@@ -72,6 +73,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | | |
 |---|---|
 | [lab](lab.md) | A lab that does not flatter, and the ways in which it did. |
+| [checker](checker.md) | A checker that complains only with proof. |
 | [baseline](baseline.md) | The first whole version, against which later ones are timed. |
 | [rivals](rivals.md) | Tuning libtorrent, so that the comparison is fair. |
 | [bugs-found](bugs-found.md) | Each bug that a fault test or a check found, and its fix. |
