@@ -43,7 +43,8 @@ func (c control) RetireKeys(ctx context.Context, req *api.KeysRequest) (*api.Don
 		probes.Wait()
 		if err := errors.Join(late...); err != nil {
 			return nil, wire.Refusal(connect.CodeFailedPrecondition,
-				fmt.Errorf("every server must have the new keys first; try again in a few seconds, and start or remove any that is down:\n%w", err))
+				fmt.Errorf("every server must have the new keys first; try again in a few seconds, "+
+					"and start or remove any that is down:\n%w", err))
 		}
 	}
 	return done(ctx, &api.Command{Key: req.Key, Kind: &api.Command_RetireKeys{RetireKeys: generation}})

@@ -90,7 +90,8 @@ func (l *Leader) nextJob() (job, bool) {
 		return job{}, false
 	}
 	return slices.MinFunc(jobs, func(a, b job) int {
-		return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(l.claims.served[a.svc.Name()], l.claims.served[b.svc.Name()]))
+		return cmp.Or(cmp.Compare(a.urgency, b.urgency),
+			cmp.Compare(l.claims.served[a.svc.Name()], l.claims.served[b.svc.Name()]))
 	}), true
 }
 

@@ -69,7 +69,8 @@ func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 		if lane.shown == svc.Goal && assigns(svc.Goal, want.Release) && !slices.Contains(lane.held, want.Release) &&
 			!fleet.Allows(grant, svc.Goal, want.Release) {
 			lane.granted[want.Release] = l.time()
-			grant.Allowed = append(grant.Allowed, &api.Activation{Service: want.Service, Release: want.Release, Epoch: svc.Goal.Epoch})
+			grant.Allowed = append(grant.Allowed,
+				&api.Activation{Service: want.Service, Release: want.Release, Epoch: svc.Goal.Epoch})
 		}
 	}
 	return grant

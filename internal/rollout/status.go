@@ -54,7 +54,10 @@ func (l *Leader) Status(svc *ledger.Service) *api.ServiceStatus {
 		if !region.Hosts.Intersects(sets.hosts) {
 			continue
 		}
-		rs := &api.RegionStatus{Region: region.Name, Counts: sets.within(region.Hosts), Flow: l.census.flow(svc.Name(), subject.GetBuild(), region.Name)}
+		rs := &api.RegionStatus{
+			Region: region.Name, Counts: sets.within(region.Hosts),
+			Flow: l.census.flow(svc.Name(), subject.GetBuild(), region.Name),
+		}
 		for _, rack := range region.Racks {
 			if rack.Hosts.Intersects(sets.hosts) {
 				rs.Racks = append(rs.Racks, &api.RackStatus{Rack: rack.Name, Counts: sets.within(rack.Hosts)})

@@ -56,7 +56,8 @@ func (l *Leader) stageOf(svc *ledger.Service, c *api.Commit, carrier *api.Rollou
 		return "rolling_out", fmt.Sprintf("rollout %s has opened %d of %d waves, and is waiting for %s",
 			carrier.Id, len(carrier.Waves), len(carrier.Policy.WavesPercent), cmp.Or(waiting, "its next step"))
 	case undone.GetWithdrawal() != nil && undone.ToSeq >= c.Seq:
-		return "held", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit", undone.Id, undone.Withdrawal.OrderedBy)
+		return "held", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit",
+			undone.Id, undone.Withdrawal.OrderedBy)
 	case culprit == c:
 		return "failed", "it is the culprit, and ships with its fix: " + c.CulpritBecause + suffix(c.BuildFailure)
 	case culprit != nil && c.Built != nil && !l.fixedBetween(svc, culprit, c): // Until it is built it may be the fix.

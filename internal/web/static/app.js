@@ -40,14 +40,19 @@ function render() {
 
 function page(moment) {
   const {services, status, detail, clock} = state;
-  if (services?.length === 0) return h('p.empty', 'This fleet has no service yet. Describe one with ', h('code', 'fleetwave init'), '.');
-  if (services && state.service && !services.some(s => s.service === state.service)) return h('p.empty', `There is no service called ${state.service}.`);
+  if (services?.length === 0) {
+    return h('p.empty', 'This fleet has no service yet. Describe one with ', h('code', 'fleetwave init'), '.');
+  }
+  if (services && state.service && !services.some(s => s.service === state.service)) {
+    return h('p.empty', `There is no service called ${state.service}.`);
+  }
   const rollout = shownRollout();
   if (!status || state.rollout && !rollout) return h('p.empty', detail.error ?? 'Loading…');
   return views.servicePage({status, rollout, detail, now: clock.fleetMs + moment - clock.at, mayOrder: state.mayOrder});
 }
 
-const shownRollout = () => [state.status?.rollout, state.detail.rollout].find(r => r && (!state.rollout || r.id === state.rollout));
+const shownRollout = () =>
+  [state.status?.rollout, state.detail.rollout].find(r => r && (!state.rollout || r.id === state.rollout));
 
 let stopWatching = () => {};
 function navigate() {
@@ -79,7 +84,8 @@ function seeOne({services: [status], ageMs, fleetMs}) {
 const detailRead = {about: '', at: -Infinity, busy: false};
 async function readDetail() {
   const {service, status, rollout: chosen} = state, c = status.counts;
-  const about = JSON.stringify([chosen, status.epoch, status.rollout?.id, status.queuedCommits, status.waitingFor, c?.faltered, c?.present]);
+  const about = JSON.stringify([chosen, status.epoch, status.rollout?.id, status.queuedCommits, status.waitingFor,
+    c?.faltered, c?.present]);
   const since = performance.now() - detailRead.at;
   if (detailRead.busy || detailRead.about && since < (about === detailRead.about ? detailEveryMs : detailGapMs)) return;
   Object.assign(detailRead, {about, at: performance.now(), busy: true});
@@ -117,7 +123,8 @@ async function find(query) {
     call('ListHosts', {selector: {labels}, limit: maxHosts}),
   ]);
   if (dialog.dataset.query !== query) return;
-  const results = [commit.value && views.commitFound(commit.value), hosts.value?.total > 0 && views.hostsFound(query, hosts.value)];
+  const results = [commit.value && views.commitFound(commit.value),
+    hosts.value?.total > 0 && views.hostsFound(query, hosts.value)];
   const failure = [commit.reason, hosts.reason].find(error => error && error.code !== 'not_found');
   present(results, !results.some(Boolean) && h('p', failure ? sentence(failure.message)
     : `No commit begins with “${query}”, and no host has that name. Labels work too, as in region=eu-west rack=r4.`));

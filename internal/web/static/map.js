@@ -24,7 +24,8 @@ export function split(c) {
   return Object.entries({healthy, starting, staged, fetching, failing, silent});
 }
 
-const describe = counts => split(counts).filter(([, n]) => n).map(([phase, n]) => `${number(n)} ${phases[phase].toLowerCase()}`).join(', ');
+const describe = counts =>
+  split(counts).filter(([, n]) => n).map(([phase, n]) => `${number(n)} ${phases[phase].toLowerCase()}`).join(', ');
 
 let regions = [];
 let cursor = null; // the rack under the pointer or the keys, as {region, index}
@@ -45,7 +46,8 @@ export function mapCard(status) {
         `${percent(Math.min(1, (r.flow?.doneBytes ?? 0) / sizeOf(status) / r.counts.hosts), 1)} fetched`)))),
     h('p.pointed', {id: 'pointed', 'aria-live': 'polite'}, pointed
       ? [h('b', `${regions[cursor.region].region} / ${pointed.rack || 'no rack'}`), `: ${describe(pointed.counts)}`]
-      : regions.length ? 'Each cell is a rack. Point at one, or choose it to list its hosts.' : 'No host matches this service.'));
+      : regions.length ? 'Each cell is a rack. Point at one, or choose it to list its hosts.'
+        : 'No host matches this service.'));
 }
 
 // sizeOf is the size of the build that the counts are about, or 0 if the status does not say.
@@ -87,7 +89,9 @@ function drawRack(pen, colours, counts, x, y, side) {
     pen.fillStyle = colours[phase];
     if (dot >= 6) {
       // There is room for a dot for each host.
-      for (let i = filled; i < filled + n; i++) pen.fillRect(x + i % across * dot, y + Math.floor(i / across) * dot, dot - 1, dot - 1);
+      for (let i = filled; i < filled + n; i++) {
+        pen.fillRect(x + i % across * dot, y + Math.floor(i / across) * dot, dot - 1, dot - 1);
+      }
     } else if (n) {
       // One host in trouble among forty must still show.
       const top = side * (1 - (filled + n) / counts.hosts), least = phase === 'failing' || phase === 'silent' ? side / 3 : 0;

@@ -36,12 +36,15 @@ export function servicePage({status, rollout, detail, now, mayOrder}) {
     live ? h('button.danger', {
       id: 'rollback', 'data-action': 'rollback', disabled: !mayOrder || !target,
       title: !mayOrder && 'Your role may only view',
-    }, target && target !== rollout ? `Withdraw ${short(target.release.build)}…` : 'Roll back…') : h('a', {href: link(status.service)}, 'Back to what is happening now'));
+    }, target && target !== rollout ? `Withdraw ${short(target.release.build)}…` : 'Roll back…')
+      : h('a', {href: link(status.service)}, 'Back to what is happening now'));
   const story = rollout && [timelineCard(rollout, detail.build, now)];
   const notes = h('div.notes', live && waiting(status, now), rollout && verdict(rollout));
-  if (!live) return [top, notes, h('div.columns', h('div', commitsCard(status, rollout, detail), missingCard(rollout)), h('div', story, historyCard(detail.history, rollout)))];
+  if (!live) return [top, notes, h('div.columns', h('div', commitsCard(status, rollout, detail), missingCard(rollout)),
+    h('div', story, historyCard(detail.history, rollout)))];
   return [top, notes, progressCard(status), h('div.columns',
-    h('div', mapCard(status), troubledCard(status, detail.troubled), rollout && missingCard(rollout), commitsCard(status, rollout, detail)),
+    h('div', mapCard(status), troubledCard(status, detail.troubled), rollout && missingCard(rollout),
+      commitsCard(status, rollout, detail)),
     h('div', story, bytesCard(status), historyCard(detail.history, rollout)))];
 }
 
@@ -49,9 +52,11 @@ function waiting(status, now) {
   const left = status.waitingUntilFleetMs - now, {frozenBecause, sourceTrouble, waitingFor} = status;
   const [, what = waitingFor, why] = waitingFor.match(/^([^:(]*): (.*)$/s) ?? [];
   return [
-    frozenBecause && h('p.note.warn', h('span', h('b', 'Frozen until someone thaws it'), h('span.why', sentence(frozenBecause)))),
+    frozenBecause && h('p.note.warn', h('span', h('b', 'Frozen until someone thaws it'),
+      h('span.why', sentence(frozenBecause)))),
     sourceTrouble && h('p.note.warn', h('span', h('b', 'New commits may go unseen'), h('span.why', sentence(sourceTrouble)))),
-    waitingFor && !(frozenBecause && waitingFor.includes(frozenBecause)) && h('p.note.busy', h('span', h('b', 'Waiting for '), what, h('span.why', why)),
+    waitingFor && !(frozenBecause && waitingFor.includes(frozenBecause)) && h('p.note.busy',
+      h('span', h('b', 'Waiting for '), what, h('span.why', why)),
       left > 0 && h('small', `${duration(left)} at most`)),
   ];
 }
@@ -66,19 +71,23 @@ function verdict(r) {
   return [
     withdrawal && h('p.note.bad', h('span', h('b', `Withdrawn by ${withdrawal.orderedBy}. `), sentence(withdrawal.reason))),
     ending && h('p.note.' + (succeeded(r) ? 'good' : 'bad'), {id: 'verdict'},
-      h('span', h('b', succeeded(r) ? 'Succeeded' : `Rolled back ${causes[ending.cause] ?? ''}`), h('span.why', sentence(ending.reason))),
+      h('span', h('b', succeeded(r) ? 'Succeeded' : `Rolled back ${causes[ending.cause] ?? ''}`),
+        h('span.why', sentence(ending.reason))),
       h('small', `after ${duration(ending.ended.fleetMs - r.accepted.fleetMs)}`)),
   ];
 }
 
 function progressCard(status) {
   const parts = split(status.counts), hosts = status.counts?.hosts ?? 0;
-  if (!status.build) return h('section.card', `${count(hosts, 'host')}, and no build yet. Merge a commit, or run `, h('code', 'fleetwave ship'), '.');
+  if (!status.build) return h('section.card', `${count(hosts, 'host')}, and no build yet. Merge a commit, or run `,
+    h('code', 'fleetwave ship'), '.');
   return h('section.card.progress', {id: 'progress'},
     h('div.figures',
-      h('div.total', h('b', percent(status.counts.healthy, hosts)), h('span', `of ${count(hosts, 'host')} healthy on `, h('code', short(status.build)),
+      h('div.total', h('b', percent(status.counts.healthy, hosts)), h('span', `of ${count(hosts, 'host')} healthy on `,
+        h('code', short(status.build)),
         status.build !== status.rollout?.release.build && ', the last good build')),
-      parts.map(([phase, n]) => h(n ? 'div' : 'div.none', h('b', number(n)), h('span', h('i.swatch.' + phase), phases[phase])))),
+      parts.map(([phase, n]) =>
+        h(n ? 'div' : 'div.none', h('b', number(n)), h('span', h('i.swatch.' + phase), phases[phase])))),
     bar(parts, hosts));
 }
 
@@ -86,18 +95,25 @@ function timelineCard(r, build, now) {
   const start = +r.accepted.fleetMs, end = +(r.ending?.ended.fleetMs ?? Math.max(now, start)), total = Math.max(end - start, 1);
   const at = stamp => stamp ? +stamp.fleetMs : end;
   const steps = [];
-  const step = (phase, name, from, to, note) => steps.push({phase, name, from: Math.max(start, at(from)), to: Math.max(start, at(to)), open: !to && !r.ending, note});
+  const step = (phase, name, from, to, note) => steps.push({phase, name, from: Math.max(start, at(from)),
+    to: Math.max(start, at(to)), open: !to && !r.ending, note});
   const first = r.waves[0]?.opened, over = r.ending?.decided ?? r.ending?.ended;
-  if (build && (build.ready ? build.ready.fleetMs > start : !first)) step('stored', 'Store in two regions', r.accepted, build.ready ?? over);
+  if (build && (build.ready ? build.ready.fleetMs > start : !first)) {
+    step('stored', 'Store in two regions', r.accepted, build.ready ?? over);
+  }
   step('staged', 'Stage', r.accepted, first ?? over);
   r.policy.wavesPercent.forEach((share, i) => {
     const wave = r.waves[i], name = `Wave ${i + 1} · ${wave ? count(wave.size, 'host') : `${share}%`}`;
     if (!wave) return steps.push({name});
     step('starting', name, wave.opened, wave.reached ?? r.waves[i + 1]?.opened ?? over);
-    if (wave.reached && +r.policy.bakeMs) step('healthy', wave.promotedBy ? `Bake, cut short by ${wave.promotedBy}` : 'Bake', wave.reached, r.waves[i + 1]?.opened ?? over);
+    if (wave.reached && +r.policy.bakeMs) {
+      const name = wave.promotedBy ? `Bake, cut short by ${wave.promotedBy}` : 'Bake';
+      step('healthy', name, wave.reached, r.waves[i + 1]?.opened ?? over);
+    }
   });
   if (r.ending && !succeeded(r)) step('failing', 'Roll back', over, r.ending.ended);
-  return card('Timeline', `from ${clock(r.accepted)}` + (r.ending ? '' : `, deadline in ${duration(start + +r.policy.deadlineMs - now)}`),
+  return card('Timeline',
+    `from ${clock(r.accepted)}` + (r.ending ? '' : `, deadline in ${duration(start + +r.policy.deadlineMs - now)}`),
     h('ol.timeline', steps.map(s => s.phase
       ? h(s.open ? 'li.open' : 'li', h('span', s.name),
         h('div', h('i.' + s.phase, {style: `margin-left: ${Math.min(99, 100 * (s.from - start) / total)}%; width: ${100 * (s.to - s.from) / total}%`})),
@@ -109,12 +125,17 @@ const sources = {rack: 'Same rack', region: 'Same region', wan: 'Other regions',
 
 function bytesCard(status) {
   const parts = Object.keys(sources).map(source => [source, +(status.flow?.[source + 'Bytes'] ?? 0)]);
-  const moved = parts.reduce((sum, [, n]) => sum + n, 0), done = +(status.flow?.doneBytes ?? 0), saved = Math.max(0, done - moved);
+  const moved = parts.reduce((sum, [, n]) => sum + n, 0), done = +(status.flow?.doneBytes ?? 0),
+    saved = Math.max(0, done - moved);
   if (!done) return card('Bytes by source', null, h('p.quiet', 'No host has fetched any of this build.'));
-  const wan = status.regions.length > 1 && sizeOf(status) && (+status.flow.wanBytes + +status.flow.storeBytes) / sizeOf(status) / status.regions.length;
+  const wan = status.regions.length > 1 && sizeOf(status) &&
+    (+status.flow.wanBytes + +status.flow.storeBytes) / sizeOf(status) / status.regions.length;
   return card('Bytes by source', `${bytes(moved)} moved`, bar(parts, moved),
-    h('ul.sources', parts.map(([source, n]) => h('li', h('span', h('i.swatch.' + source), sources[source]), h('span', bytes(n)), h('span', percent(n, moved))))),
-    h('p.quiet', {id: 'saved'}, saved ? ['Deltas, compression and reuse saved ', h('b', `${bytes(saved)} (${percent(saved, done)})`), '.'] : 'Deltas and compression saved nothing.',
+    h('ul.sources', parts.map(([source, n]) => h('li', h('span', h('i.swatch.' + source), sources[source]),
+      h('span', bytes(n)), h('span', percent(n, moved))))),
+    h('p.quiet', {id: 'saved'},
+      saved ? ['Deltas, compression and reuse saved ', h('b', `${bytes(saved)} (${percent(saved, done)})`), '.']
+        : 'Deltas and compression saved nothing.',
       wan > 0 && [' Each region took in ', h('b', `${wan.toFixed(2)}×`), ' the build.']));
 }
 
@@ -138,7 +159,8 @@ function commitsCard(status, rollout, {commits}) {
 
 function missingCard(r) {
   const missing = r.ending?.missing ?? [];
-  return missing.length > 0 && card('Missing at the ending', `${number(missing.length)} of ${count(r.hostCount, 'host')}; each is brought to the goal when it returns`,
+  return missing.length > 0 && card('Missing at the ending',
+    `${number(missing.length)} of ${count(r.hostCount, 'host')}; each is brought to the goal when it returns`,
     table(['Host', 'Reason'], missing.slice(0, maxMissingShown).map(m => [search(m.name), m.reason])));
 }
 
@@ -152,25 +174,30 @@ function hostState(host, s) {
 function troubledCard(status, troubled) {
   const rows = (troubled?.hosts ?? []).map(host => [host, host.services.find(s => s.service === status.service)])
     .filter(([host, s]) => !host.present || s?.trouble);
-  return rows.length > 0 && card('Hosts in trouble now', `${number(rows.length)} shown; ${count(troubled.total, 'host')} not healthy on the goal`,
-    table(['Host', 'State', 'Why'], rows.map(([host, s]) => [search(host.node.name), badge(hostState(host, s)), s?.trouble || 'no report'])));
+  return rows.length > 0 && card('Hosts in trouble now',
+    `${number(rows.length)} shown; ${count(troubled.total, 'host')} not healthy on the goal`,
+    table(['Host', 'State', 'Why'],
+      rows.map(([host, s]) => [search(host.node.name), badge(hostState(host, s)), s?.trouble || 'no report'])));
 }
 
 function historyCard(history, shown) {
   return history.length > 0 && card('Rollouts', null, table(['Accepted', 'Build', 'Took', 'Ending'],
     history.map(r => r.id === shown?.id ? shown : r).map(r => [
-      h('a', {href: link(r.service, r.id), 'aria-current': r === shown && 'true'}, clock(r.accepted)), h('code', r.release.build.slice(0, 8)),
+      h('a', {href: link(r.service, r.id), 'aria-current': r === shown && 'true'}, clock(r.accepted)),
+        h('code', r.release.build.slice(0, 8)),
       r.ending && duration(r.ending.ended.fleetMs - r.accepted.fleetMs), badge(standing(r))])));
 }
 
 export function commitFound(found) {
   const {commit, service} = found;
-  const times = [['Queue', 'queue', 'fetching'], ['Build', 'build', 'stored'], ['Transfer', 'transfer', 'staged'], ['Start-up', 'start', 'starting'], ['Bake', 'bake', 'healthy']]
+  const times = [['Queue', 'queue', 'fetching'], ['Build', 'build', 'stored'], ['Transfer', 'transfer', 'staged'],
+    ['Start-up', 'start', 'starting'], ['Bake', 'bake', 'healthy']]
     .map(([name, field, colour]) => ({name, colour, ms: +found[field + 'Ms']}));
   const tone = {live: 'good', failed: 'bad', held: 'warn', dropped: 'idle'}[found.stage] ?? 'busy';
   return h('section', h('h2', 'Commit ', h('code', short(commit.id)), badge([tone, sentence(found.stage.replace('_', ' '))])),
     h('p', h('b', commit.subject), h('br'), h('span.quiet', `${commit.author}, in ${service}`)),
-    h('p', sentence(found.explanation), found.hostCount > 0 && h('span.quiet', ` (live on ${number(found.liveHosts)} of ${count(found.hostCount, 'host')})`)),
+    h('p', sentence(found.explanation), found.hostCount > 0 && h('span.quiet',
+      ` (live on ${number(found.liveHosts)} of ${count(found.hostCount, 'host')})`)),
     bar(times.map(t => [t.colour, t.ms]), times.reduce((sum, t) => sum + t.ms, 0)),
     h('div.figures', times.map(t => h('div', h('b', duration(t.ms)), h('span', h('i.swatch.' + t.colour), t.name)))),
     h('p.links', found.rollout && h('a', {href: link(service, found.rollout)}, 'Its rollout'),
@@ -178,14 +205,19 @@ export function commitFound(found) {
 }
 
 export const hostsFound = (query, {hosts, total}) => h('section',
-  h('h2', query, h('small', hosts.length < total ? `${number(hosts.length)} of ${count(total, 'host')}` : count(total, 'host'))),
-  table(['Host', 'Where', 'Service', 'State', 'Serves', 'Goal', ''], hosts.flatMap(host => (host.services.length ? host.services : [null]).map(s => [
+  h('h2', query,
+    h('small', hosts.length < total ? `${number(hosts.length)} of ${count(total, 'host')}` : count(total, 'host'))),
+  table(['Host', 'Where', 'Service', 'State', 'Serves', 'Goal', ''],
+    hosts.flatMap(host => (host.services.length ? host.services : [null]).map(s => [
     host.node.name, `${host.node.region} / ${host.node.rack || 'no rack'}`, s?.service, badge(hostState(host, s)),
     h('code', s?.servingBuild.slice(0, 8)), h('code', s?.goalBuild.slice(0, 8)),
     s?.trouble || host.node.excludedBecause && `excluded: ${host.node.excludedBecause}`]))));
 
 export const rollbackWarning = r => [
-  h('p', r.ending ? 'This withdraws build ' : 'This ends the running rollout of build ', h('code', short(r.release.build)), ', and bars it from running again.'),
-  h('p', r.previous ? [`All ${count(r.hostCount, 'host')} go back to `, h('code', short(r.previous.build)), ' at once, with no waves.']
-    : h('b', 'There is no earlier build, so the hosts will run nothing.'), r.ending && ' The service stays frozen until someone thaws it.'),
+  h('p', r.ending ? 'This withdraws build ' : 'This ends the running rollout of build ',
+    h('code', short(r.release.build)), ', and bars it from running again.'),
+  h('p', r.previous
+    ? [`All ${count(r.hostCount, 'host')} go back to `, h('code', short(r.previous.build)), ' at once, with no waves.']
+    : h('b', 'There is no earlier build, so the hosts will run nothing.'),
+      r.ending && ' The service stays frozen until someone thaws it.'),
 ];
