@@ -107,20 +107,23 @@ func (n *Node) survey(now Time, d *download) {
 	// counts their backlog heavily.
 	rack, region := &d.borders[sameRegion], &d.borders[far]
 	rack.backlog = hoardWeight * max(0, held-d.progress)
-	region.backlog = rack.backlog
+	region.backlog, d.doubtful = rack.backlog, 0
 	for w, missing := range d.missing {
 		if missing == 0 {
 			continue
 		}
-		var inside [tiers]uint64
+		var inside, doubted [tiers]uint64
 		for _, s := range d.sources {
-			if s.trusted {
-				inside[s.peer.tier] |= s.has.word(uint32(w)) | s.claimed.word(uint32(w))
+			if theirs := s.has.word(uint32(w)) | s.claimed.word(uint32(w)); s.trusted {
+				inside[s.peer.tier] |= theirs
+			} else {
+				doubted[s.peer.tier] |= theirs
 			}
 		}
 		inRack := inside[sameRack] | d.asked.word(uint32(w))
 		rack.backlog += bits.OnesCount64(missing & inRack)
 		region.backlog += bits.OnesCount64(missing & (inRack | inside[sameRegion]))
+		d.doubtful += bits.OnesCount64(missing & (doubted[sameRack] | doubted[sameRegion]) &^ (inRack | inside[sameRegion]))
 	}
 }
 

@@ -31,6 +31,7 @@ type download struct {
 	askedManifest int
 	pieceBytes    int           // what a piece weighs lately
 	progress      int           // how many pieces the hosts of its rack have, on average
+	doubtful      int           // how many missing pieces are in the region, but only with peers that are not trusted
 	queue         time.Duration // how long its requests are meant to wait
 	weighed       int           // how many that is judged from
 

@@ -149,6 +149,12 @@ func (c *pace) unhurried(d *download, least time.Duration) time.Duration {
 	return min(max(c.timeFor(d, d.lacks)/4, least), 4*least)
 }
 
+// canWaitForDoubtful says whether to leave on the far side of the WAN what only distrusted peers of the region have. A
+// late gateway is mostly just busy, and its pieces come by way of others. If it is not, little is put off, and not for ever.
+func (c *pace) canWaitForDoubtful(d *download) bool {
+	return !d.starving && c.timeFor(d, d.doubtful) < regionLead/4 && c.timeFor(d, d.lacks) > regionLead/2
+}
+
 // patience is how long a request to the tier may take.
 func (c *pace) patience(d *download, t tier) time.Duration { return c.unhurried(d, 3*c.usual[t]+slack) }
 

@@ -24,6 +24,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 	}
 
 	spare := tier == sameRegion && !from.peer.isStore() && n.pace.timeFor(d, d.progress-from.ease()) > laggard
+	thrifty := tier == far && n.pace.canWaitForDoubtful(d)
 	words := uint32(min(len(from.has), len(d.missing)))
 	start, bestScore, compared := uint32(n.roll()>>33), math.MaxInt, 0
 	for i := uint32(0); i < words && compared < wordsToCompare; i++ {
@@ -39,6 +40,8 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 				break
 			}
 			switch has := s.has.word(w); {
+			case !s.trusted && thrifty && s.peer.tier < far:
+				offer &^= has | s.claimed.word(w)
 			case !s.trusted || s == from:
 			case s.peer.tier < tier:
 				offer &^= has | s.claimed.word(w)
