@@ -254,12 +254,14 @@ func TestAFrozenHostDoesNotBlameTheProgram(t *testing.T) {
 	const limit = time.Second
 	r.run.Health.Failures, r.run.Health.TimeoutMs = 1, limit.Milliseconds()
 	serving := r.serve(keepertest.Command("v1"))
+	// Searching /proc can take seconds on a busy machine, and must not come out of the next program's time to start.
+	keeperPID := r.keeperPID()
 	r.run.Health.StartTimeoutMs = 2 * limit.Milliseconds()
 	id := r.start(keepertest.Command("v2", keepertest.WaitsForFile))
 	keepertest.Eventually(t, "it runs", func() bool { return r.program(id).Pid != 0 })
 
 	// The programs stop first and wake last, so that a check is caught half way.
-	frozen := []int{int(serving.Pid), int(r.program(id).Pid), r.keeperPID()}
+	frozen := []int{int(serving.Pid), int(r.program(id).Pid), keeperPID}
 	for _, pid := range frozen {
 		_ = syscall.Kill(pid, syscall.SIGSTOP)
 		time.Sleep(30 * time.Millisecond)
