@@ -1,4 +1,4 @@
-# For 64 separate machines, each a rack: 1024 hosts. The three sizes differ only in racks. A floor of 40 s.
+# For 64 separate machines, each a rack: 1024 hosts. The three sizes differ only in racks. A floor of 80 s.
 name: machines-64
 seed: 1
 fleet:
@@ -7,18 +7,16 @@ fleet:
     - {name: us-west, racks: 16, hosts_per_rack: 16}
     - {name: eu-west, racks: 16, hosts_per_rack: 16}
     - {name: ap-south, racks: 16, hosts_per_rack: 16}
-  host_mbit: 40
-  rack_uplink_mbit: 80
-  wan: {mbit: 40, rtt_ms: 80}    # for the operator to set
+  host_mbit: 20
+  rack_uplink_mbit: 40
+  wan: {mbit: 20, rtt_ms: 80}    # for the operator to set
   controllers: [us-east, us-west, eu-west]
   stores: [us-east, eu-west]
-  store_mbit: 80
+  store_mbit: 40
   builders: 1
 services:
-  - {name: search, size_mb: 200, deadline_s: 300, rollback_deadline_s: 60}
+  - {name: search, size_mb: 200, deadline_s: 400, rollback_deadline_s: 60}
 steps:
-  - wait: {s: 5}
-  - ship: {service: search, content: {kind: fresh}, expect: succeeded}
   - wait: {s: 5}
   - ship: {service: search, content: {kind: fresh}, expect: succeeded}
   - wait: {s: 5}
