@@ -55,3 +55,4 @@ One line each: what was wrong, how it was found, and the fix.
 - An agent whose port was in use enrolled before it failed, and left a silent host that no rollout in a small fleet could do without. Found by making mistakes while following the guide. The port is now tried first.
 - With no builder, or a mistyped repository, `status` said "idle" and `doctor` found nothing. Found the same way. Builders now tell the leader what they cannot fetch, and both commands say so.
 - `where` called a commit "live", on 0 hosts, after a force push had removed it, and called a fix "held" while it was being built. Found by hand.
+- A program that inherits its socket and ignores SIGTERM was killed at the end of its drain with a request just accepted (P3). Found by `fleetwave-lab chaos --minutes 6 --seed 12 --controllers 5`: one request failed. The keeper now freezes it, kills it if it has no client, and otherwise thaws it and looks again, for up to 2 s. One that is never idle still loses its clients.

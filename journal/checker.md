@@ -33,4 +33,21 @@ checker. So there are stories told by hand, each broken one beside the nearest s
 
 ## What it has found
 
-TOTALS
+`fleetwave-lab chaos --seed S --minutes N`, on 12 to 15 hosts, several runs at once on 32 cores that were 68 to 88% busy.
+The product was changing meanwhile, so each row is of a later version than the one above.
+
+| Seeds | Minutes each | Rollouts | Faults | Violations |
+|---|--:|--:|--:|---|
+| 1, 2 | 2 | 108 | 98 | none |
+| 3 to 6 | 3 | 238 | 261 | none |
+| 7 to 9 | 8 | 506 | 539 | none |
+| 10 to 12 (10 and 12 with `--controllers 5`) | 6 | 341 | 377 | two kinds, in seed 12 |
+| 12 to 15 (12 and 15 with `--controllers 5`), after both fixes | 6 | 454 | 512 | none |
+
+One was the product's: a single failed request, in 1.7 million ([bugs-found.md](bugs-found.md)). A seed does not replay, and the
+kill had to fall inside a request, so the last row says little about that fix. What does is
+`keeper.TestAProgramThatGoesOnAcceptingIsKilledBetweenClients`, which fails without it.
+
+The other was the checker's. A build had been shipped twice and withdrawn once, and the checker took the first success to be
+still the goal. P1 says that undoing a success withdraws the build. The same mistake would have let a host start that build
+again, so the corrected rule is the stricter for P5. It still reports the failed request in that history, and nothing in the others.
