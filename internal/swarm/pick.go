@@ -25,6 +25,8 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 
 	spare := tier == sameRegion && !from.peer.isStore() && n.pace.timeFor(d, d.progress-from.ease()) > laggard
 	thrifty := tier == far && n.pace.canWaitForDoubtful(d)
+	// A host asks a store only for what no other host can give it. That is left for the next build, and for other services.
+	spareStore := from.peer.isStore() && !n.isStore()
 	words := uint32(min(len(from.has), len(d.missing)))
 	start, bestScore, compared := uint32(n.roll()>>33), math.MaxInt, 0
 	for i := uint32(0); i < words && compared < wordsToCompare; i++ {
@@ -45,7 +47,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 			case !s.trusted || s == from:
 			case s.peer.tier < tier:
 				offer &^= has | s.claimed.word(w)
-			case spare && s.ease() > from.ease():
+			case !s.peer.isStore() && (spareStore || spare && s.ease() > from.ease()):
 				offer &^= has
 			default:
 				common[3] |= common[2] & has
