@@ -56,3 +56,6 @@ One line each: what was wrong, how it was found, and the fix.
 - With no builder, or a mistyped repository, `status` said "idle" and `doctor` found nothing. Found the same way. Builders now tell the leader what they cannot fetch, and both commands say so.
 - `where` called a commit "live", on 0 hosts, after a force push had removed it, and called a fix "held" while it was being built. Found by hand.
 - A program that inherits its socket and ignores SIGTERM was killed at the end of its drain with a request just accepted (P3). Found by `fleetwave-lab chaos --minutes 6 --seed 12 --controllers 5`: one request failed. The keeper now freezes it, kills it if it has no client, and otherwise thaws it and looks again, for up to 2 s. One that is never idle still loses its clients.
+- A host that had given up on a build, and was then sent back to it by a withdrawal, went on serving the withdrawn build through its rest, which doubles up to an hour (P5). Found by `explore`, one seed in 10,000. It now rests only while it serves something that the goal assigns.
+- A host could take itself to be cut off less than 6 s after an answer, because it counted from the ask. Found by `explore`, one seed in 10,000. It now counts from the answer.
+- Not the product's: in one seed of 10,000 hosts ignored every goal, after two elections that lost entries reused an epoch. `explore`'s model of the log lacked the leap of the term that the real boot guard makes, and that epochs follow. It has it now.

@@ -43,7 +43,7 @@ type permits struct {
 	epoch   uint64
 	release string
 
-	silentSince time.Duration // when the first of the unanswered asks was made
+	silentSince time.Duration // the last answer, or the first of the unanswered asks if that was later
 
 	herd      uint32
 	answered  *ask // until the next step has seen how long it took
@@ -98,7 +98,7 @@ func (m *Machine) Granted(permit *api.Permit, grant *api.Grant) bool {
 		return false
 	}
 	p.grant, p.ends, p.answered = grant, p.asks[i].at+fleet.PermitLife, &p.asks[i]
-	p.asks, p.silentSince = p.asks[i+1:], p.askedAt
+	p.asks = p.asks[i+1:]
 	return true
 }
 
@@ -111,7 +111,9 @@ func (p *permits) backOff(now time.Duration) {
 			p.quietTill = now + doubled(firstQuiet, p.late-2, maxQuiet)*time.Duration(a.nonce[0])/256
 		}
 	}
-	p.answered = nil
+	if p.answered != nil {
+		p.answered, p.silentSince = nil, now
+	}
 }
 
 // Among says how many hosts share the relay.

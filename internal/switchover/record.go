@@ -182,7 +182,7 @@ func (m *Machine) retryAt(r *api.Release) (at time.Duration) {
 	record := m.record(r)
 	failed, recently := m.failedAt[r.Rollout]
 	switch {
-	case record.GetGaveUp() && m.served():
+	case record.GetGaveUp() && m.servedAsAssigned():
 		return max(at, m.restEnds(r))
 	case !recently:
 		return at
@@ -194,6 +194,11 @@ func (m *Machine) retryAt(r *api.Release) (at time.Duration) {
 	return at
 }
 
+// servedAsAssigned reports whether the host can afford to rest. It cannot while it serves what has been taken from it.
+func (m *Machine) servedAsAssigned() bool {
+	return m.served() && (runs(m.serving(), m.assigned.Release) || runs(m.serving(), m.assigned.Fallback))
+}
+
 // restEnds counts from the agent's start if the failure came before that, since the boot clock may have been reset.
 func (m *Machine) restEnds(r *api.Release) time.Duration {
 	return cmp.Or(m.failedAt[r.Rollout], m.born) + doubled(firstRest, int(m.record(r).GetStrikes())-MaxTries, maxRest)
@@ -201,7 +206,7 @@ func (m *Machine) restEnds(r *api.Release) time.Duration {
 
 // probation is how long a ready program must stay healthy before it gets the traffic.
 func (m *Machine) probation(r *api.Release) time.Duration {
-	if record := m.record(r); record.GetGaveUp() && m.served() {
+	if record := m.record(r); record.GetGaveUp() && m.servedAsAssigned() {
 		return max(minProbation, 2*min(fleet.Millis(record.RanMs), forgivenAfter))
 	}
 	return 0

@@ -12,6 +12,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/ledger"
 )
 
+// termLeap is how far the boot guard raises the term when the stores vouch for a controller. Epochs follow it.
+const termLeap = 1_000_000
+
 // A log is what Raft and the boot guard guarantee, and no more.
 type log struct {
 	w           *world
@@ -126,6 +129,7 @@ func (l *log) elect(c *controller) {
 	if l.secured < len(l.entries) && w.chance(0.5) {
 		l.loseTail(l.secured + w.rng.IntN(len(l.entries)-l.secured))
 		c.forget()
+		number += termLeap
 	}
 	c.catchUp(l.entries)
 
