@@ -76,6 +76,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 |---|---|
 | [lab](lab.md) | A lab that does not flatter, and the ways in which it did. |
 | [checker](checker.md) | A checker that complains only with proof. |
+| [simulator](simulator.md) | 120,000 hosts in virtual time: what is left out, and the check that this does not flatter. |
 | [baseline](baseline.md) | The first whole version, against which later ones are timed. |
 | [rivals](rivals.md) | Tuning libtorrent, so that the comparison is fair. |
 | [bugs-found](bugs-found.md) | Each bug that a fault test or a check found, and its fix. |

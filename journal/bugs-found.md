@@ -59,3 +59,4 @@ One line each: what was wrong, how it was found, and the fix.
 - A host that had given up on a build, and was then sent back to it by a withdrawal, went on serving the withdrawn build through its rest, which doubles up to an hour (P5). Found by `explore`, one seed in 10,000. It now rests only while it serves something that the goal assigns.
 - A host could take itself to be cut off less than 6 s after an answer, because it counted from the ask. Found by `explore`, one seed in 10,000. It now counts from the answer.
 - Not the product's: in one seed of 10,000 hosts ignored every goal, after two elections that lost entries reused an epoch. `explore`'s model of the log lacked the leap of the term that the real boot guard makes, and that epochs follow. It has it now.
+- In a large region, gateways took a busy gateway for a failed one, and brought its pieces across the WAN again (1.25 copies, simulated). Found by `fleetwave-lab sim scenarios/corvane.yaml`. Those pieces now wait until the end is near ([simulator](simulator.md)).
