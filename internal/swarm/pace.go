@@ -73,7 +73,12 @@ func (n *Node) room(now Time, d *download, s *source, size int) int {
 		return 0
 	}
 	// Each tier has room of its own, so that requests which spend their time in a long pipe do not starve the rest.
-	all := max(n.pace.bytesIn(d.queue*4/3+2*p.roundTrip)+size, (2+int(p.tier))*max(size, minWindowBytes))
+	// It is the same for every download, or one with large pieces would keep it fuller than the others may ever find it.
+	queue, largest := d.queue, size
+	for _, o := range n.downloads {
+		queue, largest = max(queue, o.queue), max(largest, o.pieceBytes)
+	}
+	all := max(n.pace.bytesIn(queue*4/3+2*p.roundTrip)+largest, (2+int(p.tier))*max(largest, minWindowBytes))
 	room = min(room, (all-n.pace.askedBytes[p.tier])/size)
 	if p.tier != sameRack && !n.isStore() {
 		room = min(room, n.pace.lead(d, p.tier)-d.borders[p.tier].backlog)

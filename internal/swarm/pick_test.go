@@ -1,7 +1,9 @@
 package swarm
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,5 +39,48 @@ func TestWhatALateGatewayHasIsImportedAgainOnlyIfItMatters(t *testing.T) {
 		if _, _, asked := abroad.Expected(); asked != c.imported {
 			t.Errorf("%s, the piece is asked for across the WAN: %v", name, asked)
 		}
+	}
+}
+
+func TestALargeBuildDoesNotStarveASmallOne(t *testing.T) {
+	const bytesPerSecond, smallBytes = 6 << 20, 2 << 20
+	n, now := NewNode(&api.Node{Name: "self"}), Time(0)
+	var mates []*Peer
+	for _, name := range []string{"a", "b", "c"} {
+		mates = append(mates, n.Connected(now, &api.Node{Name: name}))
+	}
+	want := func(service, id string, pieces, chunkBytes int) {
+		n.Want(now, service, []*api.Stage{{Build: id}})
+		n.Described(now, id, pieces, chunkBytes)
+		n.Opened(now, id, "", nil)
+		for _, p := range mates {
+			for word, all := range allPieces(pieces) {
+				n.Receive(now, p, Note{Kind: Have, Slot: n.lastSlot, Span: Span{uint32(word), all}})
+			}
+		}
+	}
+	// The host's own link is the limit, and carries the oldest request's answer next.
+	carryOne := func() {
+		n.Step(now)
+		owing := slices.DeleteFunc(slices.Clone(mates), func(p *Peer) bool { return len(p.asks) == 0 })
+		p := slices.MinFunc(owing, func(p, o *Peer) int { return cmp.Compare(p.asks[0].at, o.asks[0].at) })
+		id, piece, _ := p.Expected()
+		bytes := n.builds[id].chunkBytes
+		now += Time(bytes) * time.Second / bytesPerSecond
+		n.Holds(now, id, piece, true)
+		n.Answered(now, p, Stored, bytes)
+	}
+
+	want("bulk", someBuild, 2048, 128<<10)
+	for now < 3*time.Second {
+		carryOne()
+	}
+	small, since := strings.Repeat("cd", hashBytes), now
+	want("mail", small, smallBytes>>14, 1<<14)
+	for n.builds[small].lacks > 0 {
+		carryOne()
+	}
+	if took, fair := now-since, 2*smallBytes*time.Second/bytesPerSecond; took > 2*fair {
+		t.Errorf("the small build took %v, and half the link carries it in %v", took, fair)
 	}
 }
