@@ -13,9 +13,14 @@ import (
 // verdictTime is when the leader decided on an ending. Nobody outside can see that, so it is the leader's word: by its
 // wall clock or, if that may be wrong, counted back from the ending.
 func (st *step) verdictTime(record *result.Record, r testbed.Rollout) time.Duration {
-	if st.Apart != nil ||
-		slices.ContainsFunc(st.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.ClockSkew }) {
-		return r.EndSeen - fleet.Millis(r.Ending.Ended.GetFleetMs()-r.Ending.Decided.GetFleetMs())
+	decided := r.Ending.Decided.GetFleetMs()
+	back := r.EndSeen - fleet.Millis(r.Ending.Ended.GetFleetMs()-decided)
+	if st.Apart != nil {
+		// A driver that was cut off heard of the ending late, perhaps after every host was back.
+		return min(back, r.Seen+fleet.Millis(decided-r.Accepted.GetFleetMs()))
+	}
+	if slices.ContainsFunc(st.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.ClockSkew }) {
+		return back
 	}
 	return record.Began + fleet.Millis(r.Ending.Decided.GetWallUnixMs()-record.Begin.WallUnixMs)
 }
