@@ -61,3 +61,4 @@ One line each: what was wrong, how it was found, and the fix.
 - Not the product's: in one seed of 10,000 hosts ignored every goal, after two elections that lost entries reused an epoch. `explore`'s model of the log lacked the leap of the term that the real boot guard makes, and that epochs follow. It has it now.
 - In a large region, gateways took a busy gateway for a failed one, and brought its pieces across the WAN again (1.25 copies, simulated). Found by `fleetwave-lab sim scenarios/corvane.yaml`. Those pieces now wait until the end is near ([simulator](simulator.md)).
 - While a large build filled a host's link, the small builds of other services got nothing until it was whole, and one rollout ran out of time. Found by `scenarios/faults/hot-service.yaml`. Each download judged the room for requests by the size of its own pieces, so one with large pieces kept it fuller than the others would ever allow. They now share one measure.
+- A leader whose wall clock was hours fast, after an election that lost entries, rolled a rollout back and showed that unsecured, as if its deadline had passed. When that entry was lost too, the rollout ran again (P1). Found by `explore`, one seed in 10,000. Only the fleet's own clock now makes a rollback inevitable.

@@ -292,9 +292,11 @@ func (l *Leader) MayShow(svc *ledger.Service) bool {
 }
 
 // Inevitable reports whether a rollout has been rolled back and is out of time. If that entry were lost, any later
-// leader would repeat it, so it can be shown without having been secured.
+// leader would repeat it, so it can be shown without having been secured. Time that was charged to the rollout on the
+// word of a wall clock does not count here, since the next leader's may say otherwise.
 func (l *Leader) Inevitable(r *api.Rollout) bool {
-	return l.stuck() && r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK && l.time() >= ledger.GiveUpAt(r)
+	return l.stuck() && r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK &&
+		l.time() >= ledger.GiveUpAt(r)+fleet.Millis(r.LostMs)
 }
 
 func (l *Leader) tickEvery() time.Duration {

@@ -252,3 +252,17 @@ func FuzzSummary(f *testing.F) {
 		}
 	})
 }
+
+func TestAFastWallClockMakesNoRollbackInevitable(t *testing.T) {
+	r := newRig(t, 20, threeWaves())
+	v1 := r.ship("v1")
+	r.runFor(4 * time.Second)
+	r.unsecurable, r.WallOffset = true, 2*time.Hour
+	r.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{Amnesic: true}}})
+	r.runFor(time.Minute)
+	wantCause(t, v1.Ending, api.Cause_CAUSE_DEADLINE)
+	if r.leader.MayShow(r.Svc()) {
+		t.Fatal("it is shown, though a later leader with a true clock would let the rollout run")
+	}
+	r.runUntil("the ending shown", func() bool { return r.leader.MayShow(r.Svc()) })
+}
