@@ -106,7 +106,7 @@ func (n *Node) survey(ctx context.Context, fence *api.Signed, roles ...api.Role)
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	e := evidence{self: n.name, roster: n.id.Roster(), stores: map[string]testimony{},
-		controllers: map[string]*api.Standing{n.name: n.standing()}}
+		controllers: map[string]*api.Standing{n.name: n.standing()}, marked: n.marked.Load()}
 	type answer struct {
 		from  *api.Node
 		reply *api.GuardReply
@@ -130,6 +130,10 @@ func (n *Node) survey(ctx context.Context, fence *api.Signed, roles ...api.Role)
 			e.controllers[a.from.Name] = s
 		} else if t, err := examine(n.id, a.reply.GetTestimony()); err == nil && a.from.Role == api.Role_ROLE_STORE {
 			e.stores[a.from.Name] = t
+			if markOf(e.marked).below(markOf(t.mark)) {
+				e.marked = t.mark
+				n.marked.Store(t.mark)
+			}
 		}
 		if v := n.judge(e); v.by == byEveryPeer && v.why == "" && fence == nil {
 			break

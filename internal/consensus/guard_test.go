@@ -34,7 +34,7 @@ var flaws = map[string]func(evidence) verdict{
 		for name := range e.stores {
 			stores[name] = testimony{mark: &api.Mark{Term: 1, Index: 1}}
 		}
-		e.stores = stores
+		e.stores, e.marked = stores, nil
 		return judge(e)
 	},
 }
@@ -427,6 +427,28 @@ func TestAWipedStoreVouchesAgainOnceItIsMarked(t *testing.T) {
 		w.restartOn(a, a.disk.read())
 		if f := w.fateOf("W"); f != kept {
 			t.Errorf("the word was %s:%s", f, w.statuses())
+		}
+	})
+}
+
+// Two lost disks are more than is promised, but a controller that has seen a mark knows that its log is short.
+func TestAMarkIsRememberedWhenItsStoreFallsSilent(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, standard, func(t *testing.T, w *world) {
+		a, b, c, _, _ := w.cast()
+		old := map[*box]image{a: a.disk.read(), b: b.disk.read()}
+		w.powerCut(c)
+		w.mustSecure("W")
+		w.powerCut(a, b)
+		w.restartOn(a, old[a])
+		w.restartOn(b, old[b])
+		w.start(c)
+		if f := w.fateOf("W"); f != stalled {
+			t.Fatalf("with the stores up, the word was %s", f)
+		}
+		w.kill(w.stores...)
+		if f := w.fateOf("W"); f != stalled {
+			t.Errorf("with the stores down, the word was %s", f)
 		}
 	})
 }

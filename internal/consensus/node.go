@@ -46,6 +46,7 @@ type Node struct {
 	replica       atomic.Pointer[replica]            // nil while the node waits
 	configuration atomic.Pointer[raft.Configuration] // what the disk held when Raft last stopped
 	waiting       atomic.Pointer[string]
+	marked        atomic.Pointer[api.Mark] // the highest that a store has shown since this node booted
 }
 
 // equipment is what a Node lends to each run of Raft.

@@ -48,6 +48,7 @@ type evidence struct {
 	roster      *api.Roster
 	controllers map[string]*api.Standing // those that answered, and itself
 	stores      map[string]testimony     // those that answered
+	marked      *api.Mark                // the highest that any store has shown, even one that has since fallen silent
 	waited      time.Duration            // since it could first have reached a verdict, but for a grace
 }
 
@@ -89,6 +90,9 @@ func judge(e evidence) verdict {
 	}
 	if v.floor.below(markOf(mark)) {
 		v.floor = markOf(mark)
+	}
+	if v.floor.below(markOf(e.marked)) {
+		v.floor = markOf(e.marked)
 	}
 	if !genesis.below(lastOf(newest)) {
 		absent := e.absent(names(e.roster, api.Role_ROLE_CONTROLLER))
