@@ -62,3 +62,5 @@ One line each: what was wrong, how it was found, and the fix.
 - In a large region, gateways took a busy gateway for a failed one, and brought its pieces across the WAN again (1.25 copies, simulated). Found by `fleetwave-lab sim scenarios/corvane.yaml`. Those pieces now wait until the end is near ([simulator](simulator.md)).
 - While a large build filled a host's link, the small builds of other services got nothing until it was whole, and one rollout ran out of time. Found by `scenarios/faults/hot-service.yaml`. Each download judged the room for requests by the size of its own pieces, so one with large pieces kept it fuller than the others would ever allow. They now share one measure.
 - A leader whose wall clock was hours fast, after an election that lost entries, rolled a rollout back and showed that unsecured, as if its deadline had passed. When that entry was lost too, the rollout ran again (P1). Found by `explore`, one seed in 10,000. Only the fleet's own clock now makes a rollback inevitable.
+- Three controllers waited, rightly, for an entry that a store had marked and none of them had. When both stores then lost power they forgot the mark, vouched for each other and went on without 91 entries. Two disks had been lost at once, which is more than P10 promises, but they had known better. Found by `chaos --minutes 6 --seed 9104`. A controller now remembers the highest mark until it restarts.
+- Not the product's: in that run `chaos` wiped a controller while another's corrupt log was still to be found, against its own rule of one at a time. It now counts a corrupt controller as having lost data until it has restarted and caught up.

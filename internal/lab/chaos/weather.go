@@ -74,6 +74,8 @@ type weather struct {
 	// fragile is set from the loss of a server's disk until the servers have mended.
 	fragile   bool
 	wellSince time.Time
+	// damaged is a controller whose log is corrupt. It finds that out, and loses the log, only when it next starts.
+	damaged string
 }
 
 func (w *weather) blow(ctx context.Context) error {
@@ -93,6 +95,13 @@ func (w *weather) blow(ctx context.Context) error {
 		if err != nil {
 			fail(err)
 			break
+		}
+		switch {
+		case spec.Do == scenario.Corrupt && spec.Target.Role == controller:
+			w.damaged = nodes[0].Name
+		case (spec.Do == scenario.Kill || spec.Do == scenario.PowerLoss) &&
+			slices.ContainsFunc(nodes, func(n scenario.Node) bool { return n.Name == w.damaged }):
+			w.damaged, w.wellSince = "", time.Now()
 		}
 		undoing.Go(func() {
 			wait.Sleep(ctx, spec.For.Duration())
@@ -117,7 +126,7 @@ func (w *weather) rest(ctx context.Context, length time.Duration) {
 
 // mend notices when every controller and store has been under no fault for a while, and no controller waits.
 func (w *weather) mend(ctx context.Context) {
-	if !w.fragile {
+	if !w.fragile || w.damaged != "" {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
