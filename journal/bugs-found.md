@@ -64,3 +64,4 @@ One line each: what was wrong, how it was found, and the fix.
 - A leader whose wall clock was hours fast, after an election that lost entries, rolled a rollout back and showed that unsecured, as if its deadline had passed. When that entry was lost too, the rollout ran again (P1). Found by `explore`, one seed in 10,000. Only the fleet's own clock now makes a rollback inevitable.
 - Three controllers waited, rightly, for an entry that a store had marked and none of them had. When both stores then lost power they forgot the mark, vouched for each other and went on without 91 entries. Two disks had been lost at once, which is more than P10 promises, but they had known better. Found by `chaos --minutes 6 --seed 9104`. A controller now remembers the highest mark until it restarts.
 - Not the product's: in that run `chaos` wiped a controller while another's corrupt log was still to be found, against its own rule of one at a time. It now counts a corrupt controller as having lost data until it has restarted and caught up.
+- The same run showed more: with most controllers plainly empty and no store answering from the start, they went on with whatever the last one had (P10). `TestAnEmptyMajorityWaitsForTheStores` lost a write. They now wait for every store, or for an operator.

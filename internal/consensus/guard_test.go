@@ -452,3 +452,21 @@ func TestAMarkIsRememberedWhenItsStoreFallsSilent(t *testing.T) {
 		}
 	})
 }
+
+// Old disks look sound, but empty ones do not: a majority of those may have held the only copies.
+func TestAnEmptyMajorityWaitsForTheStores(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, standard, func(t *testing.T, w *world) {
+		a, b, c, _, _ := w.cast()
+		w.powerCut(c)
+		w.mustSecure("W")
+		w.powerCut(a, b)
+		w.kill(w.stores...)
+		w.restartOn(a, image{})
+		w.restartOn(b, image{})
+		w.start(c)
+		if f := w.fateOf("W"); f != stalled {
+			t.Errorf("the word was %s", f)
+		}
+	})
+}

@@ -117,6 +117,7 @@ func judge(e evidence) verdict {
 	absent := e.absent(members)
 	alone := slices.Equal(voters, []string{e.self})
 	var able, ablePeers int // voters that can be fenced
+	var empty int           // voters with nothing on their disks
 	led, sound := false, true
 	for name, s := range e.controllers {
 		if !s.Stuck && slices.Contains(voters, name) {
@@ -125,12 +126,19 @@ func judge(e evidence) verdict {
 				ablePeers++
 			}
 		}
+		if slices.Contains(voters, name) && !genesis.below(lastOf(s)) {
+			empty++
+		}
 		led = led || s.Led
 		sound = sound && (s.Sound || name == e.self)
 	}
 	if lastOf(newest).below(v.floor) && !led {
 		return wait("a store has marked %v, which no controller that answers has: start the one that has it, "+
 			"or restore a backup", v.floor)
+	}
+	if empty > len(voters)/2 && len(e.stores) < len(stores) {
+		return wait("most controllers have lost their data, so only the stores can tell whether the rest have all of it, " +
+			"and not every store answers")
 	}
 	grace := time.Duration(0)
 	switch {
