@@ -1,0 +1,46 @@
+# The last check
+
+Made from the promises and the documents, by someone who wrote none of the system until this check found bugs. The
+machine had 32 cores and was busy, so the runs had `GOMAXPROCS=4` and no time here is a result.
+
+    fleetwave-lab chaos --minutes N --seed S [--controllers 5] --out DIR
+    fleetwave-lab run FILE --out DIR
+
+| Commit | Chaos seeds (* five controllers) | Minutes | Rollouts | Faults | Failed | Scenarios that passed |
+|---|---|--:|--:|--:|---|---|
+| 8adcfa9 | 9101 to 9103, 9106*, 9107* | 6 | 620 | 639 | none | 24 of 25: not `hot-service` |
+| 0da473f | 9104, 9105, 9108*, 9109, 9110* | 6 | 507 | 639 | 9104 | 26 of 26 |
+| 28d7355 | 9104, 9111 to 9113, 9114*, 9115* | 6 | 763 | 773 | 9111 | 27 of 27 |
+| 6230f12 | 9104, 9116 to 9121, 9122* to 9124* | 3 | 635 | 671 | 9123 | 6 of 6 |
+
+The 27 are all of `scenarios/faults`, `smoke`, `every-fault`, `split-rollback` and `controller-disks`. The last 6 are those about
+controllers. No request failed without an excuse in any chaos run. The attacks in `internal/lab/breakin` and `internal/controller`
+passed at 28d7355, and 13 of 13 planted bugs were caught at 6bbedce. A first attempt ran 22 labs at once, used up the
+machine's process ids, and was thrown away.
+
+Four scenarios are new: `uneven-fleet`, `hot-service`, `all-at-once` and `newcomers`. In the last, hosts without a base got
+the build from their neighbours: 0.03 to 0.04 WAN copies, against 0.02 without them.
+
+## Found and fixed
+
+The details are in [bugs-found.md](bugs-found.md).
+
+- A large build starved the small builds of other services. A 2 MB rollout ran out of time after 20 s, and now takes 4 s.
+- Seed 9104 lost confirmed decisions. Chaos had taken two controllers' disks at once, which is outside P10, and no longer
+  does. But the controllers had seen that their logs were short, and went on when the stores fell silent. They now wait.
+  So later runs of that seed say nothing about that fix: two tests in `internal/consensus` do.
+
+## Found and still open
+
+Neither was run again, and either can make `chaos` fail.
+
+- Seed 9111, P2 and P7. Chaos damaged a builder's output before it was hashed, and 11 starts were of that payload. The hosts ran
+  what a trusted builder had sealed, so P2 holds as written. Nothing in Fleetwave can notice such damage.
+- Seed 9123, P6. Two hosts' last answers were of the build before the goal. The lab took them during the last wave of a rollout
+  that had just begun. Both hosts' logs show the switch before the success. It seems that the lab ends too early, not that a
+  host was left behind.
+
+## Not checked
+
+The other 21 scenarios, the attacks and the planted bugs at 6230f12; the speed figures for overlapping builds since the fix to the
+swarm; fleets over 200 hosts; separate machines.
