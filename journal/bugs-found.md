@@ -65,3 +65,4 @@ One line each: what was wrong, how it was found, and the fix.
 - Three controllers waited, rightly, for an entry that a store had marked and none of them had. When both stores then lost power they forgot the mark, vouched for each other and went on without 91 entries. Two disks had been lost at once, which is more than P10 promises, but they had known better. Found by `chaos --minutes 6 --seed 9104`. A controller now remembers the highest mark until it restarts.
 - Not the product's: in that run `chaos` wiped a controller while another's corrupt log was still to be found, against its own rule of one at a time. It now counts a corrupt controller as having lost data until it has restarted and caught up.
 - The same run showed more: with most controllers plainly empty and no store answering from the start, they went on with whatever the last one had (P10). `TestAnEmptyMajorityWaitsForTheStores` lost a write. They now wait for every store, or for an operator.
+- A build's log was missing in a fleet that had only just started. Found by `commits.txtar` on two cores. The likely cause, from reading: the builder had not yet heard of any store. It now asks for the roster first.

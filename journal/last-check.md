@@ -32,13 +32,16 @@ The details are in [bugs-found.md](bugs-found.md).
 
 ## Found and still open
 
-Neither was run again, and either can make `chaos` fail.
+It was not run again, and it can make `chaos` fail.
 
 - Seed 9111, P2 and P7. Chaos damaged a builder's output before it was hashed, and 11 starts were of that payload. The hosts ran
   what a trusted builder had sealed, so P2 holds as written. Nothing in Fleetwave can notice such damage.
-- Seed 9123, P6. Two hosts' last answers were of the build before the goal. The lab took them during the last wave of a rollout
-  that had just begun. Both hosts' logs show the switch before the success. It seems that the lab ends too early, not that a
-  host was left behind.
+
+## Found, and the lab's
+
+- Seed 9123, P6. Two hosts' last answers were of the build before the goal. That program inherited its socket and ignored its
+  signal, so it answered beside the new one through its drain, as [GUARANTEES.md](../docs/GUARANTEES.md) says under P3. The record
+  shows both answering in turn. The lab now takes its last answers of such a service when the drain is over.
 
 ## Not checked
 

@@ -169,6 +169,12 @@ func (f fleetStores) publish(ctx context.Context, service string, build *artifac
 }
 
 func (f fleetStores) openLog(service, commit string) io.WriteCloser {
+	// In a new fleet the first build can come before the builder has heard of the stores.
+	if len(f.id.Servers(api.Role_ROLE_STORE)) == 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+		defer cancel()
+		_ = f.client.RefreshRoster(ctx) // A log is not worth failing a build for.
+	}
 	return publish.OpenLog(f.id, service, commit)
 }
 

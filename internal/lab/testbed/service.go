@@ -101,12 +101,11 @@ func (s *Service) Spec() *api.Service {
 	// The scenario's deadlines stand for 45 and 10 minutes, and the other times shrink with them. The least values are
 	// for a computer that is running hundreds of hosts.
 	startTimeout := min(max(s.Deadline/9, 10), 60) + s.longestStart()
-	drain := min(max(s.RollbackDeadline/10, 1), 30)
 	spec := &api.Service{
 		Name: s.Name,
 		Run: &api.Run{
 			Command: []string{program.Command}, Env: env, Front: fronts[s.Front], Listen: fmt.Sprintf(":%d", s.port),
-			DrainMs: millis(drain), Health: &api.Health{HttpPath: program.HealthPath, StartTimeoutMs: millis(startTimeout)},
+			DrainMs: millis(s.drain()), Health: &api.Health{HttpPath: program.HealthPath, StartTimeoutMs: millis(startTimeout)},
 		},
 		Hosts: &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: s.Regions}}},
 		Policy: &api.Policy{
@@ -270,3 +269,5 @@ func (s *Service) allAnswerWith(ctx context.Context, want program.Recipe) error 
 	return fmt.Errorf("%d do not serve %s, such as %s",
 		len(astray), want.ID(), strings.Join(astray[:min(shown, len(astray))], ", "))
 }
+
+func (s *Service) drain() scenario.Seconds { return min(max(s.RollbackDeadline/10, 1), 30) }

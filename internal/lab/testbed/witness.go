@@ -131,6 +131,9 @@ func (b *Bed) copies(build string) *history.Copies {
 	return found
 }
 
+// killedWithin is how long after its drain a keeper may take to kill a program, and a second to spare.
+const killedWithin = 3 * time.Second
+
 // Survey records how a service has ended up: the hosts' numbers, every rollout, the stores' copies of the goal, which
 // they are given some time to repair, and each host's answer after checking every byte of its payload.
 func (s *Service) Survey(ctx context.Context, repair time.Duration) {
@@ -145,6 +148,10 @@ func (s *Service) Survey(ctx context.Context, repair time.Duration) {
 	answer, _ := b.API.GetService(ctx, &api.GetServiceRequest{Service: s.Name})
 	if b.driving() {
 		return
+	}
+	// An old program that inherited its socket, and ignores its signal, answers beside the new one until it is killed.
+	if fronts[s.Front] == api.Run_FRONT_INHERIT {
+		wait.Sleep(ctx, s.drain().Duration()+killedWithin)
 	}
 	s.lastAnswers(ctx)
 	if goal := answer.GetGoal().GetStable(); goal != nil && b.WholeChecks {
