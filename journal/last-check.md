@@ -43,6 +43,20 @@ It was not run again, and it can make `chaos` fail.
   signal, so it answered beside the new one through its drain, as [GUARANTEES.md](../docs/GUARANTEES.md) says under P3. The record
   shows both answering in turn. The lab now takes its last answers of such a service when the drain is over.
 
+## Once more, at 757dc03
+
+Six chaos runs of 4.5 minutes had 605 rollouts and 546 faults. Seeds 9123 and 9203 to 9205 passed, and so did `split-rollback`,
+`hot-service` and `bare-majority`. No request failed without an excuse. Two seeds failed:
+
+- 9201, P9. Chaos aborted a train, which freezes the service, and never thawed it. It now does. The seed has not been run again.
+- 9202, P2 and P7. A builder's output was damaged, as in 9111. Also a build was registered afresh and read before it was ready
+  again, which the checker held against its first start. That is probably a false alarm, and is open.
+
+The review of the wait for an inheriting program's drain found it justified but not quite as strict: it also adds its few seconds
+to the time for repairs. It should end at the old program's signal plus the drain, with the repair clock started first. That is open.
+
+`explore --seeds 10000` was clean at cb28629, after two rounds that found three bugs. The deciding code has not changed since.
+
 ## Not checked
 
 The other 21 scenarios, the attacks and the planted bugs at 6230f12; the speed figures for overlapping builds since the fix to the

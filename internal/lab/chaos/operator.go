@@ -139,6 +139,10 @@ func (o *operator) steer(ctx context.Context) {
 		return
 	}
 	o.bed.API.Steer(ctx, &api.SteerRequest{Rollout: id, Action: action, Reason: "chaos"})
+	// Aborting a train freezes it, as a rollback does. If this thaw fails, the commits that follow never ship.
+	if action == api.SteerRequest_ACTION_ABORT && o.HasSource() {
+		_ = o.thaw(context.WithoutCancel(ctx))
+	}
 	if action == api.SteerRequest_ACTION_PAUSE {
 		wait.Sleep(ctx, between(o.rng, 0, 3))
 		testbed.Order(context.WithoutCancel(ctx), func(key string) (*api.Rollout, error) {
