@@ -49,6 +49,7 @@ Six chaos runs of 4.5 minutes had 605 rollouts and 546 faults. Seeds 9123 and 92
 `hot-service` and `bare-majority`. No request failed without an excuse. Two seeds failed:
 
 - 9201, P9. Chaos aborted a train, which freezes the service, and never thawed it. It now does. The seed has not been run again.
+  The review of that fix asks for more: settle the abort with a key first, thaw only if it took effect, and return the thaw's error.
 - 9202, P2 and P7. A builder's output was damaged, as in 9111. Also a build was registered afresh and read before it was ready
   again, which the checker held against its first start. That is probably a false alarm, and is open.
 

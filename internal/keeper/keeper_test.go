@@ -149,10 +149,12 @@ func TestAProgramThatIgnoresSIGTERMIsKilledWithItsChildren(t *testing.T) {
 func TestTheStopSignalIsTheServices(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_NONE)
 	r.run.StopSignal, r.run.Health.Command = "SIGUSR2", []string{"test", "-e", "trapped"}
-	p := r.serve([]string{"sh", "-c", "trap 'echo told to go; exit' USR2; touch trapped; sleep 300 & wait"})
+	// It is ready only when the child too has its trap, or the child could miss the signal.
+	p := r.serve([]string{"sh", "-c", `trap 'echo told to go; wait; exit' USR2
+		(trap 'echo so was the child; exit' USR2; touch trapped; while :; do sleep 0.05; done) & wait`})
 	r.stop(p.Id)
 	r.await(p.Id, forgotten)
-	if !strings.Contains(r.log(), "told to go") {
+	if !strings.Contains(r.log(), "told to go") || !strings.Contains(r.log(), "so was the child") {
 		t.Fatalf("the log has:\n%s", r.log())
 	}
 }
