@@ -105,6 +105,14 @@ func TestATakenAddressIsTheHostsFault(t *testing.T) {
 	}
 	r.awaitFault(r.start(keepertest.Command("v1")), api.Program_FAULT_HOST, "address already in use")
 	squatter.Close()
+	// A process that another test is just starting holds the socket too, until its exec.
+	keepertest.Eventually(t, "the address is free", func() bool {
+		conn, err := net.Dial("tcp", r.address)
+		if err == nil {
+			conn.Close()
+		}
+		return err != nil
+	})
 	r.serve(keepertest.Command("v1"))
 }
 
