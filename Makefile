@@ -14,9 +14,9 @@ demo: build
 test:
 	go test -timeout 30m $(TESTFLAGS) ./...
 
-# The packages left out only drive programs that are built apart, which the detector cannot see into.
+# The tests of cmd/fleetwave-lab only drive programs that are built apart, which the detector cannot see into.
 race:
-	CGO_ENABLED=1 go test -race -timeout 30m $(TESTFLAGS) $$(go list ./... | grep -vE '/(cmd/fleetwave-lab|deploy|examples|model)$$')
+	CGO_ENABLED=1 go test -race -timeout 30m $(TESTFLAGS) $$(go list ./... | grep -v /cmd/fleetwave-lab)
 
 # Needs root. Each planted bug is built apart from bin/, and must be caught.
 planted: build
