@@ -949,8 +949,10 @@ type Source struct {
 	Output         string `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
 	BuildTimeoutMs int64  `protobuf:"varint,5,opt,name=build_timeout_ms,json=buildTimeoutMs,proto3" json:"build_timeout_ms,omitempty"`
 	PollMs         int64  `protobuf:"varint,6,opt,name=poll_ms,json=pollMs,proto3" json:"poll_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Run like build_command once the output has been hashed. The output is published only if this succeeds.
+	VerifyCommand string `protobuf:"bytes,7,opt,name=verify_command,json=verifyCommand,proto3" json:"verify_command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Source) Reset() {
@@ -1023,6 +1025,13 @@ func (x *Source) GetPollMs() int64 {
 		return x.PollMs
 	}
 	return 0
+}
+
+func (x *Source) GetVerifyCommand() string {
+	if x != nil {
+		return x.VerifyCommand
+	}
+	return ""
 }
 
 // How a host runs a build.
@@ -2632,7 +2641,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03run\x18\x03 \x01(\v2\x11.fleetwave.v1.RunR\x03run\x12,\n" +
 	"\x05hosts\x18\x04 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12,\n" +
 	"\x06policy\x18\x05 \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\x12\x16\n" +
-	"\x06notify\x18\x06 \x03(\tR\x06notify\"\xc0\x01\n" +
+	"\x06notify\x18\x06 \x03(\tR\x06notify\"\xe7\x01\n" +
 	"\x06Source\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -2641,7 +2650,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\rbuild_command\x18\x03 \x01(\tR\fbuildCommand\x12\x16\n" +
 	"\x06output\x18\x04 \x01(\tR\x06output\x12(\n" +
 	"\x10build_timeout_ms\x18\x05 \x01(\x03R\x0ebuildTimeoutMs\x12\x17\n" +
-	"\apoll_ms\x18\x06 \x01(\x03R\x06pollMs\"\xac\x03\n" +
+	"\apoll_ms\x18\x06 \x01(\x03R\x06pollMs\x12%\n" +
+	"\x0everify_command\x18\a \x01(\tR\rverifyCommand\"\xac\x03\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x12-\n" +

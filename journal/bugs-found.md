@@ -66,3 +66,4 @@ One line each: what was wrong, how it was found, and the fix.
 - Not the product's: in that run `chaos` wiped a controller while another's corrupt log was still to be found, against its own rule of one at a time. It now counts a corrupt controller as having lost data until it has restarted and caught up.
 - The same run showed more: with most controllers plainly empty and no store answering from the start, they went on with whatever the last one had (P10). `TestAnEmptyMajorityWaitsForTheStores` lost a write. They now wait for every store, or for an operator.
 - A build's log was missing in a fleet that had only just started. Found by `commits.txtar` on two cores. The likely cause, from reading: the builder had not yet heard of any store. It now asks for the roster first.
+- Bits that flipped on a builder's disk before its output was hashed were sealed, and ran on every host (P2). Found by `chaos`, seeds 9111 and 9202. A service can now name a command that checks the output after the hash ([builders](builders.md)).

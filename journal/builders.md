@@ -33,3 +33,19 @@ front. Submodules and LFS are left to the build command.
 **Found in the first run with faults** (14 commits; a builder killed, one frozen, the leader killed). Every commit
 arrived and the culprit was named. But the frozen builder had two calls waiting for work, was given two commits, and
 sat on both for 4 s. Now one job asks at a time.
+
+**Damage before the hash.** `chaos` (seeds 9111 and 9202) flipped bits in a builder's output after the build had written it
+and before it was hashed. The builder sealed it, and every check after that agreed that these were the right bytes. I first
+called this outside the promises, since builders are trusted. But trusting a builder is not trusting its disk, and this is
+the one place where a flipped bit reaches every host. The options:
+
+| | |
+|---|---|
+| Spare the output in the fault | Changes the test, and nothing for a user. |
+| Build twice and compare | Needs reproducible builds, and doubles the builders. |
+| A file of checksums in a fixed format | Build tools differ in what they record. |
+| **A command, `source.verify`, run after the hash** | Kept. Damage before the hash is still there for it to find. |
+
+It could run beside the upload, and save its own time. It runs first, so that damaged bytes are never sealed. A service
+without it is as exposed as before. `damaged-output.yaml` had eight starts of damaged payloads before, and has none now;
+each of its commits took 10 s longer, to be built again.

@@ -176,6 +176,9 @@ func makeOutput(
 	if err != nil {
 		return nil, err
 	}
+	if err := verifyOutput(ctx, space, tree, service, commit, log); err != nil {
+		return nil, err
+	}
 	for _, warning := range output.Warnings() {
 		fmt.Fprintln(log, "fleetwave: warning:", warning)
 	}
@@ -188,9 +191,7 @@ func runCommand(ctx context.Context, space *workspace, tree checkout, service *a
 	limited, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	said := tail.Buffer{MaxBytes: tailBytes}
-	out := io.MultiWriter(&said, log)
-	err := tree.account.with("FLEETWAVE_COMMIT="+commit, "FLEETWAVE_SERVICE="+service.Name).
-		run(limited, tree.dir, out, out, "sh", "-c", service.Source.BuildCommand)
+	err := tree.shell(limited, service.Name, commit, service.Source.BuildCommand, io.MultiWriter(&said, log))
 
 	exit, exited := errors.AsType[*exec.ExitError](err)
 	switch {
@@ -205,10 +206,33 @@ func runCommand(ctx context.Context, space *workspace, tree checkout, service *a
 		return badCommit("the build command was still running after %v: fix it, or raise source.timeout\n%s", timeout, &said)
 	case !killed(exit):
 		tree.markSound()
-	case !space.killedAgain(commit):
+	case !space.failedAgain(commit):
 		return fmt.Errorf("the build command was killed (%w): is this builder out of memory?", exit)
 	}
 	return badCommit("the build command failed: %v\n%s", exit, &said)
+}
+
+// verifyOutput lets the build vouch for what was hashed. From the hash on, damage is noticed by whoever reads a chunk;
+// before it, only the build knows what it wrote. A first failure is put down to this builder's disk.
+func verifyOutput(ctx context.Context, space *workspace, tree checkout, service *api.Service, commit string, log io.Writer) error {
+	if service.Source.VerifyCommand == "" {
+		return nil
+	}
+	limited, cancel := context.WithTimeout(ctx, fleet.Millis(service.Source.BuildTimeoutMs))
+	defer cancel()
+	said := tail.Buffer{MaxBytes: tailBytes}
+	err := tree.shell(limited, service.Name, commit, service.Source.VerifyCommand, io.MultiWriter(&said, log))
+	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
+		return nil
+	}
+	tree.markSuspect()
+	if _, exited := errors.AsType[*exec.ExitError](err); ctx.Err() != nil || !exited {
+		return err
+	}
+	if !space.failedAgain(commit) {
+		return fmt.Errorf("source.verify refused the output (%w): is the disk under %s failing?\n%s", err, space.dir, &said)
+	}
+	return badCommit("source.verify refused the output, also of a second build: %v\n%s", err, &said)
 }
 
 // killed reports whether a command, or the last one that it ran, was ended from outside.

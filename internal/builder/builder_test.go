@@ -341,6 +341,30 @@ func TestBlameFallsWhereItBelongs(t *testing.T) {
 	}
 }
 
+func TestAnOutputThatTheBuildDisownsIsNeverPublished(t *testing.T) {
+	w := newWorld(t)
+	w.service.Source.VerifyCommand = "cksum < out | cmp - sum"
+	b := w.builder(Config{})
+	var commit string
+	for _, step := range []struct{ script, want string }{
+		{"echo one > cache; cp cache out; echo one | cksum > sum; echo rot > cache", "built: one"},
+		{"test -e cache || echo two > cache; cp cache out; echo two | cksum > sum", "let go: source.verify refused"},
+		{"", "built: two"},
+		{"echo rot > out; echo three | cksum > sum", "let go: source.verify refused"},
+		{"", "blamed: source.verify refused"},
+	} {
+		if step.script != "" {
+			commit = w.script(step.script)
+		}
+		if got := w.outcome(b, commit); !strings.HasPrefix(got, step.want) {
+			t.Errorf("%q gave %q, want %q", step.script, got, step.want)
+		}
+	}
+	if len(w.builds) != 2 {
+		t.Errorf("published %v", w.builds)
+	}
+}
+
 func TestADamagedMirrorIsReplaced(t *testing.T) {
 	w := newWorld(t)
 	b := w.builder(Config{})

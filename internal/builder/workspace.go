@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -24,7 +25,7 @@ type workspace struct {
 
 	mu         sync.Mutex
 	busy       map[int]bool
-	lastKilled string // the last commit whose build command was killed from outside
+	lastFailed string // the last commit whose build failed in a way that may have been this builder's fault
 	letGo      func() // ends the present hold
 }
 
@@ -77,12 +78,12 @@ func (w *workspace) hold(task func(context.Context)) {
 	}
 }
 
-// killedAgain notes that the commit's build was killed, and reports whether the last one to be was the same.
-func (w *workspace) killedAgain(commit string) bool {
+// failedAgain notes such a failure of the commit's build, and reports whether the last one was of the same commit.
+func (w *workspace) failedAgain(commit string) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	again := w.lastKilled == commit
-	w.lastKilled = commit
+	again := w.lastFailed == commit
+	w.lastFailed = commit
 	return again
 }
 
@@ -115,6 +116,13 @@ func (w *workspace) take(a account) (c checkout, release func()) {
 func (c checkout) soundMark() string { return c.dir + ".sound" }
 
 func (c checkout) markSound() { _ = os.WriteFile(c.soundMark(), nil, 0o644) }
+
+func (c checkout) markSuspect() { _ = os.Remove(c.soundMark()) }
+
+// shell runs one of the service's commands here.
+func (c checkout) shell(ctx context.Context, service, commit, command string, out io.Writer) error {
+	return c.account.with("FLEETWAVE_COMMIT="+commit, "FLEETWAVE_SERVICE="+service).run(ctx, c.dir, out, out, "sh", "-c", command)
+}
 
 // prepare checks a commit out, and makes sure that no earlier build's output is there to be taken for this one's.
 func (c checkout) prepare(ctx context.Context, commit, output string) error {

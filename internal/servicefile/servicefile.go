@@ -93,6 +93,7 @@ func sourceFields(s *api.Source) fields {
 		"branch":     text(&s.Branch),
 		"build":      text(&s.BuildCommand),
 		"output":     text(&s.Output),
+		"verify":     text(&s.VerifyCommand),
 		"timeout":    positiveMillis(&s.BuildTimeoutMs),
 		"poll":       positiveMillis(&s.PollMs),
 	}

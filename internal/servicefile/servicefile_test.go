@@ -17,7 +17,7 @@ import (
 
 const everyKey = `
 name: search
-source: {repository: "git@example.com:s.git", branch: trunk, build: make, output: out, timeout: 1m, poll: 2s}
+source: {repository: "git@example.com:s.git", branch: trunk, build: make, output: out, verify: check, timeout: 1m, poll: 2s}
 run:
   command: [./search, --threads, 08]
   env: {VERSION: 1.10, DEBUG: true, EMPTY: ""}
@@ -40,7 +40,7 @@ rollout:
 func TestEveryKeyReachesItsField(t *testing.T) {
 	want := &api.Service{}
 	err := prototext.Unmarshal([]byte(`name: "search"
-		source {repository: "git@example.com:s.git" branch: "trunk" build_command: "make" output: "out" build_timeout_ms: 60000 poll_ms: 2000}
+		source {repository: "git@example.com:s.git" branch: "trunk" build_command: "make" output: "out" verify_command: "check" build_timeout_ms: 60000 poll_ms: 2000}
 		run {command: ["./search", "--threads", "08"] listen: ":8080" front: FRONT_TCP user: "nobody" drain_ms: 3000 stop_signal: "SIGQUIT"
 			env: [{key: "VERSION" value: "1.10"}, {key: "DEBUG" value: "true"}, {key: "EMPTY"}]
 			health {http_path: "/ok" interval_ms: 100 timeout_ms: 4000 failures: 5 start_timeout_ms: 6000}}

@@ -210,9 +210,10 @@ func Order(ctx context.Context, give func(key string) (*api.Rollout, error)) (ro
 
 // The arguments with which the lab's binary calls itself.
 const (
-	shipCommand  = "ship"
-	buildCommand = "build"
-	serveCommand = "serve"
+	shipCommand   = "ship"
+	buildCommand  = "build"
+	verifyCommand = "verify"
+	serveCommand  = "serve"
 )
 
 // Internal runs the commands for which the lab starts its own binary, and reports whether the arguments named one.
@@ -222,6 +223,8 @@ func Internal(args []string) (handled bool, err error) {
 		return true, program.Serve(args[1])
 	case len(args) == 4 && args[0] == buildCommand:
 		return true, program.Build(args[1], args[2], args[3])
+	case len(args) == 2 && args[0] == verifyCommand:
+		return true, program.Check(args[1])
 	case len(args) == 5 && args[0] == shipCommand:
 		return true, ship(args[1], args[2], args[3], args[4])
 	case len(args) > 1 && args[0] == machine.InitCommand:
