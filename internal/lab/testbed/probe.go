@@ -149,7 +149,12 @@ func (b *Bed) followProcessLog() error {
 					b.Log.Error("a program's log is damaged", "line", string(line))
 					continue
 				}
-				b.Recorder.Record(e)
+				if b.Recorder.Record(e); e.Process != nil && e.Process.What == history.Terminated {
+					s := b.Service(e.Process.Service)
+					s.mu.Lock()
+					s.told[e.Process.Host] = e.At
+					s.mu.Unlock()
+				}
 			}
 		}
 	})

@@ -40,6 +40,7 @@ type Service struct {
 	programs map[string]program.Recipe
 	places   map[string]int            // by commit
 	probes   map[string]*history.Probe // the last answer or failure, by host
+	told     map[string]time.Duration  // when a program last got SIGTERM, by host
 	rollouts map[string]*Rollout
 	holdings map[string][]Holding // by build
 }
@@ -50,7 +51,7 @@ func newService(b *Bed, index int) *Service {
 		Service: spec, bed: b, port: b.Network.Port(firstServicePort + index),
 		payload:  program.NewPayload(spec.SizeBytes(), b.Scenario.Rand("edits", spec.Name).Uint64()),
 		programs: map[string]program.Recipe{}, places: map[string]int{}, probes: map[string]*history.Probe{},
-		rollouts: map[string]*Rollout{}, holdings: map[string][]Holding{},
+		rollouts: map[string]*Rollout{}, holdings: map[string][]Holding{}, told: map[string]time.Duration{},
 	}
 }
 
@@ -116,7 +117,8 @@ func (s *Service) Spec() *api.Service {
 	if s.HasSource() {
 		spec.Source = &api.Source{
 			Repository: s.repository(), Branch: branch, Output: "out",
-			BuildCommand: strings.Join([]string{quote(b.lab), buildCommand, sourceFile, "out", quote(b.scratch("cache"))}, " "),
+			BuildCommand:  strings.Join([]string{quote(b.lab), buildCommand, sourceFile, "out", quote(b.scratch("cache"))}, " "),
+			VerifyCommand: strings.Join([]string{quote(b.lab), verifyCommand, "out"}, " "),
 		}
 	}
 	return spec

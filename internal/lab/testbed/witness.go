@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
@@ -149,11 +150,9 @@ func (s *Service) Survey(ctx context.Context, repair time.Duration) {
 	if b.driving() {
 		return
 	}
-	// An old program that inherited its socket, and ignores its signal, answers beside the new one until it is killed.
-	if fronts[s.Front] == api.Run_FRONT_INHERIT {
-		wait.Sleep(ctx, s.drain().Duration()+killedWithin)
-	}
-	s.lastAnswers(ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() { s.lastAnswers(ctx) })
 	if goal := answer.GetGoal().GetStable(); goal != nil && b.WholeChecks {
 		var copies *history.Copies
 		Retry(ctx, repair, "repairs", func() error {
@@ -168,7 +167,18 @@ func (s *Service) Survey(ctx context.Context, repair time.Duration) {
 }
 
 func (s *Service) lastAnswers(ctx context.Context) {
+	inherits := fronts[s.Front] == api.Run_FRONT_INHERIT
+	if inherits {
+		wait.Sleep(ctx, 2*processLogPoll) // for the signals that the programs have logged so far
+	}
 	Each(s.Hosts(), func(n *Node) error {
+		// An old program that inherited its socket, and ignores its signal, answers beside the new one until it is killed.
+		s.mu.Lock()
+		told, wasTold := s.told[n.Name]
+		s.mu.Unlock()
+		if inherits && wasTold {
+			wait.Sleep(ctx, told+s.drain().Duration()+killedWithin-clock.Boot())
+		}
 		s.bed.Recorder.Record(history.Event{Last: s.ask(ctx, n, program.CheckPath)})
 		return nil
 	})
