@@ -171,6 +171,23 @@ func TestUndoingASuccessIsANewRecord(t *testing.T) {
 	rejected(l, Start("v2"), "barred")
 }
 
+func TestAbortingATrainFreezesItButAbortingAShipDoesNot(t *testing.T) {
+	l := New(t, 3, nil)
+	abort := func(id string) {
+		l.Must(&api.Command{By: "ann", Kind: &api.Command_Steer{
+			Steer: &api.SteerRequest{Rollout: id, Action: api.SteerRequest_ACTION_ABORT},
+		}})
+	}
+	if abort(opened(l, "v1")); l.Svc().FrozenBecause != "" {
+		t.Fatalf("frozen because %s", l.Svc().FrozenBecause)
+	}
+	l.Merge("c1")
+	l.Built("c1")
+	depart := &api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: 1, Because: "it is the newest"}}}
+	abort(l.Must(depart).Rollout)
+	rejected(l, depart, "frozen")
+}
+
 func TestNoReleaseIsTakenAwayUnderAnotherGoalsPermits(t *testing.T) {
 	l := New(t, 3, nil)
 	id := opened(l, "v1")

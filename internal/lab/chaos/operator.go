@@ -58,7 +58,7 @@ func (o *operator) work(ctx, during context.Context) (err error) {
 		case draw < 12:
 			err = o.rollBack(ctx)
 		case draw < 18:
-			o.steer(during)
+			err = o.steer(ctx, during)
 		case draw < 23 && len(o.recipes) > 0 && !o.HasSource():
 			err = o.deliver(pick(o.rng, o.recipes)) // It may be barred, stable, or worth another try.
 		case draw < 26 && o.HasSource():
@@ -130,26 +130,29 @@ func (o *operator) thaw(ctx context.Context) error {
 }
 
 // steer aborts or promotes the running rollout, or pauses it for a while.
-func (o *operator) steer(ctx context.Context) {
+func (o *operator) steer(ctx, during context.Context) error {
 	id := o.running()
 	action := pick(o.rng, []api.SteerRequest_Action{
 		api.SteerRequest_ACTION_PAUSE, api.SteerRequest_ACTION_PROMOTE, api.SteerRequest_ACTION_ABORT,
 	})
 	if id == "" {
-		return
+		return nil
 	}
-	o.bed.API.Steer(ctx, &api.SteerRequest{Rollout: id, Action: action, Reason: "chaos"})
-	// Aborting a train freezes it, as a rollback does. If this thaw fails, the commits that follow never ship.
-	if action == api.SteerRequest_ACTION_ABORT && o.HasSource() {
-		_ = o.thaw(context.WithoutCancel(ctx))
-	}
-	if action == api.SteerRequest_ACTION_PAUSE {
-		wait.Sleep(ctx, between(o.rng, 0, 3))
-		testbed.Order(context.WithoutCancel(ctx), func(key string) (*api.Rollout, error) {
-			return o.bed.API.Steer(context.WithoutCancel(ctx),
-				&api.SteerRequest{Key: key, Rollout: id, Action: api.SteerRequest_ACTION_RESUME})
+	// Each order is repeated until its fate is known, so that it cannot take effect after the one that undoes it.
+	order := func(action api.SteerRequest_Action) (took bool) {
+		_, _, err := testbed.Order(ctx, func(key string) (*api.Rollout, error) {
+			return o.bed.API.Steer(ctx, &api.SteerRequest{Key: key, Rollout: id, Action: action, Reason: "chaos"})
 		})
+		return err == nil
 	}
+	switch took := order(action); {
+	case action == api.SteerRequest_ACTION_PAUSE:
+		wait.Sleep(during, between(o.rng, 0, 3))
+		order(api.SteerRequest_ACTION_RESUME)
+	case action == api.SteerRequest_ACTION_ABORT && took && o.HasSource():
+		return o.thaw(ctx) // Aborting a train freezes it, as a rollback does.
+	}
+	return nil
 }
 
 // finish demands that the healed fleet reaches its goal unprompted, and then that one more sound build succeeds.
