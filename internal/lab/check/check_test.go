@@ -42,6 +42,12 @@ func TestStories(t *testing.T) {
 		st.call(16, "StartRollout", ok, &api.StartRolloutRequest{Key: "k", Build: "new"}, st.accepts(16, "again", "new"))
 		return st.succeeds(19, "again").withdraws(20, "again").runs(21, "old", h1, h2)
 	}
+	// A build that ran and timed out may be forgotten. One that is the goal may not.
+	timedOut := func() *story { return trying("new").timesOut(15, "new").runs(16, "old", h1) }
+	unready := func(st *story, registered, read float64) *story {
+		return st.call(registered, "RegisterBuild", ok, &api.RegisterBuildRequest{Build: "new"}, nil).
+			call(read, "GetBuild", ok, &api.GetBuildRequest{}, &api.Build{Id: "new"})
+	}
 	success := func(healthy uint32, missing ...*api.MissingHost) *api.Ending {
 		return &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, HealthyCount: healthy, Missing: missing}
 	}
@@ -100,10 +106,15 @@ func TestStories(t *testing.T) {
 		"too many missing":          {trying("new").ends(15, "new", success(1, &api.MissingHost{Name: h2, Reason: "dead"})), "P6.*under 99.5"},
 		"a host left behind":        {shipped().heals(20, "new").add(22, history.Event{Last: &history.Probe{Host: h1, Service: "web", Build: "old"}}), "P6.*never brought"},
 
-		"ready in two regions": {shipped().copies(10.5, "new", false, 0, 1), ""},
-		"ready in one":         {shipped().copies(10.5, "new", false, 0), "P7.*shown as ready"},
-		"no repair":            {shipped().fault(16, 17, scenario.Wipe, scenario.Store, "store-1").heals(20, "new").copies(90, "new", true, 0), "P7.*not repaired"},
-		"run before ready":     {shipped().call(12, "GetBuild", ok, &api.GetBuildRequest{}, &api.Build{Id: "new"}), "P7.*not ready"},
+		"ready in two regions":           {shipped().copies(10.5, "new", false, 0, 1), ""},
+		"ready in one":                   {shipped().copies(10.5, "new", false, 0), "P7.*shown as ready"},
+		"no repair":                      {shipped().fault(16, 17, scenario.Wipe, scenario.Store, "store-1").heals(20, "new").copies(90, "new", true, 0), "P7.*not repaired"},
+		"run before ready":               {shipped().call(12, "GetBuild", ok, &api.GetBuildRequest{}, &api.Build{Id: "new"}), "P7.*not ready"},
+		"a forgotten build made anew":    {unready(timedOut(), 20, 21), ""},
+		"unready before it is made anew": {unready(timedOut(), 21, 20), "P7.*not ready"},
+		"the goal made anew":             {unready(shipped(), 20, 21), "P7.*not ready"},
+		"the candidate made anew":        {unready(timedOut(), 13, 14), "P7.*not ready"},
+		"made anew and run too soon":     {unready(timedOut().runs(21, "new", h1), 20, 22), "(?s).*P7.*not ready"},
 
 		"a refused ship that runs":   {appears(refused), "P8.*refused"},
 		"a ship in doubt that runs":  {appears(unknown), ""},

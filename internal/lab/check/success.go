@@ -140,16 +140,13 @@ func (r *record) readyMeansTwoRegions() {
 		return len(found)
 	}
 	for _, o := range r.rollouts {
-		first := never
-		for _, h := range r.hostsOf(o.Service) {
-			if i := slices.IndexFunc(h.processes, func(p *process) bool { return p.Build == o.build() }); i >= 0 {
-				first = min(first, h.processes[i].started)
-			}
-		}
 		for _, c := range r.calls {
-			if b, ok := c.response.(*api.Build); ok && b.Id == o.build() && b.Ready == nil && c.invoked > first &&
-				!r.storesDamaged(c.returned) {
-				r.broken("P7", "build %s was started at %v, but was not ready at %v", short(b.Id), first, c.invoked)
+			b, ok := c.response.(*api.Build)
+			if !ok || b.Id != o.build() || b.Ready != nil || r.storesDamaged(c.returned) {
+				continue
+			}
+			if started := r.lastStart(o, c.invoked); started > 0 && !r.madeAnew(o, started, c.returned) {
+				r.broken("P7", "build %s was started at %v, but was not ready at %v", short(b.Id), started, c.invoked)
 				break
 			}
 		}
@@ -166,6 +163,41 @@ func (r *record) readyMeansTwoRegions() {
 	}
 }
 
+// lastStart is when a host last started a rollout's build before some moment, or 0.
+func (r *record) lastStart(o *rollout, before moment) (last moment) {
+	for _, h := range r.hostsOf(o.Service) {
+		for _, p := range h.processes {
+			if p.Build == o.build() && p.started < before {
+				last = max(last, p.started)
+			}
+		}
+	}
+	return last
+}
+
+// madeAnew reports whether a rollout's build was registered between two moments, at a time when the fleet was free to
+// have forgotten it: no rollout of it was running, and it was neither of the two newest successes that stood.
+func (r *record) madeAnew(o *rollout, after, before moment) bool {
+	return slices.ContainsFunc(r.calls, func(c *call) bool {
+		if !registers(c, o.build()) || c.invoked < after || c.invoked > before {
+			return false
+		}
+		good := 0
+		for _, earlier := range slices.Backward(r.rolloutsOf(o.Service)) {
+			stands := earlier.succeeded() && earlier.running < c.invoked && earlier.recalled > c.invoked
+			runs := earlier.seen < c.invoked && earlier.ended > c.invoked
+			if good += count(stands); earlier.build() == o.build() && (runs || stands && good <= 2) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func registers(c *call, build string) bool {
+	return c.Method == "RegisterBuild" && parse(c.Request, &api.RegisterBuildRequest{}).(*api.RegisterBuildRequest).Build == build
+}
+
 func (r *record) storesDamaged(by moment) bool {
 	return r.roleStruck(scenario.Store, 0, by, damages...)
 }
@@ -173,8 +205,7 @@ func (r *record) storesDamaged(by moment) bool {
 // madeAfter is a moment at which no store can have had a build yet.
 func (r *record) madeAfter(build string) moment {
 	for _, c := range r.calls {
-		if c.Method == "RegisterBuild" && parse(c.Request,
-			&api.RegisterBuildRequest{}).(*api.RegisterBuildRequest).Build == build {
+		if registers(c, build) {
 			return c.invoked
 		}
 	}
