@@ -67,3 +67,5 @@ One line each: what was wrong, how it was found, and the fix.
 - The same run showed more: with most controllers plainly empty and no store answering from the start, they went on with whatever the last one had (P10). `TestAnEmptyMajorityWaitsForTheStores` lost a write. They now wait for every store, or for an operator.
 - A build's log was missing in a fleet that had only just started. Found by `commits.txtar` on two cores. The likely cause, from reading: the builder had not yet heard of any store. It now asks for the roster first.
 - Bits that flipped on a builder's disk before its output was hashed were sealed, and ran on every host (P2). Found by `chaos`, seeds 9111 and 9202. A service can now name a command that checks the output after the hash ([builders](builders.md)).
+- A host that had given up on the stable build, and slept through a rollback, went on serving the rolled-back build until the next candidate had arrived (P5). Found by reading, and shown in `switchover/testdata/rollback.txt`. It now tries the stable build meanwhile.
+- Not the product's: `check` held a start against a build that was forgotten 100 s later, shipped again, and read before it was ready again (P7). Seen twice with `chaos`, seed 9202. It now knows when a build may have been forgotten.

@@ -71,15 +71,15 @@ func (m *Machine) retreating() bool {
 	if stable == nil || stable != m.goal.Stable || m.record(candidate).GetStarted() || runs(serving, candidate) {
 		return false
 	}
-	// The candidate may be the very fix for a stable release that no longer runs here.
-	if m.lacks(stable) || m.record(stable).GetGaveUp() || m.snag.release == stable.Id && m.snag.count >= MaxTries {
+	takenBack := serving != nil && !slices.ContainsFunc(m.good(), sameRelease(serving.Release))
+	switch {
+	case m.lacks(stable):
 		return false
-	}
-	if serving != nil {
-		good := slices.ContainsFunc(m.good(), sameRelease(serving.Release))
-		if !good || serving.Healthy {
-			return !good
-		}
+	case m.record(stable).GetGaveUp() || m.snag.release == stable.Id && m.snag.count >= MaxTries:
+		// The candidate may be the very fix for a stable release that no longer runs here, and goes first once it has come.
+		return takenBack && m.lacks(candidate)
+	case takenBack || serving.GetHealthy():
+		return takenBack
 	}
 	return m.lacks(candidate) || m.coming(stable) != nil
 }
