@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,13 +22,19 @@ func chaosCommand() *cobra.Command {
 	seed := c.Flags().Uint64("seed", 1, "draws the faults and the orders; their timing is the computer's")
 	hosts := c.Flags().Int("hosts-per-region", 4, "the size of each of the three regions")
 	controllers := c.Flags().Int("controllers", 3, "how many there are, dealt over the regions")
+	chores := c.Flags().StringSlice("chores", nil, "upkeep to do meanwhile: all, or some of "+strings.Join(chaos.Chores(), ","))
+	upgrade := c.Flags().String("upgrade-to", "", "the `binary` that the chore upgrade installs (default: the one under test)")
 	c.RunE = func(*cobra.Command, []string) error {
 		s, err := chaos.Scenario(*seed, *hosts, *controllers)
 		if err != nil {
 			return err
 		}
+		if slices.Contains(*chores, "all") {
+			*chores = chaos.Chores()
+		}
 		return flags.sandboxed(s, func(ctx context.Context, config testbed.Config) error {
-			r, err := chaos.Run(ctx, config, time.Duration(*minutes*float64(time.Minute)))
+			config.Upgrade = *upgrade
+			r, err := chaos.Run(ctx, config, time.Duration(*minutes*float64(time.Minute)), *chores)
 			if err != nil {
 				return err
 			}

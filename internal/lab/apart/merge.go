@@ -161,6 +161,8 @@ func shift(e *history.Event, by time.Duration) {
 		times = append(times, &e.Call.Invoked)
 	case e.Reading != nil:
 		times = append(times, &e.Reading.Invoked)
+	case e.Chore != nil:
+		times = append(times, &e.Chore.Began)
 	case e.Fault != nil:
 		times = append(times, &e.Fault.Began)
 	case e.Merge != nil:

@@ -7,6 +7,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,9 +42,15 @@ func Scenario(seed uint64, hostsPerRegion, controllers int) (*scenario.Scenario,
 	return s, s.Complete()
 }
 
-// Run makes chaos for some time. Whatever goes wrong once the network is up is a violation in the result.
-func Run(ctx context.Context, c testbed.Config, length time.Duration) (*result.Result, error) {
+// Run makes chaos for some time, with some of the Chores being done meanwhile. Whatever goes wrong once the network is up
+// is a violation in the result.
+func Run(ctx context.Context, c testbed.Config, length time.Duration, chores []string) (*result.Result, error) {
 	s := c.Scenario
+	for _, name := range chores {
+		if !slices.Contains(Chores(), name) {
+			return nil, fmt.Errorf("there is no chore %q: choose from %v", name, Chores())
+		}
+	}
 	c.Gear, c.WholeChecks = gear, true
 	r := &result.Result{Scenario: s.Name, Mode: "real", Shaped: c.Sandbox.UnshapedBecause == "", Hosts: len(s.Fleet.Hosts())}
 	if !r.Shaped {
@@ -56,7 +63,7 @@ func Run(ctx context.Context, c testbed.Config, length time.Duration) (*result.R
 		r.Violations = append(r.Violations, fmt.Sprintf("the fleet did not start: %v", err))
 		return r, nil
 	}
-	if err := errors.Join(play(ctx, bed, length, r), context.Cause(ctx)); err != nil {
+	if err := errors.Join(play(ctx, bed, length, chores, r), context.Cause(ctx)); err != nil {
 		r.Violations = append(r.Violations, err.Error())
 	}
 	r.AgentPeakRSSMB, r.ProbeRequests = *result.Of(float64(bed.Usage().PeakRSSBytes) / 1e6), bed.ProbeRequests()
@@ -73,7 +80,7 @@ func Run(ctx context.Context, c testbed.Config, length time.Duration) (*result.R
 	return r, nil
 }
 
-func play(ctx context.Context, bed *testbed.Bed, length time.Duration, r *result.Result) error {
+func play(ctx context.Context, bed *testbed.Bed, length time.Duration, chores []string, r *result.Result) error {
 	bed.Mark(history.ClockStarted)
 	busy := machine.MeterCores()
 	during, cancel := context.WithTimeout(ctx, length)
@@ -87,8 +94,9 @@ func play(ctx context.Context, bed *testbed.Bed, length time.Duration, r *result
 	})
 	errs := make([]error, len(bed.Scenario.Services))
 	healed := make(chan struct{})
+	var desk sync.RWMutex
 	for i, s := range bed.Scenario.Services {
-		o := &operator{Service: bed.Service(s.Name), bed: bed, rng: bed.Scenario.Rand("operator", s.Name)}
+		o := &operator{Service: bed.Service(s.Name), bed: bed, desk: desk.RLocker(), rng: bed.Scenario.Rand("operator", s.Name)}
 		people.Go(func() {
 			err := o.work(ctx, during)
 			<-healed
@@ -96,10 +104,16 @@ func play(ctx context.Context, bed *testbed.Bed, length time.Duration, r *result
 		})
 	}
 
-	w := &weather{bed: bed, faults: fault.New(bed), rng: bed.Scenario.Rand("weather")}
+	w := &weather{bed: bed, faults: fault.New(bed), rng: bed.Scenario.Rand("weather"), losing: make(chan struct{}, 1)}
+	if len(chores) > 0 {
+		w.joins = maxJoins // A chore may void the token that a new host has.
+	}
+	c := &caretaker{bed: bed, faults: w.faults, losing: w.losing, desk: &desk, rng: bed.Scenario.Rand("caretaker")}
+	cared := make(chan error)
+	go func() { cared <- c.work(ctx, during, chores) }()
 	err := w.blow(during)
 	cancel()
-	err = errors.Join(err, w.faults.UndoAll())
+	err = errors.Join(err, <-cared, w.faults.UndoAll())
 	r.CPUBusyPercent = result.Of(busy())
 	bed.Mark(history.Healed)
 	close(healed)

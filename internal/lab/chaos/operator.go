@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -20,6 +21,8 @@ type operator struct {
 	*testbed.Service
 	bed *testbed.Bed
 	rng *rand.Rand
+	// desk is held for each order, and is not to be had while the fleet is being restored.
+	desk sync.Locker
 
 	recipes   []program.Recipe
 	shipments []*testbed.Shipment
@@ -54,6 +57,7 @@ func between(rng *rand.Rand, least, most float64) time.Duration {
 // work gives orders while during lasts. The last may outlast it, until its fate is known.
 func (o *operator) work(ctx, during context.Context) (err error) {
 	for during.Err() == nil && err == nil {
+		o.desk.Lock()
 		switch draw := o.rng.IntN(100); {
 		case draw < 12:
 			err = o.rollBack(ctx)
@@ -68,6 +72,7 @@ func (o *operator) work(ctx, during context.Context) (err error) {
 		default:
 			err = o.deliver(o.Next(pick(o.rng, contents), pick(o.rng, sound)))
 		}
+		o.desk.Unlock()
 		// Mostly a rollout is left to end. Otherwise the next order falls into the middle of it.
 		if wait.Sleep(during, between(o.rng, 0.5, 5)) && o.rng.IntN(3) > 0 {
 			testbed.Await(during, func() bool { return o.running() == "" })

@@ -71,7 +71,9 @@ type weather struct {
 	faults *fault.Injector
 	rng    *rand.Rand
 	joins  int
-	// fragile is set from the loss of a server's disk until the servers have mended.
+	// losing is held by whoever has a server lack what it once had. The weather holds it while fragile is set: from the
+	// loss of a disk until the servers have mended.
+	losing    chan struct{}
 	fragile   bool
 	wellSince time.Time
 	// damaged is a controller whose log is corrupt. It finds that out, and loses the log, only when it next starts.
@@ -126,7 +128,7 @@ func (w *weather) rest(ctx context.Context, length time.Duration) {
 
 // mend notices when every controller and store has been under no fault for a while, and no controller waits.
 func (w *weather) mend(ctx context.Context) {
-	if !w.fragile || w.damaged != "" {
+	if !w.fragile || slices.Contains(w.bed.Nodes(controller), w.bed.Node(w.damaged)) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -141,7 +143,9 @@ func (w *weather) mend(ctx context.Context) {
 	if !well {
 		w.wellSince = time.Now()
 	}
-	w.fragile = time.Since(w.wellSince) < mending
+	if w.fragile = time.Since(w.wellSince) < mending; !w.fragile {
+		<-w.losing
+	}
 }
 
 // draw returns no fault if the one that it drew cannot be had now.
@@ -213,7 +217,12 @@ func (w *weather) draw(ctx context.Context) (*scenario.Fault, []scenario.Node) {
 		return nil, nil
 	}
 	if losesData {
-		w.fragile, w.wellSince = true, time.Now()
+		select {
+		case w.losing <- struct{}{}:
+			w.fragile, w.wellSince = true, time.Now()
+		default:
+			return nil, nil
+		}
 	}
 	return f, nodes
 }

@@ -55,7 +55,7 @@ func (r *record) onlyGoalsAreActivated() {
 					break
 				}
 			}
-			if why != "" {
+			if why != "" && !r.ofLostGoal(h, a) {
 				r.broken(promise, "%s %s build %s of %s between %v and %v, %s",
 					h.Name, a.verb, short(a.Build), h.service, a.from, a.until, why)
 			}
@@ -159,7 +159,7 @@ func (r *record) hostsDoNotFlip() {
 			var tried, left *process
 			for _, p := range h.processes {
 				switch {
-				case p.forked < o.seen || p.started > o.running ||
+				case r.lostAfter(o.ordered) <= p.started, p.forked < o.seen || p.started > o.running ||
 					r.mayBeCutOff(h, p.forked-loneliness, p.started) && p.Build != o.build():
 				case tried != nil && r.struck(h.Name, tried.forked, p.started, damages...):
 					tried, left = nil, nil
@@ -186,7 +186,7 @@ func (r *record) rollbacksAreFast() {
 			continue
 		}
 		// The time counts from the verdict or the order.
-		from, until := o.ended-millis(o.Ending.GetEnded().GetFleetMs()-o.Ending.GetDecided().GetFleetMs()), never
+		from, until := o.ended-millis(o.Ending.GetEnded().GetFleetMs()-o.Ending.GetDecided().GetFleetMs()), r.lostAfter(o.undone())
 		if w := o.Withdrawal; w != nil {
 			from = o.withdrawn - millis(w.Committed.GetFleetMs()-w.Ordered.GetFleetMs())
 		}

@@ -1,4 +1,4 @@
-// Package check judges a history against Fleetwave's promises, P1 to P10 of docs/GUARANTEES.md. It was written from the
+// Package check judges a history against Fleetwave's promises, P1 to P11 of docs/GUARANTEES.md. It was written from the
 // promises and the public API, and shares no code with what it judges.
 //
 // An outsider never sees the instant at which something happened, only two times between which it did. So a rule
@@ -19,26 +19,31 @@ import (
 const shownPerRule = 5
 
 var rules = []func(*record){
-	(*record).endingsNeverChange,         // P1
-	(*record).endingsComeInTime,          // P1
+	(*record).endingsNeverChange,       // P1
+	(*record).endingsComeInTime,        // P1
+	(*record).onlyGoalsAreActivated,    // P4, P5
+	(*record).hostsDoNotFlip,           // P4
+	(*record).rollbacksAreFast,         // P5
+	(*record).rejectedBuildsStayBarred, // P5
+	(*record).successesAreExact,        // P6
+	(*record).hostsReachTheGoal,        // P6
+	(*record).readyMeansTwoRegions,     // P7
+	(*record).onlyOrdersAreCarriedOut,  // P8
+	(*record).noMajorityNoChange,       // P8
+	(*record).cutOffHostsRecover,       // P8
+	(*record).commitsArrive,            // P9
+	(*record).confirmedFactsStay,       // P10
+	(*record).writesAreLinearizable,    // P10
+	(*record).onlyBadBuildsAreBlamed,   // P10
+}
+
+// These hold across a restore, which undoes what the others are about.
+var lastingRules = []func(*record){
 	(*record).bytesAreRight,              // P2
 	(*record).requestsNeverFail,          // P3
-	(*record).onlyGoalsAreActivated,      // P4, P5
-	(*record).hostsDoNotFlip,             // P4
-	(*record).rollbacksAreFast,           // P5
-	(*record).rejectedBuildsStayBarred,   // P5
-	(*record).successesAreExact,          // P6
-	(*record).hostsReachTheGoal,          // P6
-	(*record).readyMeansTwoRegions,       // P7
-	(*record).onlyOrdersAreCarriedOut,    // P8
-	(*record).noMajorityNoChange,         // P8
-	(*record).cutOffHostsRecover,         // P8
-	(*record).commitsArrive,              // P9
-	(*record).confirmedFactsStay,         // P10
 	(*record).epochsNeverGoBack,          // P10
-	(*record).writesAreLinearizable,      // P10
-	(*record).onlyBadBuildsAreBlamed,     // P10
 	(*record).nodesDoNotStopByThemselves, // P10
+	(*record).thievesAreShutOut,          // P11
 }
 
 // The simulator records what programs and their clients saw, and no more.
@@ -49,19 +54,15 @@ var rulesWithoutCalls = []func(*record){(*record).bytesAreRight, (*record).reque
 func Judge(events []history.Event, into *result.Result) {
 	r := newRecord(events)
 	r.result = into
-	apply := rules
 	if len(r.calls) == 0 {
-		apply = rulesWithoutCalls
 		r.note("the history has no calls of the API, so only P2 and P3 were checked in it")
-	}
-	for _, rule := range apply {
-		r.counts = map[string]int{}
-		rule(r)
-		for _, promise := range sortedKeys(r.counts) {
-			if more := r.counts[promise] - shownPerRule; more > 0 {
-				into.Violations = append(into.Violations, fmt.Sprintf("%s: and %d more like that", promise, more))
-			}
+		r.apply(rulesWithoutCalls)
+	} else {
+		for _, era := range r.eras(events) {
+			era.result = into
+			era.apply(rules)
 		}
+		r.apply(lastingRules)
 	}
 	for _, f := range r.faults {
 		if f.Note != "" {
@@ -69,11 +70,29 @@ func Judge(events []history.Event, into *result.Result) {
 		}
 	}
 	into.Checked = &result.Checked{
-		Rollouts: len(r.rollouts), Faults: len(r.faults), Calls: len(r.calls), Readings: len(r.readings),
-		Commits: len(r.merges),
+		Rollouts: len(r.rollouts), Calls: len(r.calls), Readings: len(r.readings),
+		Commits: len(r.merges), Chores: map[string]int{},
+	}
+	for _, f := range r.faults {
+		into.Checked.Faults += count(f.ID != ofChore)
+	}
+	for _, c := range r.chores {
+		into.Checked.Chores[c.What]++
 	}
 	for _, h := range r.instances {
 		into.Checked.Starts += len(h.processes)
+	}
+}
+
+func (r *record) apply(rules []func(*record)) {
+	for _, rule := range rules {
+		r.counts = map[string]int{}
+		rule(r)
+		for _, promise := range sortedKeys(r.counts) {
+			if more := r.counts[promise] - shownPerRule; more > 0 {
+				r.result.Violations = append(r.result.Violations, fmt.Sprintf("%s: and %d more like that", promise, more))
+			}
+		}
 	}
 }
 

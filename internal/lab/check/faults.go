@@ -76,6 +76,7 @@ type tick struct {
 	faults []*fault // those that may be acting
 	// up are the controllers that surely count as up, and governed says that a majority of them is connected.
 	up       []node
+	allUp    bool
 	governed bool
 	// leaderless says that surely no majority is running and connected.
 	leaderless bool
@@ -106,11 +107,13 @@ func (r *record) role(role scenario.Role) (found []node) {
 // followControllers works out the ticks. A controller that has restarted counts as up once it could have been vouched
 // for (P10): by all the others or, if its disk is sound, by a majority and every store.
 func (r *record) followControllers() {
-	controllers, stores := r.role(scenario.Controller), r.role(scenario.Store)
-	majority := len(controllers)/2 + 1
+	everyController, stores := r.role(scenario.Controller), r.role(scenario.Store)
 	upAt, damaged := map[string]moment{}, map[string]bool{}
 	for t := r.began; t <= r.finished; t += tickLength {
 		var k tick
+		// While the voters change, it takes so many of the controllers to be sure of a majority, and so many to have a chance.
+		controllers, voters := r.members(everyController, t)
+		majority, fewest := len(controllers)-(voters-1)/2, voters/2+1
 		for _, f := range r.faults {
 			if f.during(t, t+tickLength) {
 				k.faults = append(k.faults, f)
@@ -133,13 +136,14 @@ func (r *record) followControllers() {
 			switch {
 			case r.struck(c.Name, t, t+tickLength, restarts...),
 				r.struck(c.Name, t, t+tickLength, scenario.DiskFull, scenario.Corrupt),
+				c.booted > t && r.did(history.Add, c.Name).began != never,
 				upAt[c.Name] > t && !(vouchable && k.sound(c)):
 				upAt[c.Name] = t + tickLength + vouching
 			case upAt[c.Name] <= t && k.sound(c):
 				k.up, damaged[c.Name] = append(k.up, c), false
 			}
 		}
-		k.leaderless = true
+		k.leaderless, k.allUp = true, len(k.up) == len(controllers)
 		for _, c := range controllers {
 			if slices.Contains(k.up, c) && peers(c, k.up, k.sound) >= majority {
 				k.governed = true
@@ -152,7 +156,7 @@ func (r *record) followControllers() {
 					heard++
 				}
 			}
-			k.leaderless = k.leaderless && heard < majority
+			k.leaderless = k.leaderless && heard < fewest
 		}
 		r.ticks = append(r.ticks, k)
 	}
@@ -192,7 +196,7 @@ func (r *record) inTouch(h *instance, t moment) bool {
 		if len(k.up) > 1 && !slices.ContainsFunc(k.up, func(other node) bool { return other != c && k.joined(c, other) }) {
 			continue // It cannot lead.
 		}
-		witnessed := len(k.up) == len(r.Scenario.Fleet.Controllers) && k.reachesAll(c, k.up) ||
+		witnessed := k.allUp && k.reachesAll(c, k.up) ||
 			slices.ContainsFunc(stores, func(s node) bool { return k.sound(s) && k.joined(c, s) })
 		if !witnessed || !slices.ContainsFunc(relays, func(n node) bool {
 			return k.sound(n) && k.joined(c, n) && k.joined(h.node, n)

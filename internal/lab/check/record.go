@@ -38,7 +38,9 @@ type record struct {
 	shipped   map[string]string           // a program's ID, by build
 	merges    []merge
 	faults    []*fault
-	calls     []*call // in order of return
+	chores    []chore
+	lost      []window // to restores
+	calls     []*call  // in order of return
 	readings  []reading
 	copies    []history.Event
 	exits     []history.Event
@@ -174,6 +176,8 @@ func newRecord(events []history.Event) *record {
 		case e.Fault != nil && faults[e.Fault.ID] != nil:
 			f := faults[e.Fault.ID]
 			f.Fault, f.lifting, f.gone = e.Fault, moment(e.Fault.Began), at
+		case e.Chore != nil:
+			r.chores = append(r.chores, chore{e.Chore, moment(e.Chore.Began), at})
 		case e.Process != nil:
 			on(e.Process.Host, e.Process.Service).logged(e)
 		case e.Probe != nil:
@@ -187,6 +191,7 @@ func newRecord(events []history.Event) *record {
 		}
 	}
 	r.gatherRollouts()
+	r.allowForChores()
 	if len(r.calls) > 0 {
 		r.followControllers()
 	}

@@ -31,13 +31,14 @@ func (r *record) successesAreExact() {
 		var least, most, proven int
 		for _, h := range r.hostsOf(o.Service) {
 			counts := !r.struck(h.Name, 0, never, scenario.Join) || len(h.processes) > 0 && h.processes[0].started < o.ordered
+			mayBeOut, isOut := r.excluded(h.Name, o.ordered, o.ended)
+			counts, mayCount := counts && !mayBeOut, h.booted < o.seen && !isOut
 			healthy := r.baked(h, o)
 			if counts && !healthy && !missing[h.Name] {
 				r.broken("P6", "rollout %s succeeded at %v without naming %s, which was not healthy on it through the bake",
 					o.Id, o.ended, h.Name)
 			}
-			least, most, proven = least+count(counts), most+count(h.booted < o.seen),
-				proven+count(healthy && h.booted < o.seen)
+			least, most, proven = least+count(counts), most+count(mayCount), proven+count(healthy && mayCount)
 		}
 		hosts, healthy := int(o.HostCount), int(o.Ending.HealthyCount)
 		switch {

@@ -25,6 +25,7 @@ type Event struct {
 	Call    *Call          `json:"call,omitempty"`
 	Reading *Reading       `json:"reading,omitempty"`
 	Fault   *Fault         `json:"fault,omitempty"`
+	Chore   *Chore         `json:"chore,omitempty"`
 	Process *Process       `json:"process,omitempty"`
 	Probe   *Probe         `json:"probe,omitempty"`
 	Last    *Probe         `json:"last,omitempty"` // A host's answer when all is over.
@@ -114,7 +115,9 @@ type Call struct {
 const (
 	// WriterPrefix begins the names of the clients that sit on the controller that they ask.
 	WriterPrefix = "writer-"
-	// MarkEnv is the variable in which they write a new value each time that they apply a service.
+	// ThiefPrefix begins the names of the clients whose credentials are stolen.
+	ThiefPrefix = "thief-"
+	// MarkEnv is the variable in which writers put a new value each time that they apply a service.
 	MarkEnv = "LAB_MARK"
 )
 
@@ -166,6 +169,34 @@ type Fault struct {
 	// Note says what came of it, or where the lab fell short of the real thing.
 	Note string `json:"note,omitempty"`
 }
+
+// A Chore is one step of the fleet's upkeep. It took effect between Began and the event's time, however many attempts
+// that took. One with an Error was given up, and may or may not have.
+type Chore struct {
+	Began time.Duration `json:"began"`
+	What  string        `json:"what"`
+	Nodes []string      `json:"nodes,omitempty"`
+	Error string        `json:"error,omitempty"`
+}
+
+// The steps of upkeep.
+const (
+	Add      = "add"     // A controller is put in the roster.
+	Promote  = "promote" // It gets its vote.
+	Remove   = "remove"
+	Replace  = "replace" // The first node is promoted, and then the second is removed.
+	Rotate   = "rotate"
+	Retire   = "retire" // The former keys. Its nodes are the thieves who had them.
+	Exclude  = "exclude"
+	Include  = "include"
+	Revoke   = "revoke"
+	Enrol    = "enrol"   // A node whose key was revoked gets another.
+	Restart  = "restart" // The main process gets SIGTERM, and is started again.
+	Overrule = "overrule"
+	Backup   = "backup"
+	Restore  = "restore" // From the last backup: whatever was decided since is undone.
+	Refound  = "refound" // A restore from the log of the last leader, which has all that was decided.
+)
 
 // What a program logs about itself.
 const (

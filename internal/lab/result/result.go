@@ -75,6 +75,8 @@ type Checked struct {
 	Calls    int `json:"calls"`
 	Readings int `json:"readings"`
 	Starts   int `json:"starts"`
+	// Chores counts the steps of upkeep, by kind.
+	Chores map[string]int `json:"chores,omitempty"`
 }
 
 // Readers is how the people who watched were served.

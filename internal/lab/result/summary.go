@@ -47,6 +47,9 @@ func (r *Result) Verdict() string {
 	if c := r.Checked; c != nil {
 		line("checked: rollouts=%d faults=%d commits=%d calls=%d readings=%d starts=%d",
 			c.Rollouts, c.Faults, c.Commits, c.Calls, c.Readings, c.Starts)
+		if len(c.Chores) > 0 {
+			line("chores: %s", strings.TrimSuffix(strings.TrimPrefix(fmt.Sprint(c.Chores), "map["), "]"))
+		}
 	}
 	for _, note := range r.Notes {
 		line("note: %s", note)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -77,10 +78,14 @@ type Node struct {
 	Near *client.Client
 
 	bed    *Bed
+	binary string
 	log    *os.File
 	gear   Gear
 	liar   *liar
 	window *api.Node // where Near connects
+
+	// dismissed keeps it out of the bed's list, and stopping says that its main process has been asked to end.
+	dismissed, stopping atomic.Bool
 
 	mu      sync.Mutex
 	machine *machine.Machine
@@ -93,21 +98,26 @@ type Node struct {
 func (b *Bed) add(specs []scenario.Node) ([]*Node, error) {
 	var nodes []*Node
 	for _, spec := range specs {
-		endpoint, err := b.Network.Attach(spec)
+		n, err := b.attach(spec)
 		if err != nil {
 			return nil, err
 		}
-		nodes = append(nodes, &Node{
-			Node: spec, Endpoint: endpoint, Address: netip.AddrPortFrom(endpoint.IP, b.Network.Port(mainPort)),
-			DataDir: b.dataDir(spec), IdentityDir: b.scratch("id", spec.Name),
-			bed: b, downs: map[machine.Scope]int{}, pauses: map[machine.Scope]int{},
-		})
+		nodes = append(nodes, n)
 	}
 	err := Each(nodes, (*Node).equip)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.nodes = append(b.nodes, nodes...)
 	return nodes, err
+}
+
+func (b *Bed) attach(spec scenario.Node) (*Node, error) {
+	endpoint, err := b.Network.Attach(spec)
+	return &Node{
+		Node: spec, Endpoint: endpoint, Address: netip.AddrPortFrom(endpoint.IP, b.Network.Port(mainPort)),
+		DataDir: b.dataDir(spec), IdentityDir: b.scratch("id", spec.Name), binary: b.Fleetwave,
+		bed: b, downs: map[machine.Scope]int{}, pauses: map[machine.Scope]int{},
+	}, err
 }
 
 func (b *Bed) dataDir(spec scenario.Node) string {
@@ -135,6 +145,12 @@ func (n *Node) equip() (err error) {
 			return err
 		}
 	}
+	if b.Upgrade != "" {
+		n.binary = b.scratch(n.Name + ".fleetwave")
+		if err := n.Install(b.Fleetwave); err != nil {
+			return err
+		}
+	}
 	if n.gear.Clock {
 		n.ClockFile = b.scratch(n.Name + ".clock")
 	}
@@ -156,7 +172,7 @@ func (b *Bed) diskBytes() int64 {
 
 func (n *Node) command() (args, env []string) {
 	b := n.bed
-	args = []string{b.Fleetwave, commands[n.Role], "--identity", n.IdentityDir, "--data", n.DataDir}
+	args = []string{n.binary, commands[n.Role], "--identity", n.IdentityDir, "--data", n.DataDir}
 	if n.Role != scenario.Builder {
 		args = append(args, "--listen", n.listenAddress().String())
 	}
@@ -191,6 +207,11 @@ func (n *Node) boot() (err error) {
 }
 
 func (n *Node) exited(status string) {
+	if n.stopping.Load() {
+		n.note("stopped: " + status)
+		n.change(func() error { return nil })
+		return
+	}
 	n.bed.Recorder.Record(history.Event{Exit: &history.Exit{Node: n.Name, Status: status}})
 	n.bed.Log.Warn("a node ended by itself, and will be started again", "node", n.Name, "status", status, "log", n.log.Name())
 	n.bed.abandon(fmt.Errorf("%s ended (%s): see %s", n.Name, status, n.log.Name()))

@@ -43,12 +43,16 @@ type Service struct {
 	told     map[string]time.Duration  // when a program last got SIGTERM, by host
 	rollouts map[string]*Rollout
 	holdings map[string][]Holding // by build
+	// era ends when the rollouts that are being followed are forgotten.
+	era    context.Context
+	endEra context.CancelFunc
 }
 
 func newService(b *Bed, index int) *Service {
 	spec := &b.Scenario.Services[index]
+	era, endEra := context.WithCancel(b.life)
 	return &Service{
-		Service: spec, bed: b, port: b.Network.Port(firstServicePort + index),
+		era: era, endEra: endEra, Service: spec, bed: b, port: b.Network.Port(firstServicePort + index),
 		payload:  program.NewPayload(spec.SizeBytes(), b.Scenario.Rand("edits", spec.Name).Uint64()),
 		programs: map[string]program.Recipe{}, places: map[string]int{}, probes: map[string]*history.Probe{},
 		rollouts: map[string]*Rollout{}, holdings: map[string][]Holding{}, told: map[string]time.Duration{},

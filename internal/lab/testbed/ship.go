@@ -163,6 +163,7 @@ func ship(identityDir, name, service, dir string) error {
 	if err != nil {
 		return err
 	}
+	go client.KeepRenewed(ctx, id)
 	c := recorded(client.New(id), name, func(e history.Event) { report(shipReport{Event: &e}) })
 
 	source, err := artifact.Cut(dir)

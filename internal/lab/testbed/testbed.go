@@ -46,6 +46,8 @@ type Config struct {
 	HostData string
 	// Fleetwave is the binary under test. The default is the one beside the lab's.
 	Fleetwave string
+	// Upgrade, if set, is another binary that nodes can be moved to.
+	Upgrade string
 	// WarmUpSpeed multiplies the links' rates until the first builds have landed. The default is 1.
 	WarmUpSpeed float64
 	// Gear says what a node must be fitted with for the faults that may strike it. The default is nothing.
@@ -308,11 +310,13 @@ func (b *Bed) Join(region string, count int) ([]*Node, error) {
 	})
 }
 
-// Nodes lists the nodes of some roles, or all of them.
+// Nodes lists the nodes of some roles, or all of them, without those that have been dismissed.
 func (b *Bed) Nodes(roles ...scenario.Role) []*Node {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(b.nodes), func(n *Node) bool { return roles != nil && !slices.Contains(roles, n.Role) })
+	return slices.DeleteFunc(slices.Clone(b.nodes), func(n *Node) bool {
+		return n.dismissed.Load() || roles != nil && !slices.Contains(roles, n.Role)
+	})
 }
 
 // Node returns the node of that name, or nil.
@@ -361,7 +365,7 @@ func (b *Bed) Mark(phase history.Phase) time.Duration {
 func (b *Bed) Close() error {
 	b.end()
 	b.workers.Wait()
-	Each(b.Nodes(), func(n *Node) error { n.close(); return nil })
+	Each(b.nodes, func(n *Node) error { n.close(); return nil })
 	if b.Network != nil {
 		b.Network.Close()
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -90,9 +91,9 @@ func (s *Service) Follow(id string) (isNew bool) {
 		return false
 	}
 	s.rollouts[id] = &Rollout{Seen: clock.Boot()}
-	ctx := s.bed.life
+	ctx := s.era
 	if s.bed.WholeChecks && !s.bed.driving() {
-		s.bed.workers.Go(func() { s.witnessReady(id) })
+		s.bed.workers.Go(func() { s.witnessReady(ctx, id) })
 	}
 	s.bed.workers.Go(func() {
 		for request := (&api.GetRolloutRequest{Rollout: id}); ctx.Err() == nil; {
@@ -113,7 +114,7 @@ func (s *Service) Saw(r *api.Rollout) (isNew bool) {
 	isNew = s.Follow(r.Id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	known := s.rollouts[r.Id]
+	known := cmp.Or(s.rollouts[r.Id], &Rollout{}) // It may just have been forgotten.
 	if known.GetEnding() == nil && r.Ending != nil {
 		known.EndSeen = clock.Boot()
 	}
@@ -122,6 +123,15 @@ func (s *Service) Saw(r *api.Rollout) (isNew bool) {
 		known.Rollout = r
 	}
 	return isNew
+}
+
+// Forget drops what was heard since a time, as a restore does. No controller may be running.
+func (s *Service) Forget(since time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.endEra()
+	s.era, s.endEra = context.WithCancel(s.bed.life)
+	maps.DeleteFunc(s.rollouts, func(_ string, r *Rollout) bool { return r.EndSeen == 0 || r.EndSeen >= since })
 }
 
 // Sweep asks for the latest rollouts.
@@ -141,17 +151,20 @@ func (b *Bed) nearServers() []*Node {
 // startWatchers listens to whichever controllers lead, so that the lab hears as early as any outsider could.
 func (b *Bed) startWatchers() {
 	for _, n := range b.Nodes(scenario.Controller) {
-		w := &watcher{bed: b, name: "watcher-" + n.Name, withCounts: true, last: map[string]history.Reading{}}
-		b.workers.Go(func() {
-			c := client.Pinned(b.Admin, n.window)
-			defer c.Close()
-			for wait.Sleep(b.life, rewatchDelay) {
-				// A follower would fetch the stream from the leader, and add the lab's bytes to the fleet's.
-				if leads(b.life, c) {
-					w.stream(c, n)
-				}
-			}
-		})
+		b.workers.Go(n.watch)
+	}
+}
+
+func (n *Node) watch() {
+	b := n.bed
+	w := &watcher{bed: b, name: "watcher-" + n.Name, withCounts: true, last: map[string]history.Reading{}}
+	c := client.Pinned(b.Admin, n.window)
+	defer c.Close()
+	for wait.Sleep(b.life, rewatchDelay) && !n.dismissed.Load() {
+		// A follower would fetch the stream from the leader, and add the lab's bytes to the fleet's.
+		if leads(b.life, c) {
+			w.stream(c, n)
+		}
 	}
 }
 

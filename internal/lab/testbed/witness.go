@@ -52,22 +52,23 @@ func (b *Bed) Write(ctx context.Context, people scenario.Readers) {
 	for i := range people.Count {
 		all.Go(func() {
 			name, rng := fmt.Sprint(prefix, i), b.Scenario.Rand("writer", i)
-			var clients []*client.Client
-			for _, n := range b.Nodes(scenario.Controller) {
-				c := b.Beside(name, n)
-				defer c.Close()
-				clients = append(clients, c)
-			}
+			clients := map[*Node]*client.Client{}
 			var writes []*api.ApplyServiceRequest
 			for n := 0; wait.Sleep(ctx, rand.N(2*period)); n++ {
 				// An order that is cut short by the end of the run would look like one that was not refused promptly.
 				ctx, cancel := context.WithTimeout(b.life, writerTimeout)
-				c, register := clients[rng.IntN(len(clients))], fmt.Sprint("register-", rng.IntN(registers))
+				controllers := b.Nodes(scenario.Controller)
+				at := controllers[rng.IntN(len(controllers))]
+				if clients[at] == nil {
+					clients[at] = b.Beside(name, at)
+					defer clients[at].Close()
+				}
+				c, register := clients[at], fmt.Sprint("register-", rng.IntN(registers))
 				service := b.Scenario.Services[rng.IntN(len(b.Scenario.Services))].Name
 				switch draw := rng.IntN(10); {
 				case draw < 3 || len(writes) == 0:
 					writes = append(writes[max(len(writes)-keptWrites, 0):],
-						registerWrite(register, fmt.Sprint(name, "/", n)))
+						RegisterWrite(register, fmt.Sprint(name, "/", n)))
 					c.ApplyService(ctx, writes[len(writes)-1])
 				case draw < 4:
 					c.ApplyService(ctx, writes[rng.IntN(len(writes))])
@@ -84,7 +85,8 @@ func (b *Bed) Write(ctx context.Context, people scenario.Readers) {
 	}
 }
 
-func registerWrite(register, mark string) *api.ApplyServiceRequest {
+// RegisterWrite is an order that applies a service which no host runs.
+func RegisterWrite(register, mark string) *api.ApplyServiceRequest {
 	return &api.ApplyServiceRequest{Key: client.NewKey(), Service: &api.Service{
 		Name:  register,
 		Run:   &api.Run{Command: []string{"true"}, Env: map[string]string{history.MarkEnv: mark}},
@@ -100,8 +102,7 @@ func (s *Service) readGoal(leader *Node) {
 }
 
 // witnessReady looks at the stores' disks as soon as a rollout's build is shown as ready.
-func (s *Service) witnessReady(rollout string) {
-	ctx := s.bed.life
+func (s *Service) witnessReady(ctx context.Context, rollout string) {
 	for ; s.Rollout(rollout).GetEnding() == nil && ctx.Err() == nil; wait.Sleep(ctx, readyPoll) {
 		id := s.Rollout(rollout).GetRelease().GetBuild()
 		if id == "" {

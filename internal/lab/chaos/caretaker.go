@@ -1,0 +1,200 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/lab/fault"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
+)
+
+const (
+	// The command line's exit codes that say that no order ran.
+	exitFailed, exitRefused = 1, 4
+	// askTimeout is for one question to one controller.
+	askTimeout = 2 * time.Second
+)
+
+var chores = map[string]func(*caretaker, context.Context) error{
+	"controllers": (*caretaker).changeControllers,
+	"overrule":    (*caretaker).overrule,
+	"refound":     (*caretaker).refound,
+	"restore":     (*caretaker).restore,
+	"keys":        (*caretaker).rotateKeys,
+	"renew":       (*caretaker).renew,
+	"revoke":      (*caretaker).revokeNode,
+	"theft":       (*caretaker).revokeOperator,
+	"exclude":     (*caretaker).exclude,
+	"upgrade":     (*caretaker).upgrade,
+}
+
+// Chores names the kinds of upkeep.
+func Chores() []string { return slices.Sorted(maps.Keys(chores)) }
+
+// A caretaker does the runbook's chores, one after another, through the command line and whatever the weather. It
+// repeats each step until it is done, and a step that cannot be done in recoveryTimeout fails the run.
+type caretaker struct {
+	bed    *testbed.Bed
+	faults *fault.Injector
+	rng    *rand.Rand
+	losing chan struct{}
+	desk   sync.Locker
+
+	during   context.Context
+	folder   string // its credentials
+	named    int
+	thieving sync.WaitGroup
+}
+
+func (c *caretaker) work(ctx, during context.Context, names []string) (err error) {
+	if len(names) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer c.thieving.Wait()
+	defer cancel()
+	c.during, c.folder = during, c.bed.Admin.Dir()
+	if c.folder, err = c.login(ctx, "caretaker"); err != nil {
+		return err
+	}
+	for {
+		for _, i := range c.rng.Perm(len(names)) {
+			if !wait.Sleep(during, between(c.rng, 0.5, 4)) {
+				return nil
+			}
+			if err := chores[names[i]](c, ctx); err != nil {
+				return fmt.Errorf("the chore %s: %w", names[i], err)
+			}
+		}
+	}
+}
+
+// name gives each thing that the caretaker makes a name that is not used twice.
+func (c *caretaker) name(prefix string) string {
+	c.named++
+	return fmt.Sprint(prefix, 100+c.named)
+}
+
+// step records something that took effect at some moment while do ran.
+func (c *caretaker) step(what string, nodes []string, do func() error) error {
+	chore := &history.Chore{Began: clock.Boot(), What: what, Nodes: nodes}
+	err := do()
+	if err != nil {
+		chore.Error = err.Error()
+	}
+	c.bed.Recorder.Record(history.Event{Chore: chore})
+	c.bed.Log.Info("chore", "what", what, "on", strings.Join(nodes, ","), "took", (clock.Boot() - chore.Began).Round(time.Millisecond))
+	return err
+}
+
+func (c *caretaker) once(ctx context.Context, args ...string) (stdout string, code int, err error) {
+	return c.bed.Command(ctx, append(args, "--identity", c.folder)...)
+}
+
+// run repeats a command until it exits with 0.
+func (c *caretaker) run(ctx context.Context, args ...string) (stdout string, err error) {
+	err = testbed.Retry(ctx, recoveryTimeout, "fleetwave "+strings.Join(args, " "), func() (err error) {
+		stdout, _, err = c.once(ctx, args...)
+		return err
+	})
+	return strings.TrimSpace(stdout), err
+}
+
+// order is a step that gives an order until it is carried out: with a new key after a refusal, and once its fate has been
+// in doubt, with the same.
+func (c *caretaker) order(ctx context.Context, what string, nodes []string, args ...string) error {
+	key, inDoubt := client.NewKey(), false
+	return c.step(what, nodes, func() error {
+		return testbed.Retry(ctx, recoveryTimeout, "fleetwave "+strings.Join(args, " "), func() error {
+			_, code, err := c.once(ctx, append(args, "--key", key)...)
+			if inDoubt = inDoubt || code != exitRefused && code != exitFailed; !inDoubt {
+				key = client.NewKey()
+			}
+			return err
+		})
+	})
+}
+
+// onRecord demands that the audit record comes to have some words.
+func (c *caretaker) onRecord(ctx context.Context, words string) error {
+	// Its answers are too long for the history.
+	reader := client.New(c.bed.Admin)
+	defer reader.Close()
+	return testbed.Retry(ctx, recoveryTimeout, fmt.Sprintf("P11: %q to be in the audit record", words), func() error {
+		audit, err := reader.ListAudit(ctx, &api.ListAuditRequest{Limit: 10_000})
+		if err == nil && !slices.ContainsFunc(audit.Records, func(r *api.AuditRecord) bool { return strings.Contains(r.What, words) }) {
+			err = errors.New("it is not there")
+		}
+		return err
+	})
+}
+
+// login enrols an admin, and returns the folder of its credentials.
+func (c *caretaker) login(ctx context.Context, name string) (folder string, err error) {
+	token, err := c.run(ctx, "token", "create", "--role", "admin", "--name", name)
+	if err != nil {
+		return "", err
+	}
+	folder = c.bed.Scratch(name)
+	return folder, testbed.Retry(ctx, recoveryTimeout, name+" to log in", func() error {
+		_, _, err := c.bed.Command(ctx, "login", name, "--token", token, "--identity", folder)
+		return err
+	})
+}
+
+// catchUp does for the lab's own credentials what any command does for an operator's.
+func (c *caretaker) catchUp(ctx context.Context) error {
+	return testbed.Retry(ctx, recoveryTimeout, "the lab's credentials to be renewed", func() error {
+		return c.bed.API.RenewNow(ctx, "")
+	})
+}
+
+// linger leaves things as they are for a while, so that rollouts and faults fall into the middle of a chore.
+func (c *caretaker) linger(most float64) { wait.Sleep(c.during, between(c.rng, 0, most)) }
+
+// strike puts a fault of the caretaker's own in place.
+func (c *caretaker) strike(spec scenario.Fault, nodes ...*testbed.Node) (undo func() error, err error) {
+	var specs []scenario.Node
+	for _, n := range nodes {
+		specs = append(specs, n.Node)
+	}
+	if spec.Target.Role == "" {
+		spec.Target.Role = nodes[0].Role
+	}
+	active, err := c.faults.Strike(spec, specs)
+	if err != nil {
+		return nil, err
+	}
+	return active.Undo, nil
+}
+
+// steal has a thief give orders at every controller for the rest of the run, and try to renew its certificate.
+func (c *caretaker) steal(ctx context.Context, name string, id *identity.Identity) {
+	rng := c.bed.Scenario.Rand(name)
+	c.thieving.Go(func() {
+		for began := time.Now(); wait.Sleep(ctx, 50*time.Millisecond+time.Since(began)/50); {
+			ctx, cancel := context.WithTimeout(ctx, askTimeout)
+			thief := c.bed.As(name, id, pick(rng, c.bed.Nodes(controller)))
+			if id.Node().Generation < c.bed.Admin.Generation() {
+				thief.RenewNow(ctx, "")
+			}
+			thief.ApplyService(ctx, testbed.RegisterWrite("loot", ""))
+			thief.Close()
+			cancel()
+		}
+	})
+}

@@ -1,0 +1,178 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+)
+
+// This file has the chores of docs/RUNBOOK.md.
+
+const (
+	day = 24 * time.Hour
+	// A certificate lasts a year, and renews itself after three months.
+	year, renewalDue = 365 * day, 100 * day
+)
+
+// awaitEveryNode waits until each node's identity folder has come to show something.
+func (c *caretaker) awaitEveryNode(ctx context.Context, what string, nodes []*testbed.Node, shows func(*identity.Identity) bool) error {
+	return testbed.Each(nodes, func(n *testbed.Node) error {
+		return testbed.Retry(ctx, recoveryTimeout, n.Name+" "+what, func() error {
+			id, err := identity.Load(n.IdentityDir)
+			if err == nil && !shows(id) {
+				err = errors.New("its identity folder does not show that")
+			}
+			return err
+		})
+	})
+}
+
+// rotateKeys rotates and retires the fleet's keys, which a thief has had. Every node must renew by itself, even a host
+// that is down throughout.
+func (c *caretaker) rotateKeys(ctx context.Context) error {
+	stolen, err := identity.Load(pick(c.rng, c.bed.Nodes(controller)).IdentityDir)
+	if err != nil {
+		return err
+	}
+	// One thief makes up an admin, one passes for the first admin, and one lies low until the keys are retired.
+	thieves := []string{c.name(history.ThiefPrefix), c.name(history.ThiefPrefix), c.name(history.ThiefPrefix)}
+	forged, generation, keys := make([]*identity.Identity, 3), stolen.Generation(), stolen.Authority()
+	for i, name := range []string{thieves[0], identity.FirstAdmin, identity.FirstAdmin} {
+		if forged[i], err = keys.NewIdentity(&api.Node{Name: name, Role: api.Role_ROLE_ADMIN}, stolen.SignedRoster()); err != nil {
+			return err
+		}
+	}
+	c.steal(ctx, thieves[0], forged[0])
+	c.steal(ctx, thieves[1], forged[1])
+	away := func() error { return nil }
+	if c.rng.IntN(3) == 0 {
+		if away, err = c.strike(scenario.Fault{Do: pick(c.rng, []string{scenario.Kill, scenario.Pause})}, pick(c.rng, c.bed.Nodes(host))); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(c.order(ctx, history.Rotate, nil, "keys", "rotate"), c.catchUp(ctx)); err != nil {
+		return err
+	}
+	c.linger(3)
+	if err := errors.Join(c.order(ctx, history.Retire, thieves, "keys", "retire"), away(), c.catchUp(ctx)); err != nil {
+		return err
+	}
+	c.steal(ctx, thieves[2], forged[2])
+	return c.awaitEveryNode(ctx, "to renew under the new keys", c.bed.Nodes(), func(id *identity.Identity) bool {
+		return id.Node().Generation > generation
+	})
+}
+
+// renew lets three months pass on every clock. Every node must renew by itself, and then live with a certificate from the
+// future when the clocks are put back.
+func (c *caretaker) renew(ctx context.Context) error {
+	all := c.bed.Nodes()
+	putBack, err := c.strike(scenario.Fault{Do: scenario.ClockSkew, S: scenario.Seconds(renewalDue.Seconds())}, all...)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.awaitEveryNode(ctx, "to renew", all, func(id *identity.Identity) bool {
+		return time.Until(id.Expires()) > year+renewalDue/2
+	}), putBack())
+}
+
+// revokeOperator enrols an admin, has its credentials stolen, and revokes them.
+func (c *caretaker) revokeOperator(ctx context.Context) error {
+	thief := c.name(history.ThiefPrefix)
+	folder, err := c.login(ctx, thief)
+	if err != nil {
+		return err
+	}
+	id, err := identity.Load(folder)
+	if err != nil {
+		return err
+	}
+	c.steal(ctx, thief, id)
+	c.linger(3)
+	return c.changeNode(ctx, history.Revoke, thief)
+}
+
+func (c *caretaker) changeNode(ctx context.Context, what, name string) error {
+	reason := c.name("chore-")
+	if err := c.order(ctx, what, []string{name}, "hosts", what, name, "--reason", reason); err != nil {
+		return err
+	}
+	return c.onRecord(ctx, reason)
+}
+
+// revokeNode revokes a node's key, leaves it running without one, and enrols it again.
+func (c *caretaker) revokeNode(ctx context.Context) error {
+	role := pick(c.rng, []scenario.Role{host, host, store, relay, builder})
+	n, named := pick(c.rng, c.bed.Nodes(role)), map[scenario.Role]string{host: "host", store: "store", relay: "relay", builder: "builder"}
+	if err := c.changeNode(ctx, history.Revoke, n.Name); err != nil {
+		return err
+	}
+	c.linger(15)
+	token, err := c.run(ctx, "token", "create", "--role", named[role], "--name", n.Name)
+	if err != nil {
+		return err
+	}
+	if role == host {
+		role = agent
+	}
+	restart, err := c.strike(scenario.Fault{Do: scenario.Kill, Target: scenario.Target{Role: role}}, n)
+	if err != nil {
+		return err
+	}
+	enrol, err := n.EnrolAgain(token)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.step(history.Enrol, []string{n.Name}, func() error {
+		return testbed.Retry(ctx, recoveryTimeout, n.Name+" to enrol again", func() error {
+			_, _, err := c.bed.Command(ctx, enrol...)
+			return err
+		})
+	}), restart())
+}
+
+// exclude takes a host out of the count and puts it back. Meanwhile that host is dead, or another is, or none.
+func (c *caretaker) exclude(ctx context.Context) (err error) {
+	n, revive := pick(c.rng, c.bed.Nodes(host)), func() error { return nil }
+	if dead := pick(c.rng, []*testbed.Node{n, n, pick(c.rng, c.bed.Nodes(host)), nil}); dead != nil {
+		if revive, err = c.strike(scenario.Fault{Do: pick(c.rng, []string{scenario.Kill, scenario.Pause})}, dead); err != nil {
+			return err
+		}
+	}
+	c.linger(4)
+	if err := c.changeNode(ctx, history.Exclude, n.Name); err != nil {
+		return err
+	}
+	c.linger(15)
+	err = c.changeNode(ctx, history.Include, n.Name)
+	c.linger(4)
+	return errors.Join(err, revive())
+}
+
+// upgrade restarts every node in the runbook's order, on the other binary if there is one.
+func (c *caretaker) upgrade(ctx context.Context) error {
+	for _, n := range slices.Concat(c.bed.Nodes(controller), c.bed.Nodes(store, relay, builder), c.bed.Nodes(host)) {
+		if c.bed.Upgrade != "" {
+			if err := n.Install(c.bed.Upgrade); err != nil {
+				return fmt.Errorf("installing on %s: %w", n.Name, err)
+			}
+		}
+		err := c.step(history.Restart, []string{n.Name}, func() error { return n.Restart(ctx, recoveryTimeout) })
+		if err == nil && n.Role == controller {
+			err = c.awaitControllers(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		c.linger(1)
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+// This file has what the fleet's upkeep needs: the command line, and machines that come, go and are reinstalled.
+
+// commandTimeout is longer than any command that does not wait for a rollout should take.
+const commandTimeout = time.Minute
+
+// Scratch is a path for the caller's own files, which goes with the run.
+func (b *Bed) Scratch(name string) string { return b.scratch(name) }
+
+// Command runs the binary under test, and returns its stdout and its exit code. logs/commands.log has all that it said.
+func (b *Bed) Command(ctx context.Context, args ...string) (stdout string, code int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	var out, complaint strings.Builder
+	cmd := exec.CommandContext(ctx, b.Fleetwave, args...)
+	cmd.Stdout, cmd.Stderr = &out, &complaint
+	began := time.Now()
+	if err = cmd.Run(); err != nil {
+		err = fmt.Errorf("%w: %s", err, strings.TrimSpace(complaint.String()))
+	}
+	code = cmd.ProcessState.ExitCode()
+	log, failed := os.OpenFile(filepath.Join(b.Out, "logs", "commands.log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if failed == nil {
+		fmt.Fprintf(log, "%s $ fleetwave %s\n%.2000s%s--- exit %d after %.3f s\n", began.Format("15:04:05.000"),
+			strings.Join(args, " "), &out, &complaint, code, time.Since(began).Seconds())
+		failed = log.Close()
+	}
+	return out.String(), code, errors.Join(err, failed)
+}
+
+// As returns a recorded client with other credentials than the lab's, which asks one controller from its own machine.
+func (b *Bed) As(name string, id *identity.Identity, n *Node) *client.Client {
+	return recorded(client.Pinned(id, n.window), name, b.Recorder.Record)
+}
+
+// Recruit makes a machine for another controller, has credentials put in its IdentityDir, and starts it. Only then is it
+// listed.
+func (b *Bed) Recruit(name, region string, credentials func(*Node) error) (*Node, error) {
+	n, err := b.attach(scenario.Node{Name: name, Role: scenario.Controller, Region: region})
+	if err != nil {
+		return nil, err
+	}
+	for _, stage := range []func() error{n.equip, func() error { return credentials(n) }, n.openWindow, n.boot} {
+		if err := stage(); err != nil {
+			n.close()
+			return nil, err
+		}
+	}
+	b.workers.Go(n.watch)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.nodes = append(b.nodes, n)
+	return n, nil
+}
+
+// Dismiss switches a machine off for good.
+func (n *Node) Dismiss() error {
+	n.dismissed.Store(true)
+	_, err := n.Kill(machine.Everything, nil, nil)
+	return err
+}
+
+// Install has the main process run another binary from its next start. The bed must have an Upgrade.
+func (n *Node) Install(binary string) error {
+	binary, err := filepath.Abs(binary)
+	return errors.Join(err, os.Symlink(binary, n.binary+".new"), os.Rename(n.binary+".new", n.binary))
+}
+
+// Restart sends the main process SIGTERM, and returns when it has ended. It is then started again, faults permitting.
+func (n *Node) Restart(ctx context.Context, timeout time.Duration) error {
+	n.stopping.Store(true)
+	defer n.stopping.Store(false)
+	var old []int
+	n.Locked(func(m *machine.Machine) error {
+		if old = m.PIDs(machine.Main); old == nil {
+			return nil
+		}
+		return syscall.Kill(old[0], syscall.SIGTERM)
+	})
+	return Retry(ctx, timeout, n.Name+" to stop", func() error {
+		down := !n.Running()
+		return n.Locked(func(m *machine.Machine) error {
+			if now := m.PIDs(machine.Main); slices.Equal(now, old) && old != nil || now == nil && !down {
+				return errors.New("it has had SIGTERM")
+			}
+			return nil
+		})
+	})
+}
+
+// EnrolAgain empties the node's identity folder, and returns the command that fills it. Its main process must be down.
+func (n *Node) EnrolAgain(token string) (args []string, err error) {
+	args, _ = n.command()
+	return append(args[1:], "--token", token, "--enrol-only"), machine.RemoveAll(n.IdentityDir)
+}
