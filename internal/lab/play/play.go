@@ -95,7 +95,7 @@ func Run(ctx context.Context, c testbed.Config) (*result.Result, error) {
 }
 
 func (r *run) play(ctx context.Context) {
-	if err := r.prepare(); err != nil {
+	if err := errors.Join(r.prepare(), r.setCap(ctx)); err != nil {
 		r.abort(err)
 		return
 	}
@@ -106,6 +106,7 @@ func (r *run) play(ctx context.Context) {
 	during, stepsEnded := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	background.Go(func() { r.read(during) })
+	background.Go(func() { r.watchCap(during) })
 	background.Go(func() { r.takeFootprints(during) })
 	background.Go(func() { r.Write(during, r.Scenario.Writers) })
 	for _, t := range r.triggers {

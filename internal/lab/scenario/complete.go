@@ -115,6 +115,7 @@ func (c *completion) fleet() {
 	c.within("builders", float64(*f.Builders), maxServers)
 	c.within("relays_per_region", float64(f.RelaysPerRegion), maxServers)
 	c.within("disk_mb_s", f.DiskMBPerS, maxNumber)
+	c.within("wan_cap_mbit", f.WANCapMbit, maxNumber)
 	for _, o := range f.WANOverrides {
 		c.need(len(o.Between) == 2 && o.Between[0] != o.Between[1], "wan_overrides: between must name two regions")
 		c.regions("wan_overrides", o.Between...)

@@ -45,6 +45,8 @@ type Fleet struct {
 	Builders        *int       `json:"builders,omitempty"`
 	RelaysPerRegion int        `json:"relays_per_region,omitempty"`
 	DiskMBPerS      float64    `json:"disk_mb_s,omitempty"`
+	// WANCapMbit is what an operator allows between each pair of regions, from the start of the clock.
+	WANCapMbit float64 `json:"wan_cap_mbit,omitempty"`
 }
 
 // A Region is racks of like hosts.
