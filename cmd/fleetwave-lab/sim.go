@@ -29,6 +29,7 @@ func simCommand() *cobra.Command {
 		"cut a build into at most `N` pieces (default: as the product does, or 1,536 in a fleet of over 2,000)")
 	c.Flags().IntVar(&res.DeltaPieces, "delta-pieces", 0,
 		"the same, for a service that ships only deltas (default: as --pieces, or 192 in a fleet of over 2,000)")
+	c.Flags().DurationVar(&res.Lag, "lag", 0, "run the racks side by side, and let messages between them be this late")
 	c.MarkFlagRequired("out")
 	c.RunE = func(_ *cobra.Command, args []string) error {
 		s, err := scenario.Load(args[0])

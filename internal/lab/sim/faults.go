@@ -143,6 +143,7 @@ func (w *world) draw(f scenario.Fault, index, firing int) (nodes []scenario.Node
 
 func (w *world) strike(f scenario.Fault, nodes []scenario.Node) {
 	w.result.FaultsApplied++
+	w.doubtHosts()
 	a := &activeFault{Fault: history.Fault{ID: w.result.FaultsApplied, Began: w.Now(), Spec: f}, until: forever}
 	if f.For != nil {
 		a.until = w.Now() + f.For.Duration()

@@ -17,8 +17,8 @@ const hashRate = 4 * 1300e6
 // A host is an agent, which drives switchover.Machines as internal/agent does, and the keepers that outlive it.
 type host struct {
 	*process
-	node   *api.Node
-	region *region
+	node *api.Node
+	site *site
 	// programs is the process of the keepers and all that they run.
 	programs *process
 	keepers  map[string]*keeper
@@ -27,6 +27,7 @@ type host struct {
 
 	parts   []*part
 	link    *hostLink
+	sure    bool // that the link works, until the next fault
 	reports uint64
 }
 
@@ -44,7 +45,7 @@ type part struct {
 func newHost(p *process) *host {
 	w := p.w
 	h := &host{
-		process: p, node: w.state.Node(p.Name), region: w.regions[p.Region], programs: w.newProcess(p.Node),
+		process: p, node: w.state.Node(p.Name), site: w.site(p), programs: w.newProcess(p.Node),
 		keepers: map[string]*keeper{}, saved: map[string]*api.HostMemory{}, diskRate: w.Fleet.DiskMBPerS,
 	}
 	h.programs.bytes = nil
@@ -91,14 +92,14 @@ func (h *host) startAgent() {
 		h.parts = append(h.parts, k.part)
 		k.announce()
 	}
-	h.after(time.Duration(h.region.random.Int64N(int64(fleet.ReportEvery))), func() {
+	h.after(time.Duration(h.site.random.Int64N(int64(fleet.ReportEvery))), func() {
 		h.while(fleet.ReportEvery, func() bool { h.report(); return true })
 	})
 }
 
 func (h *host) nonce() []byte {
 	nonce := make([]byte, fleet.NonceBytes)
-	entropy{h.region.random}.Read(nonce)
+	entropy{h.site.random}.Read(nonce)
 	return nonce
 }
 
@@ -132,7 +133,7 @@ func (h *host) hear(m *api.RelayToHost) {
 	}
 	for _, p := range h.parts {
 		for _, signed := range m.Goals {
-			if goal := h.region.goal(signed); goal.Service == p.service {
+			if goal := h.w.goal(signed); goal.Service == p.service {
 				p.do(func() { p.Goal(signed, goal) })
 			}
 		}
@@ -147,12 +148,14 @@ func (h *host) hear(m *api.RelayToHost) {
 	}
 }
 
-func (r *region) goal(signed *api.Signed) *api.Goal {
-	if r.goals[signed] == nil {
-		r.goals[signed] = &api.Goal{}
-		must(open(signed, r.goals[signed]))
+func (w *world) goal(signed *api.Signed) *api.Goal {
+	known, ok := w.goals.Load(signed)
+	if !ok {
+		goal := &api.Goal{}
+		must(open(signed, goal))
+		known, _ = w.goals.LoadOrStore(signed, goal)
 	}
-	return r.goals[signed]
+	return known.(*api.Goal)
 }
 
 func (p *part) later(d time.Duration, event func()) { p.host.after(d, func() { p.do(event) }) }

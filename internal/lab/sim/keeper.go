@@ -175,5 +175,5 @@ func (k *keeper) probe(p *history.Probe) {
 
 func (k *keeper) record(e history.Event) {
 	e.At = k.now()
-	k.host.region.events = append(k.host.region.events, e)
+	k.host.site.events = append(k.host.site.events, e)
 }

@@ -53,7 +53,7 @@ func (st *step) stopMeter() {
 // finished is when the first, the second, ... host held the build, from the start of the step.
 func (st *step) finished() (times []time.Duration) {
 	for _, gains := range st.build.gains {
-		for _, at := range *gains {
+		for _, at := range gains.all {
 			if at <= st.stoppedAt {
 				times = append(times, max(0, at-st.began))
 			}
@@ -66,7 +66,7 @@ func (st *step) finished() (times []time.Duration) {
 // sayRegions shows where a slow push was slow.
 func (st *step) sayRegions() {
 	for _, r := range st.w.Fleet.Regions {
-		if gains := *st.build.gains[r.Name]; len(gains) > 0 {
+		if gains := st.build.gains[r.Name].sorted(); len(gains) > 0 {
 			by := func(percent int) time.Duration { return (gains[(len(gains)-1)*percent/100] - st.began).Round(10 * ms) }
 			st.w.log.Info("staged", "step", st.number, "region", r.Name, "first", by(0), "half", by(50), "p99", by(99),
 				"wan_copies", *result.Of(float64(st.traffic.IntoRegion[r.Name]) / float64(st.build.size)))

@@ -29,7 +29,7 @@ type process struct {
 }
 
 func (w *world) newProcess(n scenario.Node) *process {
-	return &process{Node: n, w: w, clock: w.Of(n.Region), bytes: w.swarm.Machine(n.Name), start: func() {}}
+	return &process{Node: n, w: w, clock: w.swarm.ClockOf(n), bytes: w.swarm.Machine(n.Name), start: func() {}}
 }
 
 func (p *process) now() time.Duration { return p.clock.Now() }

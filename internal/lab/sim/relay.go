@@ -93,7 +93,7 @@ func (w *world) tendHosts() {
 		return
 	}
 	w.hostsTendedAt = w.Now()
-	for _, h := range w.hosts {
+	for _, h := range w.doubtful {
 		if l := h.link; l != nil && l.broken(relayPatience) {
 			if l.closed, h.link = true, nil; l.relay.life == l.up.life {
 				delete(l.relay.links, l.handle)
@@ -115,4 +115,18 @@ func (w *world) tendHosts() {
 			h.after(0, h.reconnected)
 		}
 	}
+	w.doubtful = slices.DeleteFunc(w.doubtful, func(h *host) bool {
+		h.sure = h.link != nil && h.talks(h.link.relay.process)
+		return h.sure
+	})
+}
+
+// doubtHosts has every host's link looked at again.
+func (w *world) doubtHosts() {
+	for _, h := range w.hosts {
+		if h.sure {
+			h.sure, h.link.talkedAt = false, w.hostsTendedAt
+		}
+	}
+	w.doubtful = append(w.doubtful[:0], w.hosts...)
 }

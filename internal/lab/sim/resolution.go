@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
@@ -17,6 +18,8 @@ type Resolution struct {
 	Pieces int
 	// DeltaPieces is the same for a service whose builds all travel as deltas. Its time goes on disks, and not on hops.
 	DeltaPieces int
+	// Lag is how late a message from another rack may be. It lets the racks run side by side.
+	Lag time.Duration
 }
 
 const (
@@ -31,10 +34,10 @@ const (
 
 func (r Resolution) orDefault(s *scenario.Scenario) Resolution {
 	if len(s.Fleet.Hosts()) <= exactHosts {
-		return Resolution{cmp.Or(r.RackHosts, unlimited), cmp.Or(r.Pieces, unlimited), cmp.Or(r.DeltaPieces, r.Pieces, unlimited)}
+		return Resolution{cmp.Or(r.RackHosts, unlimited), cmp.Or(r.Pieces, unlimited), cmp.Or(r.DeltaPieces, r.Pieces, unlimited), r.Lag}
 	}
 	return Resolution{
-		cmp.Or(r.RackHosts, defaultRackHosts), cmp.Or(r.Pieces, defaultPieces), cmp.Or(r.DeltaPieces, defaultDeltaPieces),
+		cmp.Or(r.RackHosts, defaultRackHosts), cmp.Or(r.Pieces, defaultPieces), cmp.Or(r.DeltaPieces, defaultDeltaPieces), r.Lag,
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -53,9 +54,19 @@ type build struct {
 	gains map[string]*moments
 }
 
-type moments []time.Duration
+// moments may be added to from any clock.
+type moments struct {
+	lock sync.Mutex
+	all  []time.Duration
+}
 
-func (m *moments) add(at time.Duration) { *m = append(*m, at) }
+func (m *moments) add(at time.Duration) {
+	m.lock.Lock()
+	defer m.lock.Unlock()
+	m.all = append(m.all, at)
+}
+
+func (m *moments) sorted() []time.Duration { return slices.Sorted(slices.Values(m.all)) }
 
 type commit struct {
 	id       string
@@ -120,7 +131,7 @@ func (svc *service) fresh(size int64) *payload {
 	w, chunk := svc.w, int64(artifact.ChunkBytesFor(size))
 	pieces := max(1, (size+chunk-1)/chunk)
 	// Small pieces cross a link as several segments, as they do in life. Large ones would take too many events.
-	if bytes := int(size / min(pieces, int64(w.res.Pieces))); bytes > artifact.MaxChunkBytes/4 {
+	if bytes := int(size / min(pieces, int64(w.res.Pieces))); bytes > artifact.MaxChunkBytes/4 || w.res.Lag > 0 {
 		w.swarm.SegmentBytes = max(w.swarm.SegmentBytes, bytes+segmentSlack)
 	}
 	if most := int64(w.res.piecesOf(w.Scenario, svc.Name)); pieces > most {

@@ -48,8 +48,8 @@ func Run(s *scenario.Scenario, res Resolution, log *slog.Logger) (*result.Result
 	w.record(history.Event{Phase: history.Finished})
 
 	events := w.events
-	for _, r := range w.Fleet.Regions {
-		events = append(events, w.regions[r.Name].events...)
+	for _, site := range w.sites {
+		events = append(events, site.events...)
 	}
 	slices.SortStableFunc(events, func(a, b history.Event) int { return cmp.Compare(a.At, b.At) })
 	record := result.NewRecord(events)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -34,7 +35,9 @@ type world struct {
 	log   *slog.Logger
 	swarm *swarmsim.Fleet
 
-	regions     map[string]*region
+	sites       []*site
+	siteOf      map[*swarmsim.Clock]*site
+	goals       sync.Map // each *api.Signed is opened once for all hosts
 	machines    map[string]*process
 	nodes       []scenario.Node
 	controllers []*process
@@ -57,23 +60,31 @@ type world struct {
 	faults
 
 	zero, hostsTendedAt time.Duration
-	loggedAt            time.Time
-	events              []history.Event
-	result              *result.Result
+	// doubtful are the hosts that may need a new relay. Only a fault can add to them.
+	doubtful []*host
+	loggedAt time.Time
+	events   []history.Event
+	result   *result.Result
 }
 
-// A region has what its machines share. It belongs to the region's clock.
-type region struct {
+// A site has what the hosts on one clock share.
+type site struct {
 	events []history.Event
 	random *rand.Rand
-	// goals are opened once for all its hosts.
-	goals map[*api.Signed]*api.Goal
+}
+
+func (w *world) site(p *process) *site {
+	if w.siteOf[p.clock] == nil {
+		w.siteOf[p.clock] = &site{random: w.Rand("site", p.Name)}
+		w.sites = append(w.sites, w.siteOf[p.clock])
+	}
+	return w.siteOf[p.clock]
 }
 
 func newWorld(s *scenario.Scenario, res Resolution, log *slog.Logger) *world {
 	w := &world{
 		Scenario: s, Clock: &swarmsim.Clock{}, res: res, log: log, state: ledger.New(), faults: newFaults(), loggedAt: time.Now(),
-		regions: map[string]*region{}, machines: map[string]*process{}, hostNamed: map[string]*host{},
+		siteOf: map[*swarmsim.Clock]*site{}, machines: map[string]*process{}, hostNamed: map[string]*host{},
 		builds: map[string]*build{},
 	}
 	w.Run(time.Second) // The product takes a time of zero for never.
@@ -84,9 +95,8 @@ func newWorld(s *scenario.Scenario, res Resolution, log *slog.Logger) *world {
 			window = min(window, w.latency(r.Name, other))
 		}
 		names = append(names, r.Name)
-		w.regions[r.Name] = &region{random: s.Rand("region", r.Name), goals: map[*api.Signed]*api.Goal{}}
 	}
-	w.Split(names, max(window, ms))
+	w.Split(max(window, ms), res.Lag)
 	w.swarm = swarmsim.New(w.Clock, &s.Fleet)
 	w.swarm.OnWhole = func(m *swarmsim.Machine, b *swarmsim.Build) { w.machines[m.Node.Name].gained(w.builds[b.ID]) }
 	w.operator = w.newProcess(scenario.Node{Name: "operator", Region: s.Fleet.Stores[0]})
@@ -117,6 +127,7 @@ func (w *world) add(nodes []scenario.Node) {
 			entry.Enrolments = append(entry.Enrolments, &api.Enrolment{TokenHash: []byte{byte(enrolled.Role)}, Node: enrolled})
 		}
 	}
+	defer w.doubtHosts()
 	w.apply(&api.Command{Kind: &api.Command_Enrol{Enrol: entry}})
 
 	for _, n := range nodes {

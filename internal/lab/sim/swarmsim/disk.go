@@ -44,8 +44,8 @@ func (m *Machine) Holds(id string) bool { return m.copies[id] != nil && m.copies
 
 // delta returns the size of a piece against the base, and when it can be sent. A store encodes each piece once. A host
 // only passes on the deltas that it got.
-func (m *Machine) delta(b *Build, piece int, base string) (bytes int, readyAt time.Duration) {
-	c := m.copies[b.ID]
+func (m *Machine) delta(c *copyOf, piece int, base string) (bytes int, readyAt time.Duration) {
+	b := c.Build
 	switch {
 	case base == "" || b.DeltaBytes == nil:
 		return b.ChunkBytes, 0

@@ -32,12 +32,13 @@ type Fleet struct {
 	builds   map[string]*Build
 	uplinks  map[[2]string]*duplex // by region and rack
 	wan      map[[2]string]*wire   // by the regions from and to
+	everCut  bool
 }
 
-type duplex struct{ out, in *wire }
+type duplex struct{ out, in wire }
 
-func newDuplex(clock *Clock, mbit float64) *duplex {
-	return &duplex{newWire(clock, mbit, hopDelay), newWire(clock, mbit, hopDelay)}
+func newDuplex(clock *Clock, mbit float64) duplex {
+	return duplex{newWire(clock, mbit, hopDelay), newWire(clock, mbit, hopDelay)}
 }
 
 // New builds the fleet, with its stores connected to each other and its hosts in no service.
@@ -57,7 +58,7 @@ func New(clock *Clock, spec *scenario.Fleet) *Fleet {
 // Add starts a new, empty host or store.
 func (f *Fleet) Add(n scenario.Node) *Machine {
 	m := &Machine{
-		fleet: f, clock: f.Of(n.Region), Node: &api.Node{Name: n.Name, Region: n.Region},
+		fleet: f, clock: f.ClockOf(n), Node: &api.Node{Name: n.Name, Region: n.Region},
 		copies: map[string]*copyOf{}, bases: map[string]string{}, encoder: wire{rate: encodeRate},
 	}
 	m.SetDiskRate(f.spec.DiskMBPerS)
@@ -67,7 +68,7 @@ func (f *Fleet) Add(n scenario.Node) *Machine {
 	} else {
 		region, rack := f.spec.Region(n.Region), [2]string{n.Region, n.RackName()}
 		if f.uplinks[rack] == nil {
-			f.uplinks[rack] = newDuplex(m.clock, region.RackUplinkMbit)
+			f.uplinks[rack] = new(newDuplex(m.clock, region.RackUplinkMbit))
 		}
 		m.Node.Role, m.Node.Rack = api.Role_ROLE_HOST, n.RackName()
 		m.link, m.uplink = newDuplex(m.clock, region.HostMbit), f.uplinks[rack]
@@ -76,6 +77,17 @@ func (f *Fleet) Add(n scenario.Node) *Machine {
 	f.machines[n.Name] = m
 	m.Start()
 	return m
+}
+
+// ClockOf returns the clock on which things happen to a node.
+func (f *Fleet) ClockOf(n scenario.Node) *Clock {
+	switch n.Role {
+	case scenario.Host:
+		return f.Of(n.Region, n.RackName())
+	case scenario.Relay:
+		return f.Of(n.Region, n.Name)
+	}
+	return f.Of(n.Region, "")
 }
 
 // Publish makes a build known, so that machines can be told to want it by name.
@@ -93,7 +105,7 @@ func (f *Fleet) Arrange(service string, hosts []*Machine) {
 }
 
 // Cut stops or restores what one region sends to another.
-func (f *Fleet) Cut(from, to string, cut bool) { f.wanWire(from, to).cut = cut }
+func (f *Fleet) Cut(from, to string, cut bool) { f.wanWire(from, to).cut, f.everCut = cut, true }
 
 // WANBytes is all that has passed between regions.
 func (f *Fleet) WANBytes() (sum int64) {
@@ -118,24 +130,24 @@ func (f *Fleet) wanWire(from, to string) *wire {
 	key := [2]string{from, to}
 	if f.wan[key] == nil {
 		link := f.spec.Link(from, to)
-		f.wan[key] = newWire(f.Of(from), link.Mbit, time.Duration(link.RTTMs/2*float64(time.Millisecond)))
+		f.wan[key] = new(newWire(f.Of(from, ""), link.Mbit, time.Duration(link.RTTMs/2*float64(time.Millisecond))))
 		f.wan[key].loss = link.LossPercent / 100
 	}
 	return f.wan[key]
 }
 
-func (f *Fleet) stream(from, to *Machine) *stream {
-	path := []*wire{from.link.out}
+func (f *Fleet) route(from, to *Machine) route {
+	path := []*wire{&from.link.out}
 	if from.uplink != to.uplink && from.uplink != nil {
-		path = append(path, from.uplink.out)
+		path = append(path, &from.uplink.out)
 	}
 	if from.Node.Region != to.Node.Region {
 		path = append(path, f.wanWire(from.Node.Region, to.Node.Region))
 	}
 	if from.uplink != to.uplink && to.uplink != nil {
-		path = append(path, to.uplink.in)
+		path = append(path, &to.uplink.in)
 	}
-	return newStream(from.clock, append(path, to.link.in), f.SegmentBytes)
+	return newRoute(append(path, &to.link.in))
 }
 
 func nodesOf(machines []*Machine) []*api.Node {

@@ -9,9 +9,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/swarm"
 )
 
-// storeTime is how long a piece takes to be checked and written.
-const storeTime = 300 * time.Microsecond
-
 // A Build has no bytes, only sizes.
 type Build struct {
 	ID, Base           string
@@ -31,7 +28,8 @@ type Machine struct {
 
 	fleet         *Fleet
 	clock         *Clock
-	link, uplink  *duplex
+	link          duplex
+	uplink        *duplex
 	disk, encoder wire
 	copies        map[string]*copyOf // its disk
 	bases         map[string]string  // against which each build is wanted
@@ -45,20 +43,21 @@ type Machine struct {
 }
 
 type copyOf struct {
-	have  []bool
+	*Build
+	have  []uint64 // a bit for each piece
 	lacks int
 	// deltasAgainst is the base of the deltas that it came as, and encodedAt is when a store had made others.
 	deltasAgainst string
 	encodedAt     map[encoding]time.Duration
 }
 
-// A link is one end of the pair of connections between two machines.
-type link struct {
-	owner         *Machine
-	peer          *swarm.Peer // nil once this end knows that it is closed
-	other         *link
-	control, data *stream
-	answeredAt    time.Duration // when the last answer was, or will be, ready
+func (c *copyOf) has(piece int) bool { return c.have[piece/64]>>(piece%64)&1 == 1 }
+
+func (m *Machine) copyOf(b *Build) *copyOf {
+	if b == nil {
+		return nil
+	}
+	return m.copies[b.ID]
 }
 
 // Start runs the machine on whatever its disk holds. It has forgotten its places and its wants.
@@ -84,8 +83,8 @@ func (m *Machine) Start() {
 func (m *Machine) Kill() {
 	for _, l := range m.links {
 		l.peer = nil
-		l.data.unsent = nil
-		l.control.send(1, func() { l.other.do(l.other.close) })
+		l.data.unsent = parcels{}
+		l.control.send(1, l.newParcel(farewell))
 	}
 	m.core, m.links, m.frozen, m.backlog = nil, nil, false, nil
 }
@@ -106,7 +105,7 @@ func (m *Machine) Freeze(frozen bool) {
 func (m *Machine) SetRate(mbit float64) { m.link.in.rate, m.link.out.rate = mbit*1e6/8, mbit*1e6/8 }
 
 // Isolate cuts or restores the machine's link.
-func (m *Machine) Isolate(cut bool) { m.link.in.cut, m.link.out.cut = cut, cut }
+func (m *Machine) Isolate(cut bool) { m.link.in.cut, m.link.out.cut, m.fleet.everCut = cut, cut, true }
 
 // RackTraffic is the bytes that have entered a host's rack.
 func (m *Machine) RackTraffic() int64 { return m.uplink.in.carried }
@@ -173,13 +172,13 @@ func (m *Machine) Put(b *Build, first, end int) {
 			m.open(b)
 		}
 		for piece := first; piece < end; piece++ {
-			m.set(b, piece, true)
+			m.set(m.copies[b.ID], piece, true)
 		}
 	})
 }
 
 // Damage drops a piece, as the depot does on finding it changed.
-func (m *Machine) Damage(b *Build, piece int) { m.do(func() { m.set(b, piece, false) }) }
+func (m *Machine) Damage(b *Build, piece int) { m.do(func() { m.set(m.copies[b.ID], piece, false) }) }
 
 // Lacks is how many of the build's pieces are not on the disk.
 func (m *Machine) Lacks(b *Build) int {
@@ -198,21 +197,28 @@ func (m *Machine) do(change func()) {
 		return
 	}
 	change()
-	now := m.clock.now
-	effects := m.core.Step(now)
+	m.step()
+}
+
+func (m *Machine) step() {
+	effects := m.core.Step(m.clock.now)
 	for _, s := range effects.Sends {
-		s.To.Link.(*link).sendNotes(slices.Clone(s.Notes))
+		s.To.Link.(*link).sendNotes(s.Notes)
 	}
 	for _, u := range effects.Uploads {
 		u.To.Link.(*link).answer(u)
 	}
 	if at := effects.Wake; at < m.alarmAt {
 		m.alarmAt = at
-		m.clock.After(at-now, func() {
-			if m.alarmAt == at {
-				m.do(func() { m.alarmAt = swarm.Never })
-			}
-		})
+		m.clock.after(at-m.clock.now, (*alarm)(m))
+	}
+}
+
+type alarm Machine
+
+func (a *alarm) happen() {
+	if m := (*Machine)(a); m.alarmAt <= m.clock.now {
+		m.do(func() { m.alarmAt = swarm.Never })
 	}
 }
 
@@ -235,37 +241,43 @@ func (m *Machine) callNeighbours() {
 }
 
 func (m *Machine) call(o *Machine) {
-	if f := m.fleet; o.core != nil && !o.frozen && !m.isLinkedTo(o) && !o.isLinkedTo(m) {
-		near := &link{owner: m, control: f.stream(m, o), data: f.stream(m, o)}
-		near.other = &link{owner: o, control: f.stream(o, m), data: f.stream(o, m), other: near}
-		near.control.isControl, near.other.control.isControl = true, true
+	if o.core != nil && !o.frozen && !m.isLinkedTo(o) && !o.isLinkedTo(m) {
+		near, far := newLink(m, o), newLink(o, m)
+		near.other, far.other = far, near
 		near.open()
-		o.do(near.other.open)
+		o.do(far.open)
 	}
 }
 
 func (m *Machine) isLinkedTo(o *Machine) bool {
-	return slices.ContainsFunc(m.links, func(l *link) bool { return l.other.owner == o })
+	return slices.ContainsFunc(m.links, func(l *link) bool { return l.to == o })
 }
 
 func (m *Machine) open(b *Build) {
 	if m.copies[b.ID] == nil {
-		m.copies[b.ID] = &copyOf{have: make([]bool, b.Pieces), lacks: b.Pieces}
+		m.copies[b.ID] = &copyOf{Build: b, have: make([]uint64, (b.Pieces+63)/64), lacks: b.Pieces}
 	}
 	base := ""
 	if m.Holds(m.bases[b.ID]) {
 		base = m.bases[b.ID]
 	}
 	m.core.Described(m.clock.now, b.ID, b.Pieces, b.ChunkBytes)
-	m.core.Opened(m.clock.now, b.ID, base, m.copies[b.ID].have)
+	var have []bool
+	if c := m.copies[b.ID]; c.lacks < b.Pieces {
+		have = make([]bool, b.Pieces)
+		for piece := range have {
+			have[piece] = c.has(piece)
+		}
+	}
+	m.core.Opened(m.clock.now, b.ID, base, have)
 }
 
-func (m *Machine) set(b *Build, piece int, held bool) {
-	c := m.copies[b.ID]
-	if c == nil || c.have[piece] == held {
+func (m *Machine) set(c *copyOf, piece int, held bool) {
+	if c == nil || c.has(piece) == held {
 		return
 	}
-	c.have[piece] = held
+	b := c.Build
+	c.have[piece/64] ^= 1 << (piece % 64)
 	m.core.Holds(m.clock.now, b.ID, piece, held)
 	if !held {
 		c.lacks++
@@ -278,75 +290,5 @@ func (m *Machine) set(b *Build, piece int, held bool) {
 		if m.fleet.OnWhole != nil {
 			m.clock.After(0, func() { m.fleet.OnWhole(m, b) })
 		}
-	}
-}
-
-func (l *link) open() {
-	l.peer = l.owner.core.Connected(l.owner.clock.now, l.other.owner.Node)
-	l.peer.Link = l
-	l.peer.Measured(l.control.roundTrip)
-	l.owner.links = append(l.owner.links, l)
-}
-
-func (l *link) close() {
-	l.owner.core.Disconnected(l.owner.clock.now, l.peer)
-	l.owner.links = slices.DeleteFunc(l.owner.links, func(o *link) bool { return o == l })
-	l.peer, l.owner.unlinked = nil, true
-}
-
-// do is the owner's do, for as long as the link is open.
-func (l *link) do(change func()) {
-	l.owner.do(func() {
-		if l.peer != nil {
-			change()
-		}
-	})
-}
-
-func (l *link) sendNotes(notes []swarm.Note) {
-	to := l.other
-	l.control.send(len(notes)*swarm.NoteBytes, func() {
-		to.do(func() {
-			for _, note := range notes {
-				if err := to.owner.core.Receive(to.owner.clock.now, to.peer, note); err != nil {
-					panic("swarmsim: " + l.owner.Node.Name + " broke the protocol: " + err.Error())
-				}
-			}
-		})
-	})
-}
-
-func (l *link) answer(u swarm.Upload) {
-	m, to := l.owner, l.other
-	b, c := m.fleet.builds[u.Build], m.copies[u.Build]
-	outcome, bytes, written, readyAt := swarm.Stored, 0, 0, time.Duration(0)
-	switch {
-	case c == nil || u.Piece != swarm.Manifest && !c.have[u.Piece]:
-		outcome = swarm.Refused
-	case u.Piece == swarm.Manifest:
-		bytes = 32 * b.Pieces
-	default:
-		written = b.ChunkBytes
-		bytes, readyAt = m.delta(b, u.Piece, u.Base)
-	}
-	if m.Lies && outcome == swarm.Stored {
-		outcome = swarm.Wrong
-	}
-	arrive := func() {
-		if outcome == swarm.Stored && u.Piece == swarm.Manifest {
-			to.owner.open(b)
-		} else if outcome == swarm.Stored {
-			if c := to.owner.copies[b.ID]; c != nil && bytes < written {
-				c.deltasAgainst = u.Base
-			}
-			to.owner.set(b, u.Piece, true)
-		}
-		to.owner.core.Answered(to.owner.clock.now, to.peer, outcome, bytes)
-	}
-	store := func() { to.owner.clock.After(storeTime+to.owner.Write(written), func() { to.do(arrive) }) }
-	if l.answeredAt = max(l.answeredAt, readyAt); l.answeredAt < m.clock.now {
-		l.data.send(4+bytes, store)
-	} else {
-		m.clock.After(l.answeredAt-m.clock.now, func() { l.data.send(4+bytes, store) })
 	}
 }

@@ -2,6 +2,7 @@ package swarmsim
 
 import (
 	"math"
+	"sync"
 	"time"
 )
 
@@ -35,8 +36,8 @@ type wire struct {
 	carried int64
 }
 
-func newWire(clock *Clock, mbit float64, delay time.Duration) *wire {
-	return &wire{clock: clock, rate: mbit * 1e6 / 8, delay: delay}
+func newWire(clock *Clock, mbit float64, delay time.Duration) wire {
+	return wire{clock: clock, rate: mbit * 1e6 / 8, delay: delay}
 }
 
 // holdsBack keeps a segment whose turn is beyond the horizon, and sends it on when that nears. If its time were fixed
@@ -58,7 +59,7 @@ func (w *wire) holdsBack(g *segment) bool {
 func (w *wire) admit() {
 	w.clock.After(w.freeAt-w.clock.now-horizon, func() {
 		next, more := w.held[0], len(w.held) > 1
-		if next.travel(); more {
+		if next.happen(); more {
 			w.admit()
 		}
 	})
@@ -75,64 +76,74 @@ func (w *wire) carry(now time.Duration, bytes int) (wait, left time.Duration) {
 // A stream is one direction of a TCP connection. It has slow start, also after a pause; a window that loss and full
 // queues hold down; and Linux's small queues, by which sockets take turns on their own machine's link.
 type stream struct {
-	clock     *Clock
-	path      []*wire
-	roundTrip time.Duration
-	// segmentBytes is the most that travels as one event. More is faster to simulate, and less true.
-	segmentBytes int
-	isControl    bool // it has only short messages
+	fleet *Fleet
+	clock *Clock
+	*route
+	unsent          parcels
+	inFlight, local int
+	stalled         bool
+	// isControl says that it has only short messages. Those never fill a window, so nothing acknowledges them.
+	isControl bool
+	leftAt    time.Duration // when the last of them left its machine
 
-	unsent            []message
 	window, threshold int
-	inFlight, local   int
 	sentAt, slowedAt  time.Duration
-	stalled           bool
 }
 
-type message struct {
-	bytes   int
-	deliver func()
+// A route is the wires from one machine to another.
+type route struct {
+	hops      int
+	path      [5]*wire
+	roundTrip time.Duration
+	// lossWindow is the most that the path's loss lets a window be.
+	lossWindow int
 }
 
-func newStream(clock *Clock, path []*wire, segmentBytes int) *stream {
-	s := &stream{clock: clock, path: path, segmentBytes: segmentBytes, window: firstWindow, threshold: math.MaxInt}
+func newRoute(path []*wire) (r route) {
+	r.hops, r.lossWindow = copy(r.path[:], path), math.MaxInt
 	for _, w := range path {
-		s.roundTrip += 2 * w.delay
+		if r.roundTrip += 2 * w.delay; w.loss > 0 {
+			r.lossWindow = min(r.lossWindow, int(1.22*packetBytes/math.Sqrt(w.loss))) // Mathis and others, 1997
+		}
 	}
-	return s
+	return r
 }
 
-// send calls deliver when the last of the bytes has arrived.
-func (s *stream) send(bytes int, deliver func()) {
-	if idle := s.clock.now - s.sentAt; s.inFlight == 0 {
+// send has the parcel arrive with the last of so many bytes.
+func (s *stream) send(bytes int, p *parcel) {
+	if idle := s.clock.now - s.sentAt; s.inFlight == 0 && !s.isControl {
 		s.window = max(min(s.window, firstWindow), s.window>>min(30, idle/(minRTO+s.roundTrip)))
 	}
-	s.unsent = append(s.unsent, message{bytes, deliver})
+	p.unsentBytes = bytes
+	s.unsent.push(p)
 	s.pump()
 }
 
 func (s *stream) pump() {
-	for len(s.unsent) > 0 && s.local < 2 && s.inFlight < s.window && s.isOpen() {
-		g := &segment{stream: s}
-		for room := min(s.segmentBytes, max(s.window-s.inFlight, packetBytes)); len(s.unsent) > 0 && g.bytes < room; {
-			m := &s.unsent[0]
-			part := min(m.bytes, room-g.bytes)
+	for s.unsent.first != nil && (s.isControl || s.local < 2 && s.inFlight < s.window) && s.isOpen() {
+		g, room := segments.Get().(*segment), s.fleet.SegmentBytes
+		*g = segment{stream: s, route: s.route, isControl: s.isControl}
+		if !s.isControl {
+			room = min(room, max(s.window-s.inFlight, packetBytes))
+		}
+		for p := s.unsent.first; p != nil && g.bytes < room; p = s.unsent.first {
+			part := min(p.unsentBytes, room-g.bytes)
 			g.bytes += part
-			if m.bytes -= part; m.bytes == 0 {
-				g.completes = append(g.completes, m.deliver)
-				s.unsent = s.unsent[1:]
+			if p.unsentBytes -= part; p.unsentBytes == 0 {
+				g.completes.push(s.unsent.pop())
 			}
 		}
-		s.inFlight, s.local, s.sentAt = s.inFlight+g.bytes, s.local+1, s.clock.now
-		g.next = g.travel
-		g.travel()
+		if !s.isControl {
+			s.inFlight, s.local, s.sentAt = s.inFlight+g.bytes, s.local+1, s.clock.now
+		}
+		g.happen()
 	}
 }
 
 // isOpen says whether the path is whole. If not, the stream looks again after a while, as a retransmission would.
 func (s *stream) isOpen() bool {
-	for _, w := range s.path {
-		if w.cut && !s.stalled {
+	for _, w := range s.path[:s.hops] {
+		if s.fleet.everCut && w.cut && !s.stalled {
 			s.stalled = true
 			s.clock.After(time.Second, func() { s.stalled = false; s.pump() })
 		}
@@ -140,60 +151,71 @@ func (s *stream) isOpen() bool {
 	return !s.stalled
 }
 
+// A segment is what crosses a link as one event.
 type segment struct {
-	*stream
-	bytes     int
-	completes []func()
-	hop       int
-	congested bool
-	endsAt    time.Duration // when its last byte will have made the hops so far
-	next      func()        // travel, bound once
+	*route
+	stream               *stream
+	bytes, hop           int
+	completes            parcels
+	isControl, congested bool
+	endsAt               time.Duration // when its last byte will have made the hops so far
 }
 
-func (g *segment) travel() {
-	switch hop := g.hop; {
-	case hop < len(g.path):
-		w := g.path[hop]
-		if w.holdsBack(g) {
-			return
+var segments = sync.Pool{New: func() any { return &segment{} }}
+
+func (g *segment) happen() {
+	switch {
+	case g.hop < g.hops:
+		g.cross(g.path[g.hop])
+	case g.hop == g.hops:
+		arrived := g.completes
+		if g.hop++; g.isControl {
+			segments.Put(g)
+		} else {
+			g.path[g.hops-1].clock.send(g.path[0].clock, g.roundTrip/2, g)
 		}
-		wait, left := w.carry(w.clock.now, int(float64(g.bytes)*wireFactor)+headerBytes)
-		met := wait
-		if hop == 0 && g.segmentBytes > burstBytes {
-			// Its own machine queues only a burst of each train.
-			met = wait * burstBytes / time.Duration(g.segmentBytes)
-		}
-		if g.congested = g.congested || met > queueLimit; g.isControl {
-			wait, left = met, left-wait+met
-		}
-		g.hop++
-		w.clock.Send(g.path[min(hop+1, len(g.path)-1)].clock, g.movesOn(w, wait, left)+w.delay, g.next)
-		if hop == 1 {
-			g.local--
-			g.pump()
-		}
-	case hop == len(g.path):
-		g.hop++
-		g.path[hop-1].clock.Send(g.clock, g.roundTrip/2, g.next)
-		for _, deliver := range g.completes {
-			deliver()
+		for arrived.first != nil {
+			arrived.pop().arrive()
 		}
 	default:
-		g.acknowledged()
+		g.stream.acknowledged(g)
+		segments.Put(g)
+	}
+}
+
+func (g *segment) cross(w *wire) {
+	now, s, hop := w.clock.now, g.stream, g.hop
+	if w.holdsBack(g) {
+		return
+	}
+	wait, left := w.carry(now, int(float64(g.bytes)*wireFactor)+headerBytes)
+	met := wait
+	if hop == 0 && s.fleet.SegmentBytes > burstBytes {
+		// Its own machine queues only a burst of each train.
+		met = wait * burstBytes / time.Duration(s.fleet.SegmentBytes)
+	}
+	if g.congested = g.congested || met > queueLimit; g.isControl && hop == 0 {
+		wait, left = met, max(left-wait+met, s.leftAt-now)
+		s.leftAt = now + left
+	}
+	g.hop++
+	w.clock.send(g.path[min(g.hop, g.hops-1)].clock, g.movesOn(w, wait, left)+w.delay, g)
+	if hop == 1 && !s.isControl {
+		s.local--
+		s.pump()
 	}
 }
 
 // movesOn is how long the segment stays on a wire. The front of a train goes on to the next while the rest follows.
 func (g *segment) movesOn(w *wire, wait, left time.Duration) time.Duration {
 	ends := max(g.endsAt-w.clock.now, left)
-	if g.endsAt = w.clock.now + ends + w.delay; g.bytes <= burstBytes || g.hop == len(g.path) {
+	if g.endsAt = w.clock.now + ends + w.delay; g.bytes <= burstBytes || g.hop == g.hops || g.isControl {
 		return ends
 	}
 	return wait + (left-wait)*burstBytes/time.Duration(g.bytes)
 }
 
-func (g *segment) acknowledged() {
-	s := g.stream
+func (s *stream) acknowledged(g *segment) {
 	switch limited := 2*s.inFlight > s.window; {
 	case g.congested && s.clock.now-s.slowedAt > s.roundTrip+queueLimit:
 		s.window, s.slowedAt = max(s.window*7/10, 2*packetBytes), s.clock.now
@@ -203,11 +225,6 @@ func (g *segment) acknowledged() {
 	case limited:
 		s.window += g.bytes * packetBytes / s.window
 	}
-	for _, w := range s.path {
-		if w.loss > 0 {
-			s.window = min(s.window, int(1.22*packetBytes/math.Sqrt(w.loss))) // Mathis and others, 1997
-		}
-	}
-	s.inFlight -= g.bytes
+	s.window, s.inFlight = min(s.window, s.lossWindow), s.inFlight-g.bytes
 	s.pump()
 }

@@ -1,0 +1,168 @@
+package swarmsim
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/swarm"
+)
+
+// storeTime is how long a piece takes to be checked and written.
+const storeTime = 300 * time.Microsecond
+
+// A link is one end of the pair of connections between two machines.
+type link struct {
+	owner, to  *Machine
+	peer       *swarm.Peer // nil once this end knows that it is closed
+	other      *link
+	answeredAt time.Duration // when the last answer was, or will be, ready
+	route
+	control, data stream
+}
+
+func newLink(from, to *Machine) *link {
+	l := &link{owner: from, to: to, route: from.fleet.route(from, to)}
+	l.data = stream{fleet: from.fleet, clock: from.clock, route: &l.route, window: firstWindow, threshold: math.MaxInt}
+	l.control = l.data
+	l.control.isControl = true
+	return l
+}
+
+func (l *link) open() {
+	l.peer = l.owner.core.Connected(l.owner.clock.now, l.to.Node)
+	l.peer.Link = l
+	l.peer.Measured(l.roundTrip)
+	l.owner.links = append(l.owner.links, l)
+}
+
+func (l *link) close() {
+	l.owner.core.Disconnected(l.owner.clock.now, l.peer)
+	l.owner.links = slices.DeleteFunc(l.owner.links, func(o *link) bool { return o == l })
+	l.peer, l.owner.unlinked = nil, true
+}
+
+// A parcel is one message on a link. There are billions in a large run, so they are used again.
+type parcel struct {
+	next        *parcel
+	to          *Machine
+	by          *link // the receiver's end
+	kind        contents
+	outcome     swarm.Outcome
+	unsentBytes int
+
+	notes []swarm.Note
+	// Of an answer.
+	build                 *Build
+	base                  string
+	piece, bytes, written int
+}
+
+type contents uint8
+
+const (
+	notes contents = iota
+	answer
+	farewell
+)
+
+var spareParcels = sync.Pool{New: func() any { return &parcel{} }}
+
+func (l *link) newParcel(kind contents) *parcel {
+	p := spareParcels.Get().(*parcel)
+	*p = parcel{to: l.to, by: l.other, kind: kind, notes: p.notes[:0]}
+	return p
+}
+
+// parcels is a queue.
+type parcels struct{ first, last *parcel }
+
+func (q *parcels) push(p *parcel) {
+	if p.next = nil; q.first == nil {
+		q.first = p
+	} else {
+		q.last.next = p
+	}
+	q.last = p
+}
+
+func (q *parcels) pop() *parcel {
+	p := q.first
+	q.first = p.next
+	return p
+}
+
+func (l *link) sendNotes(all []swarm.Note) {
+	p := l.newParcel(notes)
+	p.notes = append(p.notes, all...)
+	l.control.send(len(all)*swarm.NoteBytes, p)
+}
+
+func (l *link) answer(u swarm.Upload) {
+	m, p := l.owner, l.newParcel(answer)
+	c, readyAt := m.copies[u.Build], time.Duration(0)
+	switch p.base, p.piece = u.Base, u.Piece; {
+	case c == nil || u.Piece != swarm.Manifest && !c.has(u.Piece):
+		p.outcome = swarm.Refused
+	case u.Piece == swarm.Manifest:
+		p.build, p.bytes = c.Build, 32*c.Pieces
+	default:
+		p.build, p.written = c.Build, c.ChunkBytes
+		p.bytes, readyAt = m.delta(c, u.Piece, u.Base)
+	}
+	if m.Lies && p.outcome == swarm.Stored {
+		p.outcome = swarm.Wrong
+	}
+	if l.answeredAt = max(l.answeredAt, readyAt); l.answeredAt < m.clock.now {
+		l.data.send(4+p.bytes, p)
+	} else {
+		m.clock.After(l.answeredAt-m.clock.now, func() { l.data.send(4+p.bytes, p) })
+	}
+}
+
+// arrive is when the parcel's last byte has come in. An answer has yet to be written.
+func (p *parcel) arrive() {
+	if m := p.to; p.kind == answer {
+		m.clock.after(storeTime+m.Write(p.written), p)
+	} else {
+		p.happen()
+	}
+}
+
+func (p *parcel) happen() {
+	switch m := p.to; {
+	case m.frozen:
+		m.do(p.unpack)
+	case m.core != nil:
+		p.unpack()
+		m.step()
+	}
+}
+
+// unpack tells the receiver's core.
+func (p *parcel) unpack() {
+	m, l := p.to, p.by
+	switch now := m.clock.now; {
+	case l.peer == nil:
+	case p.kind == farewell:
+		l.close()
+	case p.kind == notes:
+		for _, note := range p.notes {
+			if err := m.core.Receive(now, l.peer, note); err != nil {
+				panic("swarmsim: " + l.to.Node.Name + " broke the protocol: " + err.Error())
+			}
+		}
+	default:
+		if p.outcome == swarm.Stored && p.piece == swarm.Manifest {
+			m.open(p.build)
+		} else if c := m.copyOf(p.build); p.outcome == swarm.Stored && c != nil {
+			if p.bytes < p.written {
+				c.deltasAgainst = p.base
+			}
+			m.set(c, p.piece, true)
+		}
+		m.core.Answered(now, l.peer, p.outcome, p.bytes)
+	}
+	spareParcels.Put(p)
+}
