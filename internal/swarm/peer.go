@@ -49,6 +49,7 @@ type Peer struct {
 
 	outbox             []Note
 	flushAt, flushedAt Time
+	outboxWords        pieceWords // that its notes speak of
 }
 
 // A watcher is a peer's interest in one build.
@@ -226,7 +227,11 @@ func (p *Peer) send(by Time, note Note) {
 	p.flushAt = min(p.flushAt, by)
 	// Announcements may pass each other, but nothing else.
 	announcement := func(n Note) bool { return n.Kind == Have || n.Kind == Progress || n.Kind == Claim }
-	for i := len(p.outbox) - 1; i >= 0 && announcement(note) && announcement(p.outbox[i]); i-- {
+	if len(p.outbox) == 0 {
+		p.outboxWords = pieceWords{}
+	}
+	mayMerge := p.outboxWords.add(note.Word) && announcement(note)
+	for i := len(p.outbox) - 1; i >= 0 && mayMerge && announcement(p.outbox[i]); i-- {
 		if o := &p.outbox[i]; o.Kind == note.Kind && o.Slot == note.Slot && o.Word == note.Word {
 			if note.Kind != Progress {
 				note.Bits |= o.Bits

@@ -38,7 +38,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 		// The pieces that more than 0, 1, 2 and 3 others of the source's tier have.
 		var common [4]uint64
 		for _, s := range d.sources {
-			if s.peer.tier > tier {
+			if s.peer.tier > tier || offer == 0 {
 				break
 			}
 			switch has := s.has.word(w); {

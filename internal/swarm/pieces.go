@@ -51,6 +51,17 @@ func (p pieceSet) remove(s Span) {
 	}
 }
 
+// pieceWords is a rough set of Spans' Words: it may take one for another.
+type pieceWords [3]uint64
+
+// add says whether the word may have been there already.
+func (s *pieceWords) add(word uint32) bool {
+	at, bit := &s[word/64%uint32(len(s))], uint64(1)<<(word%64)
+	had := *at&bit != 0
+	*at |= bit
+	return had
+}
+
 func allPieces(count int) pieceSet {
 	set := make(pieceSet, (count+63)/64)
 	for w := range set {
