@@ -220,6 +220,33 @@ func TestFlippedBitsInAKeptBuildNeverRun(t *testing.T) {
 	}
 }
 
+func TestBytesWrittenAfterAReadingAheadNeverRun(t *testing.T) {
+	r := newRig(t)
+	v1, v2 := r.serve("v1"), r.publish("v2")
+	staging := r.nextGoal(v1, nil)
+	staging.Stage = []*api.Stage{{Build: v2.Build, SizeBytes: v2.SizeBytes}}
+	r.relay.send(&api.RelayToHost{Goals: []*api.Signed{r.fleet.Sign(staging)}})
+	r.await(api.Fact_KIND_HOLDS, v2.Build)
+
+	path := filepath.Join(r.data, buildsDir, v2.Build, "tree", "run")
+	damaged := bytes.Replace(must(os.ReadFile(path)), []byte(" v2"), []byte(" v9"), 1)
+	watch := must(syscall.InotifyInit1(syscall.IN_CLOEXEC | syscall.IN_NONBLOCK))
+	defer syscall.Close(watch)
+	must(syscall.InotifyAddWatch(watch, path, syscall.IN_CLOSE_NOWRITE))
+	r.relay.send(&api.RelayToHost{Forewarnings: []*api.Forewarning{{Service: "web", Build: v2.Build, OpensInMs: 50}}})
+	keepertest.Eventually(r, "the build is read", func() bool {
+		n, _ := syscall.Read(watch, make([]byte, 1024))
+		return n > 0
+	})
+
+	check(os.WriteFile(path, damaged, 0))
+	r.assign(v1, v2)
+	r.await(api.Fact_KIND_HEALTHY, v2.Id)
+	if got := keepertest.Get(r.address, "/"); got != "v2" || r.starts("v9") > 0 {
+		t.Fatalf("%s serves, and the report is %v", got, r.report())
+	}
+}
+
 func TestAFullDiskHoldsUpARolloutButNotARollback(t *testing.T) {
 	t.Parallel()
 	data := t.TempDir()

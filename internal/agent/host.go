@@ -37,7 +37,7 @@ type Host struct {
 	Metrics *metrics.Registry // may be nil
 }
 
-// Payload is the builds on the host's disk, and the swarm that brings them. Only Verify may block.
+// Payload is the builds on the host's disk, and the swarm that brings them. Only Verify and Untouched may block.
 type Payload interface {
 	// Want replaces the builds to be fetched for a service.
 	Want(service string, stages []*api.Stage)
@@ -53,6 +53,8 @@ type Payload interface {
 	// Flow is nil if nothing is known.
 	Flow(build string) *api.Flow
 	Verify(ctx context.Context, build string) error
+	// Untouched reports whether nothing has been done to a build's files since a Verify that passed began.
+	Untouched(build string) bool
 	Dir(build string) string
 }
 
@@ -182,6 +184,11 @@ func (c *control) hear(m *api.RelayToHost) error {
 	for _, n := range m.Neighbourhoods {
 		if c.service(n.Service) != nil {
 			c.Payload.SetNeighbourhood(n)
+		}
+	}
+	for _, f := range m.Forewarnings {
+		if s := c.service(f.Service); s != nil {
+			s.machine.Forewarned(clock.Boot(), f)
 		}
 	}
 	if m.Permit != nil {

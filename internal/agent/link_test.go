@@ -93,6 +93,7 @@ func (inert) Keep([]string)                        {}
 func (inert) SetNeighbourhood(*api.Neighbourhood)  {}
 func (inert) Holding(string) switchover.Holding    { return switchover.Holding{Whole: true} }
 func (inert) Verify(context.Context, string) error { return nil }
+func (inert) Untouched(string) bool                { return true }
 func (inert) Send(*api.KeeperOrder)                {}
 
 // FuzzHear gives a host anything that a relay could send. It must not crash, nor take a goal that was not signed.

@@ -89,6 +89,11 @@ func (p *swarmPayload) Verify(ctx context.Context, build string) error {
 	return held.Verify(ctx)
 }
 
+func (p *swarmPayload) Untouched(build string) bool {
+	held, ok := p.depot.Get(build)
+	return ok && held.Untouched()
+}
+
 func (p *swarmPayload) Dir(build string) string {
 	if held, ok := p.depot.Get(build); ok {
 		return held.Dir()

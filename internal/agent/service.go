@@ -11,6 +11,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/switchover"
 )
 
@@ -77,6 +78,14 @@ func (c *control) carryOut(s *service, a switchover.Action) {
 				s.log.Warn("a build failed verification", "error", err)
 			}
 			c.post(func() { s.machine.Verified(ended, a.Verify, err) })
+		}()
+	case a.Recheck != "":
+		go func() {
+			untouched := c.Payload.Untouched(a.Recheck)
+			if !untouched {
+				s.log.Warn("a build's files have changed since they were read: reading them again", "build", fleet.Short(a.Recheck))
+			}
+			c.post(func() { s.machine.Rechecked(a.Recheck, untouched) })
 		}()
 	case a.Order != nil:
 		if start := a.Order.GetStart(); start != nil {

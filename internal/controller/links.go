@@ -10,6 +10,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/rollout"
 	"github.com/fleetwave/fleetwave/internal/wait"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
@@ -20,7 +21,7 @@ const (
 	maxWantedPerAsk = 4096
 	// maxDirectoryPerMessage lets beats and goals through while a new relay is sent a large fleet.
 	maxDirectoryPerMessage = 5000
-	maxQueuedChallenges    = 1024
+	maxQueuedForHosts      = 1024
 )
 
 // A link is the connection from one relay or store. It carries only beats until this controller leads.
@@ -30,13 +31,14 @@ type link struct {
 	asks chan struct{}
 
 	// The rest is under the machine's lock.
-	term       *term
-	edition    uint64
-	roster     *api.Signed
-	directory  uint64
-	hostsLeft  []*api.Node
-	grants     []*api.GrantReply
-	challenges []*api.Challenge
+	term         *term
+	edition      uint64
+	roster       *api.Signed
+	directory    uint64
+	hostsLeft    []*api.Node
+	grants       []*api.GrantReply
+	challenges   []*api.Challenge
+	forewarnings []*api.Forewarning
 }
 
 func (l *link) name() string  { return l.conn.Peer().Name }
@@ -133,7 +135,7 @@ func (l *link) nextMessage(t *term) (*api.FromLeader, error) {
 		t.attach(l)
 	}
 
-	m := &api.FromLeader{Term: t.raft.Number, Grants: l.grants, Challenges: l.challenges}
+	m := &api.FromLeader{Term: t.raft.Number, Grants: l.grants, Challenges: l.challenges, Forewarnings: l.forewarnings}
 	if roster := t.Identity.SignedRoster(); roster != l.roster {
 		m.Roster, l.roster = roster, roster
 	}
@@ -143,7 +145,7 @@ func (l *link) nextMessage(t *term) (*api.FromLeader, error) {
 	} else {
 		t.bulletin.forStore(m, l.edition)
 	}
-	l.edition, l.grants, l.challenges = t.bulletin.edition, nil, nil
+	l.edition, l.grants, l.challenges, l.forewarnings = t.bulletin.edition, nil, nil, nil
 	return m, nil
 }
 
@@ -158,13 +160,14 @@ func (l *link) nextHosts(t *term) []*api.Node {
 	return hosts
 }
 
-// queueChallenges needs the lock, and reports whether there is now something to send.
-func (l *link) queueChallenges(challenges []*api.Challenge) bool {
-	if !l.isRelay() || len(l.challenges) >= maxQueuedChallenges {
+// queueForHosts needs the lock, and reports whether there is now something to send.
+func (l *link) queueForHosts(effects rollout.Effects) bool {
+	if !l.isRelay() || len(l.challenges)+len(l.forewarnings) >= maxQueuedForHosts {
 		return false
 	}
-	l.challenges = append(l.challenges, challenges...)
-	return len(challenges) > 0
+	l.challenges = append(l.challenges, effects.Challenges...)
+	l.forewarnings = append(l.forewarnings, effects.Forewarnings...)
+	return len(effects.Challenges)+len(effects.Forewarnings) > 0
 }
 
 // attach needs the lock. A peer's new connection replaces its old one.

@@ -136,7 +136,7 @@ func (t *term) takeStep() {
 	}
 	news := t.bulletin.update(t.state, t.leader, effects.Goals)
 	for _, l := range t.links {
-		if l.queueChallenges(effects.Challenges) || news {
+		if l.queueForHosts(effects) || news {
 			wait.Nudge(l.wake)
 		}
 	}

@@ -1,7 +1,6 @@
 package depot
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,6 +51,7 @@ type Copy struct {
 	bases     [4]string    // the present one first; a delta against an earlier one may still be on its way
 	baseless  map[int]bool // chunks whose delta this disk's base could not decode
 	watchers  []*func(i int)
+	verified  []imprint // of the files, as the last Verify to pass began
 }
 
 func newCopy(d *Depot, m *artifact.Manifest, seal *api.Signed) *Copy {
@@ -250,55 +250,6 @@ func (c *Copy) write(i int, plain []byte, sum artifact.Checksum) error {
 	}
 	c.set(i, true, sum)
 	return nil
-}
-
-// Verify reads the whole build from disk, and returns nil only if it is whole and every byte, mode and link is as
-// the manifest says. Call it before each start: bits can flip at any time, and leave no other trace. It puts right
-// what it can, and drops damaged chunks so that they are fetched again; it then fails with ErrMissing.
-func (c *Copy) Verify(ctx context.Context) error {
-	err := c.verify(ctx)
-	if err != nil {
-		return fmt.Errorf("verifying build %.12s: %w", c.manifest.ID(), err)
-	}
-	return nil
-}
-
-func (c *Copy) verify(ctx context.Context) error {
-	if err := c.mend(); err != nil {
-		return err
-	}
-	err := c.manifest.EachChunk(c.depot.workers, func(i int, buf []byte) error {
-		if c.surelyIntact(i, buf) {
-			return ctx.Err()
-		}
-		if _, err := c.ReadChunk(i, buf); err != nil && !errors.Is(err, ErrMissing) {
-			return err
-		}
-		return ctx.Err()
-	})
-	if err != nil {
-		return err
-	}
-	if err := c.settle(); err != nil {
-		return err
-	}
-	if !c.IsWhole() {
-		return fmt.Errorf("%d of its %d bytes are %w", c.manifest.Size()-c.HeldBytes(), c.manifest.Size(), ErrMissing)
-	}
-	return nil
-}
-
-// surelyIntact is a cheaper form of ReadChunk's check, for a chunk that lies in one file. Only a yes is certain.
-func (c *Copy) surelyIntact(i int, buf []byte) (intact bool) {
-	sum, held := c.sum(i)
-	for extent, part := range c.manifest.Extents(buf, c.manifest.ChunkOffset(i)) {
-		if held && len(part) == len(buf) {
-			_ = c.depot.disk.view(c.path(extent.File), extent.Offset, len(part), func(b []byte) {
-				intact = artifact.Sum(b) == sum
-			})
-		}
-	}
-	return intact
 }
 
 // retire ends all writing, before the copy's folder is removed.

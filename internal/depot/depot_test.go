@@ -288,3 +288,28 @@ func TestIdleCacheIsThrownAway(t *testing.T) {
 		wantError(t, err, os.ErrNotExist)
 	})
 }
+
+func TestWhatIsDoneToFilesAfterAVerificationShows(t *testing.T) {
+	for name, tamper := range map[string]func(path string){
+		"a write, with the time set back": func(path string) {
+			info, err := os.Stat(path)
+			check(t, err)
+			flip(t, path, 0)
+			check(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
+		},
+		"another mode": func(path string) { check(t, os.Chmod(path, 0o400)) },
+		"a removal":    func(path string) { check(t, os.Remove(path)) },
+	} {
+		c := mustFetch(t, open(t, t.TempDir(), Options{}), tree(t))
+		if c.Untouched() {
+			t.Error("a build that was never read back passes")
+		}
+		if check(t, c.Verify(t.Context())); !c.Untouched() {
+			t.Error("a build that was just read back does not pass")
+		}
+		time.Sleep(20 * time.Millisecond) // A file system's clock may tick only a hundred times a second.
+		if tamper(c.Dir() + "/bin/server"); c.Untouched() {
+			t.Errorf("%s goes unnoticed", name)
+		}
+	}
+}

@@ -84,10 +84,11 @@ func assigns(goal *api.Goal, release string) bool {
 
 // A decision is a command, or else the reason why there is none yet.
 type decision struct {
-	command   *api.Command
-	challenge *api.Challenge
-	inquiries []*Inquiry
-	wait      wait
+	command     *api.Command
+	challenge   *api.Challenge
+	forewarning *api.Forewarning
+	inquiries   []*Inquiry
+	wait        wait
 }
 
 // A wait says what a service is waiting for, and when that ends at the latest.

@@ -61,6 +61,8 @@ type Effects struct {
 	// Goals are to be signed and sent to every relay.
 	Goals      []*api.Goal
 	Challenges []*api.Challenge
+	// Forewarnings go to every relay too, and may be lost.
+	Forewarnings []*api.Forewarning
 	// Inquiries are comparisons to make. Answer each with Found.
 	Inquiries []*Inquiry
 }
@@ -152,6 +154,9 @@ func (l *Leader) stepService(out *Effects, svc *ledger.Service, lane *lane) {
 	lane.waiting, lane.held = next.wait, nil
 	if next.challenge != nil {
 		out.Challenges = append(out.Challenges, next.challenge)
+	}
+	if next.forewarning != nil {
+		out.Forewarnings = append(out.Forewarnings, next.forewarning)
 	}
 	out.Inquiries = append(out.Inquiries, next.inquiries...)
 

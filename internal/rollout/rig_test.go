@@ -27,6 +27,8 @@ type rig struct {
 	leader *rollout.Leader
 	hosts  []*host
 	goal   *api.Goal
+	// forewarned hears each forewarning.
+	forewarned func(*api.Forewarning)
 
 	// crashes says whether a build fails on a host, and kills whether it takes the host down.
 	crashes, kills func(h *host, build string) bool
@@ -120,6 +122,11 @@ func (r *rig) step() {
 	}
 	for _, challenge := range effects.Challenges {
 		r.answer(challenge)
+	}
+	for _, f := range effects.Forewarnings {
+		if r.forewarned != nil {
+			r.forewarned(f)
+		}
 	}
 	for _, inquiry := range effects.Inquiries {
 		r.leader.Found(inquiry, r.compare(inquiry))

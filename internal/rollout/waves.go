@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,6 +38,7 @@ type progress struct {
 	staged       bool
 	suppliedAt   time.Duration // when the build was last known to be within the hosts' reach
 	nextStaged   uint64
+	foretold     foretold
 	mostHealthy  int
 	lastProgress time.Duration
 	readings     []reading
@@ -119,7 +121,7 @@ func (l *Leader) advance(svc *ledger.Service, r *api.Rollout, lane *lane) decisi
 	}
 
 	d := l.nextMove(v)
-	d.inquiries = l.inquire(v)
+	d.inquiries, d.forewarning = l.inquire(v), l.forewarn(v)
 	if d.wait.what != "" && d.wait.ends == 0 {
 		d.wait.ends = ledger.GiveUpAt(r)
 	}
@@ -166,7 +168,7 @@ func (l *Leader) bake(v view) (d decision, baked bool) {
 	if need := healthyNeeded(v.Rollout, wave); healthy < need {
 		d = decision{wait: waitf("%s to be healthy: %d of the %d hosts needed are%s", name, healthy, need, l.aboutTheRest(v))}
 		if l.mayReplaceStragglers(v) {
-			if extra := l.draw(v, need-healthy); !extra.IsEmpty() {
+			if extra := l.draw(v.Release.Build, v.holding, v.assigned, need-healthy); !extra.IsEmpty() {
 				d.command = v.openWave(wave, extra)
 			}
 		}
@@ -238,7 +240,7 @@ func (l *Leader) open(v view, wave int) decision {
 				wave+1, count(v.holding), v.HostCount),
 		}
 	}
-	return decision{command: v.openWave(wave, l.draw(v, size-count(v.assigned)))}
+	return decision{command: v.openWave(wave, l.draw(v.Release.Build, v.holding, v.assigned, size-count(v.assigned)))}
 }
 
 func (l *Leader) everyRegionHolds(v view) bool {
@@ -257,17 +259,19 @@ func (v view) openWave(wave int, hosts *roaring.Bitmap) *api.Command {
 	}}}
 }
 
-// draw picks up to n more hosts that hold the build, going round the regions and, within each, round the racks. It
-// starts somewhere else for every rollout, so that the same hosts are not always first.
-func (l *Leader) draw(v view, n int) *roaring.Bitmap {
-	free := roaring.AndNot(v.holding, v.assigned)
-	offset := int(crc32.ChecksumIEEE([]byte(v.Id))>>8) + count(v.assigned)
+// draw picks up to n hosts besides those assigned, going round the regions and, within each, round the racks. It starts
+// somewhere else for every build, so that the same hosts are not always first. A few hosts more or fewer to pick from
+// change only a few of those picked, so a wave can be foretold.
+func (l *Leader) draw(build string, from, assigned *roaring.Bitmap, n int) *roaring.Bitmap {
+	free := roaring.AndNot(from, assigned)
+	offset := int(crc32.ChecksumIEEE([]byte(build))>>8) + count(assigned)
+	left := func(host uint32) bool { return !free.Contains(host) }
 
 	var regions [][]uint32
 	for _, region := range l.state.Regions() {
 		var racks [][]uint32
 		for _, rack := range region.Racks {
-			racks = append(racks, rotate(roaring.And(rack.Hosts, free).ToArray(), offset))
+			racks = append(racks, slices.DeleteFunc(rotate(rack.Hosts.ToArray(), offset), left))
 		}
 		regions = append(regions, interleave(rotate(racks, offset), n))
 	}

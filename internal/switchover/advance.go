@@ -1,20 +1,17 @@
 package switchover
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// verifiedFor is how long a verification may wait for its start.
-const verifiedFor = 2 * time.Second
-
 // advance takes the next step of the story: verify, get a permit, start, wait, switch. The keeper drains.
 func (m *Machine) advance() {
 	m.choose()
 	m.clearAway()
+	m.readAhead()
 	if m.want == nil {
 		m.shutDown()
 		return
@@ -100,11 +97,11 @@ func (m *Machine) start() {
 		return
 	}
 	unjudged := m.program(func(p *api.Program) bool { return runs(p, r) && faulty(p) && !m.judged(p) })
-	if !permitted || !m.settled() || unjudged != nil {
+	if !permitted || !m.settled() || unjudged != nil || m.mustRecheck(r.Build) {
 		return
 	}
 
-	m.checks = slices.DeleteFunc(m.checks, func(d *check) bool { return d == c })
+	m.forget(c)
 	m.lastProgram = max(m.lastProgram+1, uint64(m.now))
 	m.order("start "+name(r)+": "+m.reason(), &api.KeeperOrder{Order: &api.KeeperOrder_Start{Start: &api.StartProgram{
 		Program: m.lastProgram, Release: r, ByNs: int64(ends), StartTimeoutMs: m.startTimeout(r).Milliseconds(),
@@ -140,50 +137,4 @@ func (m *Machine) reason() string {
 		return "it is the goal's fallback"
 	}
 	return "the goal assigns it"
-}
-
-// A check is the latest verification of one build.
-type check struct {
-	build        string
-	running      bool
-	began, ended time.Duration
-	err          error
-	retryAt      time.Duration
-}
-
-// maxChecks is more than the releases that a goal and the memory can name.
-const maxChecks = 8
-
-func (m *Machine) check(build string) *check {
-	if i := slices.IndexFunc(m.checks, func(c *check) bool { return c.build == build }); i >= 0 {
-		return m.checks[i]
-	}
-	return nil
-}
-
-func (m *Machine) verify(build, why string) {
-	c := m.check(build)
-	switch {
-	case c == nil:
-		if i := slices.IndexFunc(m.checks, func(c *check) bool { return !c.running }); i >= 0 && len(m.checks) >= maxChecks {
-			m.checks = slices.Delete(m.checks, i, i+1)
-		}
-		c = &check{build: build}
-		m.checks = append(m.checks, c)
-	case c.running || !m.reached(c.retryAt):
-		return
-	}
-	c.running, c.began = true, m.now
-	m.act(Action{Verify: build, Why: "verify build " + fleet.Short(build) + ": " + why})
-}
-
-// Verified takes the result of a Verify.
-func (m *Machine) Verified(now time.Duration, build string, err error) {
-	if c := m.check(build); c != nil {
-		c.running, c.ended, c.err = false, now, err
-		// Damage is waited out by fetching the chunks again. Any other failure would be repeated at once, for ever.
-		if err != nil && m.Holding(build).Whole {
-			c.retryAt = now + diskRetry
-		}
-	}
 }

@@ -54,6 +54,8 @@ type Action struct {
 	Save *api.HostMemory
 	// Verify names a build to read back from disk and check. Answer with Verified.
 	Verify string
+	// Recheck names a build. Say with Rechecked whether its files are untouched since its last Verify began.
+	Recheck string
 	// Order is for the keeper. Answer with Keeper. A start lacks the host's particulars, which the driver fills in.
 	Order *api.KeeperOrder
 	// Ask and Proof are for the relay, and may be lost. The answer to an ask goes to Granted.
@@ -82,8 +84,12 @@ type Machine struct {
 	lastProgram     uint64
 	keeperInUse     bool
 
+	checks      []*check
+	readTakes   time.Duration // as the last sound verification did
+	forewarning forewarning
+	readsAhead  int // under this goal
+
 	permits    permits
-	checks     []*check
 	failedAt   map[string]time.Duration // by rollout
 	snag       snag
 	challenges []challenge
@@ -112,7 +118,7 @@ func (m *Machine) Goal(signed *api.Signed, goal *api.Goal) bool {
 		return false
 	}
 	m.goal, m.assigned = goal, fleet.Assign(goal, m.Host)
-	m.memory.Goal, m.disk.dirty = signed, true
+	m.memory.Goal, m.disk.dirty, m.readsAhead = signed, true, 0
 	return true
 }
 

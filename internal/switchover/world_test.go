@@ -21,10 +21,12 @@ type world struct {
 	t         *testing.T
 	m         *Machine
 	now, wake time.Duration
+	readTakes time.Duration
 	set       map[string]string // disk, controllers, keeper
 
 	holdings map[string]Holding
 	damaged  map[string]bool
+	touched  map[string]bool
 	saved    *api.HostMemory
 	saving   *api.HostMemory
 	keeper   *api.KeeperState
@@ -39,7 +41,7 @@ type world struct {
 func newWorld(t *testing.T) *world {
 	w := &world{
 		t: t, now: time.Hour, set: map[string]string{}, keeper: &api.KeeperState{},
-		holdings: map[string]Holding{}, damaged: map[string]bool{}, habits: map[string]string{},
+		holdings: map[string]Holding{}, damaged: map[string]bool{}, touched: map[string]bool{}, habits: map[string]string{},
 	}
 	w.restart()
 	return w
@@ -110,6 +112,12 @@ func (w *world) do(words []string) {
 		w.holdings[args[0]] = Holding{Trouble: errors.New("no space")}
 	case "damage":
 		w.damaged[args[0]] = true
+	case "touch":
+		w.touched[args[0]] = true
+	case "forewarn": // BUILD DURATION
+		w.m.Forewarned(w.now, &api.Forewarning{Build: args[0], OpensInMs: w.duration(args[1]).Milliseconds()})
+	case "reads-take": // DURATION, all of which passes in the event that sets one off
+		w.readTakes = w.duration(args[0])
 	case "habit": // BUILD is slow | crashes | never-ready | port-in-use | fine, when it is started
 		w.habits[args[0]] = args[1]
 	case "disk", "controllers", "keeper": // disk slow | full | fine; controllers down | holding | up; keeper frozen | fine
@@ -226,7 +234,10 @@ func (w *world) carryOut(a Action) {
 		if w.damaged[a.Verify] {
 			w.holdings[a.Verify], err = Holding{}, errors.New("a chunk is damaged")
 		}
+		w.now, w.touched[a.Verify] = w.now+w.readTakes, false
 		w.m.Verified(w.now, a.Verify, err)
+	case a.Recheck != "":
+		w.m.Rechecked(a.Recheck, !w.touched[a.Recheck])
 	case a.Ask != nil:
 		if w.lastAsk = a.Ask; w.set["controllers"] != "down" {
 			w.grant(a.Ask, w.set["controllers"])

@@ -32,10 +32,11 @@ type part struct {
 	member  bool
 	said    *api.ServiceReport // as it stands in the service's sum
 
-	sentEpoch     uint64
-	sentChallenge *challenge
-	place         placeID            // of the newest neighbourhood, sent or not
-	unsentPlace   *api.Neighbourhood // nil once sent
+	sentEpoch       uint64
+	sentChallenge   *challenge
+	sentForewarning *forewarning
+	place           placeID            // of the newest neighbourhood, sent or not
+	unsentPlace     *api.Neighbourhood // nil once sent
 }
 
 func (h *Host) part(s *service) *part {
@@ -174,6 +175,7 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 		h.woken = false
 		return nil
 	}
+	m.Forewarnings = h.nextForewarnings(now)
 	m.Leaderless = h.unanswered && !r.hearsLeader(now)
 	m.Herd, h.unanswered = uint32(len(r.hosts)), false
 	return m

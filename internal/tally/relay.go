@@ -54,10 +54,11 @@ type Relay struct {
 
 // A service is a goal, and the sum of what the hosts here say about it.
 type service struct {
-	goal      *api.Goal
-	signed    *api.Signed
-	sum       sum
-	challenge *challenge // the newest
+	goal        *api.Goal
+	signed      *api.Signed
+	sum         sum
+	challenge   *challenge   // the newest
+	forewarning *forewarning // likewise
 }
 
 // New returns a relay that knows nothing.

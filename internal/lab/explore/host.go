@@ -145,6 +145,9 @@ func (a *agent) carryOut(action switchover.Action) {
 			}
 			a.switcher.Verified(a.boot(), action.Verify, err)
 		})
+	case action.Recheck != "":
+		// A flipped bit leaves no trace, so only the age of the reading protects against it. Something else may touch a file.
+		a.later(w.between(0, 20*ms), func() { a.switcher.Rechecked(action.Recheck, w.between(0, 10*ms) > ms) })
 	case action.Order != nil:
 		if action.Order.Order != nil {
 			w.note("%s: %s", a.name, action.Why)
@@ -230,6 +233,9 @@ func (h *host) hear(m *api.RelayToHost) {
 		}
 		if grant := (&api.Grant{}); m.Permit != nil && open(m.Permit.Grant, grant) == nil && a.switcher.Granted(m.Permit, grant) {
 			a.grantedAt = h.w.now
+		}
+		for _, f := range m.Forewarnings {
+			a.switcher.Forewarned(a.boot(), f)
 		}
 		if m.Challenge != nil {
 			a.switcher.Challenge(m.Challenge)

@@ -137,6 +137,11 @@ func (h *host) hear(m *api.RelayToHost) {
 				p.do(func() { p.Goal(signed, goal) })
 			}
 		}
+		for _, f := range m.Forewarnings {
+			if f.Service == p.service {
+				p.do(func() { p.Forewarned(h.now(), f) })
+			}
+		}
 		if m.Permit != nil {
 			grant := &api.Grant{}
 			must(open(m.Permit.Grant, grant))
@@ -189,6 +194,8 @@ func (p *part) carryOut(action switchover.Action) {
 		})
 	case action.Verify != "":
 		p.later(readTime(h.w.builds[action.Verify].size, h.diskRate), func() { p.Verified(h.now(), action.Verify, nil) })
+	case action.Recheck != "":
+		p.later(0, func() { p.Rechecked(action.Recheck, true) })
 	case action.Order != nil:
 		h.keepers[p.service].take(p, action.Order)
 	case action.Ask != nil:
