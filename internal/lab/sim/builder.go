@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	builderrole "github.com/fleetwave/fleetwave/internal/builder"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/ledger"
 )
@@ -20,21 +21,27 @@ const (
 )
 
 // A builder watches the branches, and builds what the leader hands it.
-type builder struct{ *process }
+type builder struct {
+	*process
+	// idle counts the jobs that have no commit, of which one asks at a time. They share the disk, which is busy until cutAt.
+	idle  int
+	cutAt time.Duration
+}
 
 func newBuilder(p *process) {
-	b := builder{p}
+	b := &builder{process: p}
 	p.start = func() {
 		for _, svc := range p.w.services {
 			if len(svc.branch) > 0 {
 				b.after(time.Duration(p.w.Rand("poll", p.Name).Int64N(int64(pollEvery))), func() { b.watch(svc) })
 			}
 		}
+		b.idle = builderrole.DefaultJobs
 		b.claim()
 	}
 }
 
-func (b builder) watch(svc *service) {
+func (b *builder) watch(svc *service) {
 	told := 0
 	b.while(pollEvery, func() bool {
 		merged := svc.mergedBy(b.now() - gitTime)
@@ -58,7 +65,7 @@ func (b builder) watch(svc *service) {
 	})
 }
 
-func (b builder) claim() {
+func (b *builder) claim() {
 	life := b.life
 	b.call(func(t *term, reply func(func())) {
 		until := t.now() + claimWait
@@ -69,7 +76,12 @@ func (b builder) claim() {
 			if record, c := t.leader.Claim(t.stamp(), b.Name); c != nil {
 				svc := t.w.service(record.Name())
 				commit := svc.branch[svc.place(c.Id)]
-				reply(func() { b.build(svc, commit) })
+				reply(func() {
+					if b.idle--; b.idle > 0 {
+						b.claim()
+					}
+					b.build(svc, commit)
+				})
 				return false
 			}
 			if t.now() >= until {
@@ -80,12 +92,14 @@ func (b builder) claim() {
 	}, nil)
 }
 
-func (b builder) build(svc *service, c *commit) {
+func (b *builder) build(svc *service, c *commit) {
 	began, over := b.now(), false
 	next := func() {
 		if !over {
 			over = true
-			b.claim()
+			if b.idle++; b.idle == 1 {
+				b.claim()
+			}
 		}
 	}
 	b.while(extendEvery, func() bool {
@@ -111,12 +125,16 @@ func (b builder) build(svc *service, c *commit) {
 		case c.build.behaviour.Kind == scenario.BuildFails:
 			finish(&api.FinishCommitRequest{Failure: "exit status 1"})
 		default:
-			b.register(c.build, "", func(r ledger.Result) {
-				if r.Err != nil {
-					next()
-				} else if !over {
-					b.upload(c.build, func() { finish(&api.FinishCommitRequest{Build: c.build.ID}) })
-				}
+			turn := max(0, b.cutAt-b.now())
+			b.cutAt = b.now() + turn + readTime(c.build.size, b.w.Fleet.DiskMBPerS)
+			b.after(turn, func() {
+				b.register(c.build, "", func(r ledger.Result) {
+					if r.Err != nil {
+						next()
+					} else if !over {
+						b.upload(c.build, func() { finish(&api.FinishCommitRequest{Build: c.build.ID}) })
+					}
+				})
 			})
 		}
 	})
