@@ -35,6 +35,12 @@ would still be wrong after a flipped bit. So there is none, and a restart hashes
 a new build and repairs an old one. No step needs to come before another, except that all are synced before the copy is
 called whole. A killed process can leave a build that is complete and not synced, so a restart syncs everything again.
 
+A host keeps up to four builds of a service, and at first hashed them all at once after a restart, while its clients
+waited for one. Now the others stop between chunks until the one that each service is to run is done. With four builds of
+400 MB on tmpfs and four cores, that one is whole after 0.13 s in place of 0.47 to 0.50. A real disk was not measured.
+
+    TMPDIR=/dev/shm taskset -c 0-3 go test ./internal/depot -run NONE -bench Restart -benchtime 5x -count 2
+
 ## No open files
 
 Each read or write opens its file and closes it. That needs no cache of descriptors and no bound on one, and leaves no

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/depot"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/switchover"
@@ -62,6 +63,13 @@ func (p *swarmPayload) run(ctx context.Context) {
 }
 
 func (p *swarmPayload) Changed() <-chan struct{} { return p.changed }
+
+func (p *swarmPayload) Want(service string, stages []*api.Stage) {
+	if len(stages) > 0 && p.Holding(stages[0].Build).Counting {
+		go p.depot.Hasten(stages[0].Build)
+	}
+	p.Node.Want(service, stages)
+}
 
 func (p *swarmPayload) Keep(builds []string) {
 	select {

@@ -56,6 +56,7 @@ func (c *Copy) resume() {
 		}
 		_ = c.mend()
 		_ = c.manifest.EachChunk(c.depot.workers, func(i int, buf []byte) error {
+			c.depot.haste.giveWay(c)
 			if c.readAt(buf, c.manifest.ChunkOffset(i)) == nil && c.manifest.Matches(i, buf) {
 				c.set(i, true, artifact.Sum(buf))
 			}

@@ -64,6 +64,7 @@ type Depot struct {
 	seed    bool
 	workers int
 	indexes indexes
+	haste   haste
 
 	encoding, decoding, checking buffers
 
@@ -80,6 +81,7 @@ func Open(dir string, o Options) (*Depot, error) {
 		return nil, err
 	}
 	d := &Depot{dir: dir, disk: disk{o.BeforeStep, syscall.Statfs}, seed: o.Seed, copies: map[string]*Copy{}}
+	d.haste.changed.L = &d.haste.mu
 	if d.workers = runtime.GOMAXPROCS(0); !o.Seed {
 		d.workers = min(d.workers, guestWorkers)
 	}
