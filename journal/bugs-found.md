@@ -69,3 +69,4 @@ One line each: what was wrong, how it was found, and the fix.
 - Bits that flipped on a builder's disk before its output was hashed were sealed, and ran on every host (P2). Found by `chaos`, seeds 9111 and 9202. A service can now name a command that checks the output after the hash ([builders](builders.md)).
 - A host that had given up on the stable build, and slept through a rollback, went on serving the rolled-back build until the next candidate had arrived (P5). Found by reading, and shown in `switchover/testdata/rollback.txt`. It now tries the stable build meanwhile.
 - Not the product's: `check` held a start against a build that was forgotten 100 s later, shipped again, and read before it was ready again (P7). Seen twice with `chaos`, seed 9202. It now knows when a build may have been forgotten.
+- A thief of the fleet's keys could make up an admin, give one order, and so be renewed through every later rotation (P11). Found by `chaos --minutes 2 --seed 301 --chores controllers,keys,theft,exclude`. An order no longer puts an unknown key into the log ([key-rotation](key-rotation.md)).

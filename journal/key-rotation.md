@@ -37,6 +37,11 @@ These were reasoned about. Only the last was built.
 - **A roster under newer keys outranks any version.** Otherwise a thief could sign version 2^63, and the node would never
   hear of the retirement.
 
+**A wrong guess:** that `Renew` was then safe. Any caller that gave an order had its key put into the log, because the first admin
+needs that. So a thief made up an admin, gave one order, and was renewed for ever. `chaos --chores theft` found it. Now only the
+first admin gets in that way, and one who rotates the keys. From the rotation on, a certificate of the old root gives no order, and
+passes on nobody's call, unless the log has its key.
+
 ## What it does not do
 
 Until the retirement the thief is a controller. A node that the thief reaches first can be given a successor of the

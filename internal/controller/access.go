@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -149,7 +150,7 @@ func (c *controller) routes(maxRequestBytes int) *http.ServeMux {
 
 func (c *controller) authorise(r *http.Request) (who *api.Node, forwarded bool, err error) {
 	who = wire.Caller(r.Context())
-	if named := r.Header.Values(onBehalfHeader); len(named) > 0 && who.GetRole() == api.Role_ROLE_CONTROLLER {
+	if named := r.Header.Values(onBehalfHeader); len(named) > 0 && c.isController(who) {
 		who, forwarded = decodeCaller(named[0]), true
 	}
 	allowed, known := mayCall[r.URL.Path]
@@ -164,6 +165,12 @@ func (c *controller) authorise(r *http.Request) (who *api.Node, forwarded bool, 
 			who.GetName(), fleet.RoleName(who.GetRole()), fleet.RoleName(weakest(allowed))))
 	}
 	return who, forwarded, nil
+}
+
+// isController does not take the word of a certificate from before a rotation, which a thief may have made.
+func (c *controller) isController(who *api.Node) bool {
+	return who.GetRole() == api.Role_ROLE_CONTROLLER && (who.Generation == c.Identity.Generation() ||
+		slices.ContainsFunc(c.Identity.Servers(who.Role), func(n *api.Node) bool { return bytes.Equal(n.PublicKey, who.PublicKey) }))
 }
 
 // weakest returns the least of the operators' roles among those allowed, or else the only role that is.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,17 +61,20 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 	if err := ledger.CheckKnown(cmd); err != nil {
 		return &ledger.Rejection{Kind: ledger.Invalid, Message: err.Error() + ": upgrade the controllers first"}
 	}
-	var backed, known bool
+	var (
+		backed, introduce bool
+		denied            error
+	)
 	who := caller(ctx)
 	err := t.awaitSecured(ctx, func() bool {
-		backed, known = time.Since(t.backedAt) < justBacked, who == nil || t.state.Node(who.Name) != nil
+		backed = time.Since(t.backedAt) < justBacked
+		introduce, denied = t.state.Recognise(who, cmd)
 		return true
 	})
 	if err == nil && !backed {
 		err = t.raft.Confirm(ctx)
 	}
-	if err == nil && !known {
-		// The first admin's key is not in the log until it is used, and only a key in the log can be revoked.
+	if err = cmp.Or(err, denied); err == nil && introduce {
 		err = t.submit(&api.Command{Kind: &api.Command_Introduce{Introduce: who}}).err
 	}
 	if cmd.By == "" {

@@ -10,6 +10,29 @@ import (
 	. "github.com/fleetwave/fleetwave/internal/ledger/ledgertest"
 )
 
+func TestAMadeUpCertificateDoesNotOutlastARotation(t *testing.T) {
+	l := New(t, 3, nil)
+	admin := func(name string) *api.Node {
+		return &api.Node{Name: name, Role: api.Role_ROLE_ADMIN, PublicKey: []byte(name)}
+	}
+	rotate := &api.Command{Kind: &api.Command_RotateKeys{RotateKeys: &api.Keys{Generation: 1}}}
+	expect := func(who *api.Node, cmd *api.Command, wantIntroduced, wantDenied bool) {
+		t.Helper()
+		if introduce, err := l.Recognise(who, cmd); introduce != wantIntroduced || (err != nil) != wantDenied {
+			t.Errorf("%s: introduce is %v, and the error %v", who.Name, introduce, err)
+		}
+	}
+	expect(admin("thief"), rollback(), false, false)
+	expect(admin("forgotten"), rotate, true, false)
+	expect(admin("admin"), rollback(), true, false)
+	l.Must(&api.Command{Kind: &api.Command_Introduce{Introduce: admin("admin")}})
+
+	l.Must(rotate)
+	expect(admin("admin"), rollback(), false, false)
+	expect(admin("thief"), rollback(), false, true)
+	expect(&api.Node{Name: "admin", PublicKey: []byte("another")}, rollback(), false, true)
+}
+
 func TestRotationLeavesNobodyBehind(t *testing.T) {
 	l := New(t, 2000, nil)
 	rotate := func(generation uint32, envelopes ...*api.Envelope) *api.Command {

@@ -164,6 +164,22 @@ func checkNode(n *api.Node) error {
 	return nil
 }
 
+// Recognise says whether the log takes an order from a certificate's holder, and must first be introduced to its key.
+//
+// Only a key in the log can be revoked or renewed, and so outlast a rotation. Whoever has stolen the fleet's keys can make
+// any certificate, so giving an order does not get a key into the log. The exceptions are the first admin, who never
+// enrols, and an admin whom a restore has forgotten, who would otherwise be locked out by its own rotation.
+func (s *State) Recognise(who *api.Node, cmd *api.Command) (introduce bool, err error) {
+	n := s.byName[who.GetName()]
+	switch {
+	case who == nil || bytes.Equal(n.GetPublicKey(), who.PublicKey):
+		return false, nil
+	case who.Generation < s.data.Roster.Keys.GetGeneration():
+		return false, reject(Denied, "the fleet's keys have been rotated, and it does not know this key as %s's: enrol again", who.Name)
+	}
+	return n == nil && (who.Name == firstAdmin || cmd.GetRotateKeys() != nil), nil
+}
+
 // introduce records a node whose certificate was issued when the fleet was created.
 func (s *State) introduce(n *api.Node) {
 	if s.byName[n.GetName()] == nil && n.GetRole() != api.Role_ROLE_HOST {
