@@ -77,7 +77,7 @@ func (m *Machine) retreating() bool {
 		return false
 	case m.record(stable).GetGaveUp() || m.snag.release == stable.Id && m.snag.count >= MaxTries:
 		// The candidate may be the very fix for a stable release that no longer runs here, and goes first once it has come.
-		return takenBack && m.lacks(candidate)
+		return m.lacks(candidate) && (takenBack || !serving.GetHealthy())
 	case takenBack || serving.GetHealthy():
 		return takenBack
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -42,11 +43,22 @@ func TestStories(t *testing.T) {
 		st.call(16, "StartRollout", ok, &api.StartRolloutRequest{Key: "k", Build: "new"}, st.accepts(16, "again", "new"))
 		return st.succeeds(19, "again").withdraws(20, "again").runs(21, "old", h1, h2)
 	}
-	// A build that ran and timed out may be forgotten. One that is the goal may not.
+	// A build that ran and timed out may be forgotten, once ten others have followed it. One that succeeded may not.
 	timedOut := func() *story { return trying("new").timesOut(15, "new").runs(16, "old", h1) }
-	unready := func(st *story, registered, read float64) *story {
-		return st.call(registered, "RegisterBuild", ok, &api.RegisterBuildRequest{Build: "new"}, nil).
-			call(read, "GetBuild", ok, &api.GetBuildRequest{}, &api.Build{Id: "new"})
+	followed := func(st *story, t float64) *story {
+		for i := range keptSpare {
+			st.call(t, "RegisterBuild", ok, &api.RegisterBuildRequest{Service: "web", Build: fmt.Sprint(i)}, nil)
+		}
+		return st
+	}
+	anew := func(st *story, t float64, fate history.Fate) *story {
+		return followed(st, t-1).call(t, "RegisterBuild", fate, &api.RegisterBuildRequest{Service: "web", Build: "new"}, nil)
+	}
+	read := func(st *story, t float64, ready *api.Stamp) *story {
+		return st.call(t, "GetBuild", ok, &api.GetBuildRequest{}, &api.Build{Id: "new", Ready: ready})
+	}
+	then := func(st *story, t float64, build string) *story {
+		return st.ship(t, build).runs(t+1, build, h1, h2).succeeds(t+5, build)
 	}
 	success := func(healthy uint32, missing ...*api.MissingHost) *api.Ending {
 		return &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, HealthyCount: healthy, Missing: missing}
@@ -110,11 +122,15 @@ func TestStories(t *testing.T) {
 		"ready in one":                   {shipped().copies(10.5, "new", false, 0), "P7.*shown as ready"},
 		"no repair":                      {shipped().fault(16, 17, scenario.Wipe, scenario.Store, "store-1").heals(20, "new").copies(90, "new", true, 0), "P7.*not repaired"},
 		"run before ready":               {shipped().call(12, "GetBuild", ok, &api.GetBuildRequest{}, &api.Build{Id: "new"}), "P7.*not ready"},
-		"a forgotten build made anew":    {unready(timedOut(), 20, 21), ""},
-		"unready before it is made anew": {unready(timedOut(), 21, 20), "P7.*not ready"},
-		"the goal made anew":             {unready(shipped(), 20, 21), "P7.*not ready"},
-		"the candidate made anew":        {unready(timedOut(), 13, 14), "P7.*not ready"},
-		"made anew and run too soon":     {unready(timedOut().runs(21, "new", h1), 20, 22), "(?s).*P7.*not ready"},
+		"a forgotten build made anew":    {read(anew(timedOut(), 20, ok), 21, nil), ""},
+		"unready before it is made anew": {read(anew(timedOut(), 21, ok), 20, nil), "P7.*not ready"},
+		"made anew with none between":    {read(timedOut().call(20, "RegisterBuild", ok, &api.RegisterBuildRequest{Build: "new"}, nil), 21, nil), "P7.*not ready"},
+		"not made anew, but refused":     {read(anew(timedOut(), 20, refused), 21, nil), "P7.*not ready"},
+		"made anew, ready, and unready":  {read(read(anew(timedOut(), 20, ok), 22, stamp(22)), 60, nil), "P7.*not ready"},
+		"the goal made anew":             {read(anew(shipped(), 20, ok), 21, nil), "P7.*not ready"},
+		"the third newest made anew":     {read(anew(then(then(shipped(), 20, "b"), 30, "c"), 40, ok), 41, nil), "P7.*not ready"},
+		"the candidate made anew":        {read(anew(timedOut(), 13, ok), 14, nil), "P7.*not ready"},
+		"made anew and run too soon":     {read(anew(timedOut().runs(21, "new", h1), 20, ok), 22, nil), "(?s).*P7.*not ready"},
 
 		"a refused ship that runs":   {appears(refused), "P8.*refused"},
 		"a ship in doubt that runs":  {appears(unknown), ""},

@@ -13,6 +13,8 @@ const (
 	freshness = 6 * second
 	// noticing is how long a health check takes to find a program sick: three failures, half a second apart.
 	noticing = 2 * second
+	// A service keeps the builds of its last keptGood successes, and the last keptSpare that were registered.
+	keptGood, keptSpare = 5, 10
 )
 
 // P6: the figures of a success add up, and every host that it does not name was healthy on the build through the bake.
@@ -146,7 +148,7 @@ func (r *record) readyMeansTwoRegions() {
 			if !ok || b.Id != o.build() || b.Ready != nil || r.storesDamaged(c.returned) {
 				continue
 			}
-			if started := r.lastStart(o, c.invoked); started > 0 && !r.madeAnew(o, started, c.returned) {
+			if started := r.lastStart(o, c.invoked); started > 0 && !r.madeAnew(o, started, c) {
 				r.broken("P7", "build %s was started at %v, but was not ready at %v", short(b.Id), started, c.invoked)
 				break
 			}
@@ -176,23 +178,46 @@ func (r *record) lastStart(o *rollout, before moment) (last moment) {
 	return last
 }
 
-// madeAnew reports whether a rollout's build was registered between two moments, at a time when the fleet was free to
-// have forgotten it: no rollout of it was running, and it was neither of the two newest successes that stood.
-func (r *record) madeAnew(o *rollout, after, before moment) bool {
-	return slices.ContainsFunc(r.calls, func(c *call) bool {
-		if !registers(c, o.build()) || c.invoked < after || c.invoked > before {
-			return false
+// madeAnew reports whether a reading of a rollout's build is of a new life: since it was last started the fleet was free
+// to forget it, it was registered again, and it has not been seen ready since.
+func (r *record) madeAnew(o *rollout, started moment, read *call) bool {
+	others := map[string]bool{}
+	for _, c := range r.calls {
+		if c.Method != "RegisterBuild" || c.Fate == history.Refused || c.invoked > read.returned {
+			continue
 		}
-		good := 0
-		for _, earlier := range slices.Backward(r.rolloutsOf(o.Service)) {
-			stands := earlier.succeeded() && earlier.running < c.invoked && earlier.recalled > c.invoked
-			runs := earlier.seen < c.invoked && earlier.ended > c.invoked
-			if good += count(stands); earlier.build() == o.build() && (runs || stands && good <= 2) {
-				return false
+		req := parse(c.Request, &api.RegisterBuildRequest{}).(*api.RegisterBuildRequest)
+		if req.Build != o.build() {
+			if req.Service == o.Service {
+				others[req.Build] = true
 			}
+			continue
 		}
-		return true
-	})
+		readyAgain := slices.ContainsFunc(r.calls, func(g *call) bool {
+			b, ok := g.response.(*api.Build)
+			return ok && b.Id == o.build() && b.Ready != nil && g.invoked > c.returned && g.returned < read.invoked
+		})
+		if c.invoked > started && len(others) >= keptSpare && !readyAgain && !r.kept(o, c.invoked) {
+			return true
+		}
+		if c.Fate == history.OK {
+			clear(others)
+		}
+	}
+	return false
+}
+
+// kept reports whether a rollout's build was being rolled out at some moment, or was one of the newest successes.
+func (r *record) kept(o *rollout, t moment) bool {
+	newer := 0
+	for _, e := range slices.Backward(r.rolloutsOf(o.Service)) {
+		won := e.succeeded() && e.running < t
+		if e.build() == o.build() && (e.seen < t && e.ended > t || won && e.recalled > t && newer < keptGood) {
+			return true
+		}
+		newer += count(won)
+	}
+	return false
 }
 
 func registers(c *call, build string) bool {
