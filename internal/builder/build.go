@@ -200,13 +200,13 @@ func runCommand(ctx context.Context, space *workspace, tree checkout, service *a
 		return nil
 	case ctx.Err() != nil || !exited:
 		return err
-	case diskFull(tree.dir) || strings.Contains(strings.ToLower(said.String()), syscall.ENOSPC.Error()):
+	case diskFull(tree.dir, said.String()):
 		return fmt.Errorf("the build command failed with this builder's disk full: make room in %s", space.dir)
 	case limited.Err() != nil:
 		return badCommit("the build command was still running after %v: fix it, or raise source.timeout\n%s", timeout, &said)
 	case !killed(exit):
 		tree.markSound()
-	case !space.failedAgain(commit):
+	case !space.again(mishap{commit, "killed"}):
 		return fmt.Errorf("the build command was killed (%w): is this builder out of memory?", exit)
 	}
 	return badCommit("the build command failed: %v\n%s", exit, &said)
@@ -229,8 +229,8 @@ func verifyOutput(ctx context.Context, space *workspace, tree checkout, service 
 	if _, exited := errors.AsType[*exec.ExitError](err); ctx.Err() != nil || !exited {
 		return err
 	}
-	if !space.failedAgain(commit) {
-		return fmt.Errorf("source.verify refused the output (%w): is the disk under %s failing?\n%s", err, space.dir, &said)
+	if diskFull(tree.dir, said.String()) || !space.again(mishap{commit, "refused"}) {
+		return fmt.Errorf("source.verify refused the output (%w): is the disk under %s full, or failing?\n%s", err, space.dir, &said)
 	}
 	return badCommit("source.verify refused the output, also of a second build: %v\n%s", err, &said)
 }
@@ -245,7 +245,9 @@ func killed(exit *exec.ExitError) bool {
 	return signal == syscall.SIGKILL || signal == syscall.SIGTERM || signal == syscall.SIGINT || signal == syscall.SIGHUP
 }
 
-func diskFull(dir string) bool {
+// diskFull also goes by what a command said, since one that fails may clear up after itself.
+func diskFull(dir, said string) bool {
 	var disk syscall.Statfs_t
-	return syscall.Statfs(dir, &disk) == nil && disk.Blocks > 0 && disk.Bavail*uint64(disk.Bsize) < minFreeBytes
+	return strings.Contains(strings.ToLower(said), syscall.ENOSPC.Error()) ||
+		syscall.Statfs(dir, &disk) == nil && disk.Blocks > 0 && disk.Bavail*uint64(disk.Bsize) < minFreeBytes
 }

@@ -360,6 +360,16 @@ func TestAnOutputThatTheBuildDisownsIsNeverPublished(t *testing.T) {
 			t.Errorf("%q gave %q, want %q", step.script, got, step.want)
 		}
 	}
+	one, other := w.script("echo rot > out; echo one > sum"), w.script("echo rot > out; echo other > sum")
+	for i, commit := range []string{one, other, one, other} {
+		if got := w.outcome(b, commit); strings.HasPrefix(got, "blamed") != (i >= 2) {
+			t.Errorf("try %d of two commits in turn gave %q", i, got)
+		}
+	}
+	w.service.Source.VerifyCommand = "echo No space left on device; false"
+	if got := w.outcome(b, one); !strings.HasPrefix(got, "let go") {
+		t.Errorf("a full disk gave %q", got)
+	}
 	if len(w.builds) != 2 {
 		t.Errorf("published %v", w.builds)
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -23,10 +24,10 @@ type workspace struct {
 	mirror *mirror
 	users  int // under the builder's lock
 
-	mu         sync.Mutex
-	busy       map[int]bool
-	lastFailed string // the last commit whose build failed in a way that may have been this builder's fault
-	letGo      func() // ends the present hold
+	mu      sync.Mutex
+	busy    map[int]bool
+	mishaps []mishap
+	letGo   func() // ends the present hold
 }
 
 // workspace returns a service's workspace, which is not removed until it has been released.
@@ -78,13 +79,20 @@ func (w *workspace) hold(task func(context.Context)) {
 	}
 }
 
-// failedAgain notes such a failure of the commit's build, and reports whether the last one was of the same commit.
-func (w *workspace) failedAgain(commit string) bool {
+// A mishap is a failure that may be this builder's fault, and is the commit's if it happens twice.
+type mishap struct{ commit, what string }
+
+const keptMishaps = 256
+
+// again notes a mishap, and reports whether it has happened before.
+func (w *workspace) again(m mishap) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	again := w.lastFailed == commit
-	w.lastFailed = commit
-	return again
+	if slices.Contains(w.mishaps, m) {
+		return true
+	}
+	w.mishaps = append(w.mishaps[max(0, len(w.mishaps)-keptMishaps):], m)
+	return false
 }
 
 // A checkout is a working tree that is kept from one build to the next, with whatever its .gitignore names, so that
