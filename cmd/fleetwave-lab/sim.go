@@ -23,13 +23,14 @@ func simCommand() *cobra.Command {
 	}
 	c.Flags().StringVar(&out, "out", "", "the `DIR` for history.jsonl and result.json")
 	c.Flags().Uint64Var(&seed, "seed", 0, "use this seed in place of the file's")
-	c.Flags().IntVar(&res.RackHosts, "rack-hosts", 0,
-		"simulate at most `N` hosts of each rack (default: all, or 8 in a fleet of over 2,000)")
+	c.Flags().DurationVar(&res.Lag, "lag", 0,
+		"run the racks side by side, with messages between them up to this late (default: 0s, or 8ms in a large run)")
 	c.Flags().IntVar(&res.Pieces, "pieces", 0,
-		"cut a build into at most `N` pieces (default: as the product does, or 1,536 in a fleet of over 2,000)")
+		"cut a build into at most `N` pieces (default: as the product does, if a quarter of an hour on 32 cores allows)")
 	c.Flags().IntVar(&res.DeltaPieces, "delta-pieces", 0,
-		"the same, for a service that ships only deltas (default: as --pieces, or 192 in a fleet of over 2,000)")
-	c.Flags().DurationVar(&res.Lag, "lag", 0, "run the racks side by side, and let messages between them be this late")
+		"the same, for a build that differs little from the last (default: as --pieces, or up to 192 in a large run)")
+	c.Flags().IntVar(&res.RackHosts, "rack-hosts", 0,
+		"simulate at most `N` hosts of each rack, which flatters (default: all, up to 160,000 in the fleet)")
 	c.MarkFlagRequired("out")
 	c.RunE = func(_ *cobra.Command, args []string) error {
 		s, err := scenario.Load(args[0])
@@ -38,6 +39,9 @@ func simCommand() *cobra.Command {
 		}
 		if c.Flags().Changed("seed") {
 			s.Seed = seed
+		}
+		if c.Flags().Changed("lag") && res.Lag == 0 {
+			res.Lag = sim.NoLag
 		}
 		if err := os.MkdirAll(out, 0o755); err != nil {
 			return err

@@ -6,50 +6,102 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/artifact"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
-// A Resolution says how much of a large scenario is simulated. Zero picks a default. journal/simulator.md has what each
-// setting does to the figures.
+// A Resolution says how much of a large scenario is simulated. Zero picks a default, from the scenario alone.
+// journal/simulator.md has what each setting does to the figures.
 type Resolution struct {
-	// RackHosts is the most hosts that a rack keeps. Every rack and region stays, so bytes have as many hops to make.
-	RackHosts int
-	// Pieces is the most pieces that a build is cut into.
-	Pieces int
-	// DeltaPieces is the same for a service whose builds all travel as deltas. Its time goes on disks, and not on hops.
-	DeltaPieces int
-	// Lag is how late a message from another rack may be. It lets the racks run side by side.
+	// Lag is how late a message to or from a rack may be, so that the racks can run side by side. It costs a little time.
 	Lag time.Duration
+	// Pieces is the most pieces that a build is cut into. Larger pieces cost time at every hop.
+	Pieces int
+	// DeltaPieces is the same for a build that differs little from the last. Its time goes on disks, and not on hops.
+	DeltaPieces int
+	// RackHosts is the most hosts that a rack keeps. That flatters, so it is a default only where memory demands it.
+	RackHosts int
 }
 
+// NoLag is the Lag with which every message is on time. Then only regions run side by side.
+const NoLag = -1
+
+// A transfer is one piece reaching one host.
 const (
-	// A fleet of up to this many hosts is simulated as it is.
-	exactHosts = 2000
-	// A rack of eight is all doors, and so has the same links to other racks as any larger one.
-	defaultRackHosts   = 8
-	defaultPieces      = 1536
-	defaultDeltaPieces = 192
-	unlimited          = 1 << 30
+	// A scenario with no more hosts and transfers than this is simulated as it is, in some minutes.
+	exactHosts, exactTransfers = 5000, 15_000_000
+	// A larger one has as many pieces as these allow, which takes about a quarter of an hour on 32 cores.
+	wholeTransfers, deltaTransfers = 1_150_000_000, 80_000_000
+
+	defaultLag = 8 * time.Millisecond
+	// With fewer pieces than these a run says little. More than mostDeltaPieces change nothing.
+	leastPieces, leastDeltaPieces, mostDeltaPieces = 512, 64, 192
+	// mostHosts take about 40 GB.
+	mostHosts = 160_000
+	// wholePercent is the least edit whose time goes on links.
+	wholePercent = 5
+	unlimited    = 1 << 30
 )
 
 func (r Resolution) orDefault(s *scenario.Scenario) Resolution {
-	if len(s.Fleet.Hosts()) <= exactHosts {
-		return Resolution{cmp.Or(r.RackHosts, unlimited), cmp.Or(r.Pieces, unlimited), cmp.Or(r.DeltaPieces, r.Pieces, unlimited), r.Lag}
+	if hosts, racks := len(s.Fleet.Hosts()), racksOf(s); hosts > mostHosts {
+		r.RackHosts = cmp.Or(r.RackHosts, max(1, mostHosts/racks))
 	}
-	return Resolution{
-		cmp.Or(r.RackHosts, defaultRackHosts), cmp.Or(r.Pieces, defaultPieces), cmp.Or(r.DeltaPieces, defaultDeltaPieces), r.Lag,
+	r.RackHosts = cmp.Or(r.RackHosts, unlimited)
+	s = r.fold(s)
+
+	whole, deltas, transfers := 1, 1, 0
+	for i, st := range s.Steps {
+		content, builds := travels(s, i)
+		if builds == 0 {
+			continue
+		}
+		_, name, _ := st.Head()
+		copies := builds * len(s.HostsOf(name))
+		if transfers += copies * min(truePieces(s.Service(name).SizeBytes()), cmp.Or(r.Pieces, unlimited)); isWhole(content) {
+			whole += copies
+		} else {
+			deltas += copies
+		}
 	}
+	if len(s.Fleet.Hosts()) <= exactHosts && transfers <= exactTransfers {
+		r.Pieces = cmp.Or(r.Pieces, unlimited)
+		return Resolution{cmp.Or(r.Lag, NoLag), r.Pieces, cmp.Or(r.DeltaPieces, r.Pieces), r.RackHosts}
+	}
+	r.Pieces = cmp.Or(r.Pieces, max(wholeTransfers/whole, leastPieces))
+	r.DeltaPieces = cmp.Or(r.DeltaPieces, min(max(deltaTransfers/deltas, leastDeltaPieces), mostDeltaPieces, r.Pieces))
+	r.Lag = cmp.Or(r.Lag, defaultLag)
+	return r
 }
 
-func (r Resolution) piecesOf(s *scenario.Scenario, service string) int {
-	whole := func(c scenario.Content) bool { return c.Kind == scenario.Fresh || c.Kind == scenario.File }
-	if slices.ContainsFunc(s.Steps, func(st scenario.Step) bool {
-		_, name, _ := st.Head()
-		return name == service && (st.Ship != nil && whole(st.Ship.Content) || st.Commits != nil && whole(st.Commits.Content))
-	}) {
-		return r.Pieces
+// travels says what a step brings to the hosts, and about how many builds of it.
+func travels(s *scenario.Scenario, step int) (_ scenario.Content, builds int) {
+	switch st := s.Steps[step]; {
+	case st.Ship != nil:
+		return st.Ship.Content, 1
+	case st.Commits != nil:
+		// Only the builds that leave as trains travel. The search for a culprit takes a few more.
+		c := st.Commits
+		rollout := max((s.CommitsFloor(c)-s.Service(c.Service).Build).Duration()/2, 10*time.Second)
+		return c.Content, min(c.Count, int(s.MergeTimes(step + 1)[c.Count-1]/rollout)+2+2*len(c.Bad))
 	}
-	return r.DeltaPieces
+	return scenario.Content{}, 0
+}
+
+func isWhole(c scenario.Content) bool {
+	return c.Kind == scenario.Fresh || c.Kind == scenario.File || c.Percent >= wholePercent
+}
+
+func truePieces(size int64) int {
+	chunk := int64(artifact.ChunkBytesFor(size))
+	return int(max(1, (size+chunk-1)/chunk))
+}
+
+func racksOf(s *scenario.Scenario) (racks int) {
+	for _, r := range s.Fleet.Regions {
+		racks += r.Racks
+	}
+	return racks
 }
 
 // fold returns the scenario with smaller racks. A fault strikes the same share of the hosts as before.
@@ -70,10 +122,13 @@ func (r Resolution) fold(s *scenario.Scenario) *scenario.Scenario {
 	return &folded
 }
 
-func (r Resolution) notes(s *scenario.Scenario) []string {
-	if kept, all := len(r.fold(s).Fleet.Hosts()), len(s.Fleet.Hosts()); kept < all {
-		return []string{fmt.Sprintf("each rack is represented by %d of its hosts: %d of %d are simulated, and counts of hosts are of those",
-			r.RackHosts, kept, all)}
+func (r Resolution) notes(s *scenario.Scenario) (notes []string) {
+	if r.Lag > 0 {
+		notes = append(notes, fmt.Sprintf("messages to and from a rack are up to %v late", r.Lag))
 	}
-	return nil
+	if kept, all := len(r.fold(s).Fleet.Hosts()), len(s.Fleet.Hosts()); kept < all {
+		notes = append(notes, fmt.Sprintf("each rack is represented by %d of its hosts, which flatters: "+
+			"%d of %d are simulated, and counts of hosts are of those", r.RackHosts, kept, all))
+	}
+	return notes
 }

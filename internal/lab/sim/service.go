@@ -36,11 +36,11 @@ type service struct {
 	orders int
 }
 
-// A payload has no bytes. It knows how many of each piece have been rewritten since the last one that was fresh.
+// A payload has no bytes. It knows how many of each part have been rewritten since the last one that was fresh.
 type payload struct {
 	number, lineage int
 	size            int64
-	chunkBytes      int
+	partBytes       int
 	rewritten       []int
 }
 
@@ -113,9 +113,10 @@ func (svc *service) next(content scenario.Content, behaviour scenario.Behaviour,
 		payload: p, service: svc.Name, behaviour: behaviour, confined: w.Confined(svc.Name, behaviour),
 		gains: map[string]*moments{},
 	}
-	b.Build = &swarmsim.Build{ID: id, Pieces: len(p.rewritten), ChunkBytes: p.chunkBytes, DeltaBytes: func(base string, piece int) int {
-		return p.delta(w.builds[base].payload, piece)
-	}}
+	// The first build is on the disks already.
+	pieces := w.cut(svc.Name, p.size, isWhole(content) && step > 0)
+	b.Build = &swarmsim.Build{ID: id, Pieces: pieces, ChunkBytes: int(max(1, p.size/int64(pieces)))}
+	b.DeltaBytes = func(base string, piece int) int { return b.delta(w.builds[base].payload, piece) }
 	for _, r := range w.Fleet.Regions {
 		b.gains[r.Name] = &moments{}
 	}
@@ -128,20 +129,27 @@ func (svc *service) next(content scenario.Content, behaviour scenario.Behaviour,
 }
 
 func (svc *service) fresh(size int64) *payload {
-	w, chunk := svc.w, int64(artifact.ChunkBytesFor(size))
-	pieces := max(1, (size+chunk-1)/chunk)
+	number, parts := len(svc.w.builds)+1, min(truePieces(size), svc.w.res.DeltaPieces)
+	return &payload{
+		number: number, lineage: number, size: size, partBytes: int(max(1, size/int64(parts))), rewritten: make([]int, parts),
+	}
+}
+
+// cut says how many pieces a build has.
+func (w *world) cut(service string, size int64, whole bool) int {
+	all, kind := truePieces(size), "fresh builds"
+	pieces := min(all, w.res.Pieces)
 	// Small pieces cross a link as several segments, as they do in life. Large ones would take too many events.
-	if bytes := int(size / min(pieces, int64(w.res.Pieces))); bytes > artifact.MaxChunkBytes/4 || w.res.Lag > 0 {
+	if bytes := int(size / int64(pieces)); bytes > artifact.MaxChunkBytes/4 || w.res.Lag > 0 {
 		w.swarm.SegmentBytes = max(w.swarm.SegmentBytes, bytes+segmentSlack)
 	}
-	if most := int64(w.res.piecesOf(w.Scenario, svc.Name)); pieces > most {
-		w.note("builds of %s are cut into %d pieces in place of %d", svc.Name, most, pieces)
-		pieces = most
+	if !whole {
+		pieces, kind = min(all, w.res.DeltaPieces), "other builds"
 	}
-	number := len(w.builds) + 1
-	return &payload{
-		number: number, lineage: number, size: size, chunkBytes: int(max(1, size/pieces)), rewritten: make([]int, pieces),
+	if pieces < all {
+		w.note("%s of %s are cut into %d pieces in place of %d", kind, service, pieces, all)
 	}
+	return pieces
 }
 
 // segmentSlack is room for what goes with a piece.
@@ -153,19 +161,21 @@ func (svc *service) edited(c scenario.Content) *payload {
 	random := svc.w.Rand("edit", svc.Name, p.number)
 	for range c.Spots {
 		left := int(float64(p.size) * c.Percent / 100 / float64(c.Spots))
-		for piece := random.IntN(len(p.rewritten)); left > 0; piece, left = (piece+1)%len(p.rewritten), left-p.chunkBytes {
-			p.rewritten[piece] += min(left, p.chunkBytes)
+		for part := random.IntN(len(p.rewritten)); left > 0; part, left = (part+1)%len(p.rewritten), left-p.partBytes {
+			p.rewritten[part] += min(left, p.partBytes)
 		}
 	}
 	return &p
 }
 
-func (p *payload) delta(base *payload, piece int) int {
-	if p.lineage != base.lineage {
-		return p.chunkBytes
+func (b *build) delta(base *payload, piece int) int {
+	if b.lineage != base.lineage {
+		return b.ChunkBytes
 	}
-	differs := p.rewritten[piece] - base.rewritten[piece]
-	return min(p.chunkBytes, max(differs, -differs)+int(deltaOverhead*float64(p.chunkBytes))+1)
+	part := piece * len(b.rewritten) / b.Pieces
+	differs := b.rewritten[part] - base.rewritten[part]
+	share := float64(max(differs, -differs))/float64(b.partBytes) + deltaOverhead
+	return min(b.ChunkBytes, int(share*float64(b.ChunkBytes))+1)
 }
 
 // definition is the order that defines the service, as in a real run. The first build goes out in one wave, with no bake.

@@ -167,6 +167,51 @@ func TestFaultsWithNoMeaningAreRefusedByName(t *testing.T) {
 	}
 }
 
+func TestRacksThatRunSideBySideGiveTheSameRunOnAnyNumberOfCores(t *testing.T) {
+	run := func(cores int) string {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
+		large := strings.NewReplacer("racks: 2", "racks: 6", "percent: 50", "count: 6").Replace(everything)
+		r, events := play(t, parse(t, large), Resolution{Lag: 20 * ms, Pieces: 400, DeltaPieces: 64})
+		text, err := json.Marshal([]any{r, events})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(text)
+	}
+	if run(1) != run(4) {
+		t.Error("two runs differ")
+	}
+}
+
+func TestLagAndCoarsePiecesCostTime(t *testing.T) {
+	staged := func(res Resolution) float64 {
+		r, _ := play(t, parse(t, smallFleet+oneShip), res)
+		return *r.Steps[0].Staged
+	}
+	exact := staged(Resolution{})
+	for _, res := range []Resolution{{Lag: 40 * ms}, {Pieces: 64}} {
+		if got := staged(res); got <= exact {
+			t.Errorf("%+v staged in %v s, and the exact run in %v", res, got, exact)
+		}
+	}
+}
+
+func TestDefaultsKeepEveryHostAndAsManyPiecesAsTimeAllows(t *testing.T) {
+	of := func(name string) Resolution {
+		s, err := scenario.Load("../../../scenarios/" + name + ".yaml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return Resolution{}.orDefault(s)
+	}
+	if got := of("machines-252"); got != (Resolution{NoLag, unlimited, unlimited, unlimited}) {
+		t.Errorf("4,032 hosts can be simulated exactly, but get %+v", got)
+	}
+	if got := of("corvane"); got.RackHosts != unlimited || got.Lag <= 0 || got.Pieces < 9537/2 || got.Pieces >= 9537 {
+		t.Errorf("Corvane gets %+v", got)
+	}
+}
+
 func TestFoldingKeepsEveryRackAndTheShareOfFaults(t *testing.T) {
 	s, err := scenario.Load("../../../scenarios/corvane.yaml")
 	if err != nil {

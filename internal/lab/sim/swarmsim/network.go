@@ -199,11 +199,21 @@ func (g *segment) cross(w *wire) {
 		s.leftAt = now + left
 	}
 	g.hop++
-	w.clock.send(g.path[min(g.hop, g.hops-1)].clock, g.movesOn(w, wait, left)+w.delay, g)
-	if hop == 1 && !s.isControl {
-		s.local--
-		s.pump()
+	next, delay := g.path[min(g.hop, g.hops-1)].clock, g.movesOn(w, wait, left)+w.delay
+	w.clock.send(next, delay, g)
+	// The socket has room for more once the segment is on its second wire. A store's is on another clock.
+	switch {
+	case hop > 1 || s.isControl:
+	case hop == 0 && next != s.clock:
+		s.clock.After(delay, s.release)
+	case hop == 1 && w.clock == s.clock:
+		s.release()
 	}
+}
+
+func (s *stream) release() {
+	s.local--
+	s.pump()
 }
 
 // movesOn is how long the segment stays on a wire. The front of a train goes on to the next while the rest follows.
