@@ -25,6 +25,8 @@ type lane struct {
 	progress *progress
 	// stagingTakes is how long hosts last needed to fetch a build.
 	stagingTakes time.Duration
+	// underWay is the next train's build, if it was last seen to be still on its way to the hosts.
+	underWay *api.Pick
 
 	complaint complaint
 }

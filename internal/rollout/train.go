@@ -130,7 +130,10 @@ func (l *Leader) stageNext(svc *ledger.Service, r *api.Rollout, lane *lane) *api
 			lane.progress.nextStaged = next.Seq
 			lane.noteStaging(age)
 		}
-		if lane.progress.nextStaged != next.Seq || age < 2*lane.lead() {
+		if lane.underWay = nil; lane.progress.nextStaged != next.Seq {
+			lane.underWay = next
+		}
+		if lane.underWay != nil || age < 2*lane.lead() {
 			return nil
 		}
 	}
@@ -163,6 +166,15 @@ func (l *Leader) timeLeft(r *api.Rollout) time.Duration {
 
 // lead is how long before the end of a rollout the next build sets out.
 func (ln *lane) lead() time.Duration { return cmp.Or(ln.stagingTakes, firstStagingGuess) * 5 / 4 }
+
+// setOut is when hosts were first told to fetch a rollout's build. Timing only what was left to do at the departure
+// would shorten the lead each time that it had been too short.
+func (ln *lane) setOut(r *api.Rollout) time.Duration {
+	if ahead := ln.underWay; ahead != nil && ahead.Seq == r.ToSeq {
+		return fleet.Millis(ahead.At.FleetMs)
+	}
+	return fleet.Millis(r.Accepted.FleetMs)
+}
 
 // noteStaging learns how long staging takes. A build that hosts held already teaches nothing.
 func (ln *lane) noteStaging(took time.Duration) {

@@ -144,3 +144,30 @@ func TestATrainWhoseBuildIsLostMakesWay(t *testing.T) {
 		t.Fatalf("the service is waiting for %s", r.waitingFor())
 	}
 }
+
+func TestABuildThatCameLateMakesTheNextSetOutSooner(t *testing.T) {
+	r := newRig(t, 20, threeWaves())
+	fetching := func(slow bool) {
+		for _, h := range r.hosts {
+			h.slow = slow
+		}
+	}
+	r.mergeAndBuild("c1")
+	r.runFor(time.Second)
+	first := r.Svc().Running()
+	r.mergeAndBuild("c2")
+	r.runUntil("c2 sets out", func() bool { return r.Svc().Next != nil })
+	setOut := r.Time
+	fetching(true)
+	r.ending(first)
+	r.runFor(time.Second)
+	fetching(false)
+	second, took := r.Svc().Running(), r.Time-setOut
+
+	r.mergeAndBuild("c3")
+	r.runUntil("c3 sets out", func() bool { return r.Svc().Next != nil })
+	setOut = r.Time
+	if r.ending(second); r.Time-setOut < took {
+		t.Errorf("c2 took %v to arrive, and c3 was given %v", took, r.Time-setOut)
+	}
+}

@@ -96,7 +96,8 @@ func (l *Leader) advance(svc *ledger.Service, r *api.Rollout, lane *lane) decisi
 	v := l.look(svc, r, lane.progress)
 	if !v.staged && count(v.holding) >= ledger.Needed(r) {
 		v.staged = true
-		lane.noteStaging(l.time() - fleet.Millis(r.Accepted.FleetMs))
+		lane.noteStaging(l.time() - lane.setOut(r))
+		lane.underWay = nil
 	}
 
 	// A verdict stands. A lost build may turn up, and the ledger would then refuse to end the rollout for that.
