@@ -12,6 +12,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
 // This file has the chores of docs/RUNBOOK.md.
@@ -20,6 +21,7 @@ const (
 	day = 24 * time.Hour
 	// A certificate lasts a year, and renews itself after three months.
 	year, renewalDue = 365 * day, 100 * day
+	renewalTakes     = 5 * time.Second
 )
 
 // awaitEveryNode waits until each node's identity folder has come to show something.
@@ -72,15 +74,24 @@ func (c *caretaker) rotateKeys(ctx context.Context) error {
 }
 
 // renew lets three months pass on every clock. Every node must renew by itself, and then live with a certificate from the
-// future when the clocks are put back.
+// future when the clocks are put back. A node has months in which to try, so a restart stands for its next attempt.
 func (c *caretaker) renew(ctx context.Context) error {
-	all := c.bed.Nodes()
-	putBack, err := c.strike(scenario.Fault{Do: scenario.ClockSkew, S: scenario.Seconds(renewalDue.Seconds())}, all...)
+	late := c.bed.Nodes()
+	putBack, err := c.strike(scenario.Fault{Do: scenario.ClockSkew, S: scenario.Seconds(renewalDue.Seconds())}, late...)
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.awaitEveryNode(ctx, "to renew", all, func(id *identity.Identity) bool {
-		return time.Until(id.Expires()) > year+renewalDue/2
+	return errors.Join(testbed.Retry(ctx, recoveryTimeout, "every node to renew", func() error {
+		late = slices.DeleteFunc(late, func(n *testbed.Node) bool {
+			id, err := identity.Load(n.IdentityDir)
+			return err == nil && time.Until(id.Expires()) > year+renewalDue/2
+		})
+		if len(late) == 0 {
+			return nil
+		}
+		err := testbed.Each(late, func(n *testbed.Node) error { return c.restart(ctx, n) })
+		wait.Sleep(ctx, renewalTakes)
+		return errors.Join(err, fmt.Errorf("%s has not", late[0].Name))
 	}), putBack())
 }
 
@@ -165,7 +176,7 @@ func (c *caretaker) upgrade(ctx context.Context) error {
 				return fmt.Errorf("installing on %s: %w", n.Name, err)
 			}
 		}
-		err := c.step(history.Restart, []string{n.Name}, func() error { return n.Restart(ctx, recoveryTimeout) })
+		err := c.restart(ctx, n)
 		if err == nil && n.Role == controller {
 			err = c.awaitControllers(ctx)
 		}
@@ -175,4 +186,8 @@ func (c *caretaker) upgrade(ctx context.Context) error {
 		c.linger(1)
 	}
 	return nil
+}
+
+func (c *caretaker) restart(ctx context.Context, n *testbed.Node) error {
+	return c.step(history.Restart, []string{n.Name}, func() error { return n.Restart(ctx, recoveryTimeout) })
 }
