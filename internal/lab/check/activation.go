@@ -140,7 +140,7 @@ func (r *record) alone(h *instance, a activation) bool {
 		return false
 	}
 	serving := h.seenAt(a.forked).by
-	return serving == nil || serving.failed <= a.started || r.stopped(h.Name, serving.started, a.started)
+	return serving == nil || serving.failed <= a.until || r.stopped(h.Name, serving.started, a.started)
 }
 
 // knew reports whether the host must have known of a withdrawal: it had started another build since, beside the healthy
@@ -193,6 +193,10 @@ func (r *record) rollbacksAreFast() {
 		for _, again := range r.rolloutsOf(o.Service) {
 			if again.build() == o.build() && again.seen > o.seen {
 				until = min(until, again.ordered)
+			}
+			// The build had succeeded before, and is the goal once more when its successor is withdrawn.
+			if again.Previous.GetBuild() == o.build() && again.withdrawn != never && again.withdrawn > o.undone() {
+				until = min(until, again.withdrawn-millis(again.Withdrawal.Committed.GetFleetMs()-again.Withdrawal.Ordered.GetFleetMs())-hearing)
 			}
 		}
 		for _, h := range r.hostsOf(o.Service) {

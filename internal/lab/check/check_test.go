@@ -60,6 +60,21 @@ func TestStories(t *testing.T) {
 	then := func(st *story, t float64, build string) *story {
 		return st.ship(t, build).runs(t+1, build, h1, h2).succeeds(t+5, build)
 	}
+	// The build before is shipped again and times out, and is the goal all the same once its successor is withdrawn.
+	returns := func(left float64) *story {
+		st := shipped()
+		st.previous = st.rollouts["new"].Release
+		st.call(16, "StartRollout", ok, &api.StartRolloutRequest{Key: "k", Build: "old"}, st.accepts(16, "again", "old"))
+		return st.runs(17, "old", h1).timesOut(20, "again").runs(left, "new", h1).withdraws(60, "new").runs(61, "old", h1, h2)
+	}
+	// The host starts the good build with a permit, is cut off, and switches to it after it has been withdrawn.
+	switchesAlone := func() *story {
+		st := shipped()
+		st.previous = st.rollouts["new"].Release
+		return st.ship(16, "bad").runs(17, "bad", h1).timesOut(18, "bad").logs(19, history.Started, "new", h1).
+			fault(20, 30, isolate, host, h1).logs(21, history.Ready, "new", h1).withdraws(22, "new").runs(23, "old", h2).
+			answers(26, "bad", h1).answers(27, "new", h1).runs(31, "old", h1)
+	}
 	success := func(healthy uint32, missing ...*api.MissingHost) *api.Ending {
 		return &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, HealthyCount: healthy, Missing: missing}
 	}
@@ -91,26 +106,30 @@ func TestStories(t *testing.T) {
 		"a bad build that is well":  {crashed().fails(11.5).timesOut(14, "bad").runs(15, "old", h1), "P3"},
 		"a crash before any switch": {s().ship(10, "bad").logs(11, history.Started, "bad", h1).logs(12, history.Crashed, "bad", h1).fails(13).timesOut(14, "bad"), "P3"},
 
-		"a start before the order":      {shipped().logs(8, history.Started, "new", h1), "P4.*no rollout"},
-		"a start in its wave":           {wave(1), ""},
-		"a start outside its wave":      {wave(2), "P4.*started.*no open wave.*\nP4.*switched"},
-		"a return to an old build":      {shipped().logs(20, history.Started, "old", h1), "P4.*its goal was rollout new"},
-		"a fallback":                    {s().ship(10, "bad").runs(11, "bad", h1, h2).succeeds(15, "bad").runs(20, "old", h1), ""},
-		"a reboot, cut off":             {shipped().fault(18, 30, isolate, host, h1).fault(18, 19, kill, host, h1).runs(25, "old", h1), ""},
-		"cut off, but healthy":          {shipped().fault(18, 30, isolate, host, h1).logs(25, history.Started, "old", h1), "P4"},
-		"leaving a sound candidate":     {trying("new").runs(13, "old", h1).goal(15, "new", nil).timesOut(20, "new"), "P4.*left the sound"},
-		"flipping":                      {crashed().runs(13, "old", h1).logs(14, history.Started, "bad", h1).goal(15, "bad", nil).timesOut(20, "bad"), "P4.*again"},
-		"a start after a rollback":      {s().ship(10, "new").timesOut(20, "new").logs(20.1, history.Started, "new", h1), "P5.*started"},
-		"a start just before it":        {s().ship(10, "new").timesOut(20, "new").logs(19.9, history.Started, "new", h1), ""},
-		"a switch after a rollback":     {s().ship(10, "new").logs(19, history.Started, "new", h1).timesOut(20, "new").logs(21, history.Ready, "new", h1).answers(21.1, "new", h1).answers(22, "old", h1), "P5.*switched"},
-		"a start after a withdrawal":    {shipped().withdraws(20, "new").runs(21, "old", h1, h2).logs(25, history.Started, "new", h1), "P5.*withdrawn"},
-		"a withdrawal that it missed":   {shipped().fault(18, 40, isolate, host, h1).fault(21, 22, kill, host, h1).withdraws(20, "new").runs(21, "old", h2).runs(30, "new", h1).runs(41, "old", h1), ""},
-		"shipped twice, withdrawn once": {twice().heals(30, "old"), ""},
-		"and then started":              {twice().logs(25, history.Started, "new", h1), "P5.*withdrawn"},
-		"a slow rollback":               {trying("new").timesOut(20, "new").runs(45, "old", h1), "P5.*due back"},
-		"slow, but out of reach":        {trying("new").timesOut(20, "new").fault(19, 30, isolate, host, h1).runs(45, "old", h1), ""},
-		"a rejected build again":        {again(api.Cause_CAUSE_VERDICT), "P5.*accepted again"},
-		"a build that timed out":        {again(api.Cause_CAUSE_DEADLINE), ""},
+		"a start before the order":           {shipped().logs(8, history.Started, "new", h1), "P4.*no rollout"},
+		"a start in its wave":                {wave(1), ""},
+		"a start outside its wave":           {wave(2), "P4.*started.*no open wave.*\nP4.*switched"},
+		"a return to an old build":           {shipped().logs(20, history.Started, "old", h1), "P4.*its goal was rollout new"},
+		"a fallback":                         {s().ship(10, "bad").runs(11, "bad", h1, h2).succeeds(15, "bad").runs(20, "old", h1), ""},
+		"a reboot, cut off":                  {shipped().fault(18, 30, isolate, host, h1).fault(18, 19, kill, host, h1).runs(25, "old", h1), ""},
+		"cut off, but healthy":               {shipped().fault(18, 30, isolate, host, h1).logs(25, history.Started, "old", h1), "P4"},
+		"leaving a sound candidate":          {trying("new").runs(13, "old", h1).goal(15, "new", nil).timesOut(20, "new"), "P4.*left the sound"},
+		"flipping":                           {crashed().runs(13, "old", h1).logs(14, history.Started, "bad", h1).goal(15, "bad", nil).timesOut(20, "bad"), "P4.*again"},
+		"a start after a rollback":           {s().ship(10, "new").timesOut(20, "new").logs(20.1, history.Started, "new", h1), "P5.*started"},
+		"a start just before it":             {s().ship(10, "new").timesOut(20, "new").logs(19.9, history.Started, "new", h1), ""},
+		"a switch after a rollback":          {s().ship(10, "new").logs(19, history.Started, "new", h1).timesOut(20, "new").logs(21, history.Ready, "new", h1).answers(21.1, "new", h1).answers(22, "old", h1), "P5.*switched"},
+		"a start after a withdrawal":         {shipped().withdraws(20, "new").runs(21, "old", h1, h2).logs(25, history.Started, "new", h1), "P5.*withdrawn"},
+		"a withdrawal that it missed":        {shipped().fault(18, 40, isolate, host, h1).fault(21, 22, kill, host, h1).withdraws(20, "new").runs(21, "old", h2).runs(30, "new", h1).runs(41, "old", h1), ""},
+		"shipped twice, withdrawn once":      {twice().heals(30, "old"), ""},
+		"and then started":                   {twice().logs(25, history.Started, "new", h1), "P5.*withdrawn"},
+		"a slow rollback":                    {trying("new").timesOut(20, "new").runs(45, "old", h1), "P5.*due back"},
+		"slow, but out of reach":             {trying("new").timesOut(20, "new").fault(19, 30, isolate, host, h1).runs(45, "old", h1), ""},
+		"back, and the goal again later":     {returns(21), ""},
+		"late, and the goal again later":     {returns(45), "P5.*due back"},
+		"a switch alone, from a sick build":  {switchesAlone().logs(20, history.Unhealthy, "bad", h1), ""},
+		"a switch alone, from a healthy one": {switchesAlone(), "P5.*switched.*withdrawn"},
+		"a rejected build again":             {again(api.Cause_CAUSE_VERDICT), "P5.*accepted again"},
+		"a build that timed out":             {again(api.Cause_CAUSE_DEADLINE), ""},
 
 		"a host that never ran it":  {trying("new").succeeds(15, "new"), "P6.*without naming west.*\nP6.*at most 1"},
 		"a bake that was cut short": {trying("new").runs(14, "new", h2).succeeds(15, "new"), "P6.*without naming west.*\nP6"},
