@@ -30,7 +30,7 @@ func table(shift uint64) (b []byte) {
 }
 
 func cutWith(t testing.TB, chunkBytes int, files map[string][]byte) *Source {
-	s, err := cut(writeTree(t, files), os.Open, func(int64) int { return chunkBytes })
+	s, err := cut(writeTree(t, files), os.Open, func(int64) int { return chunkBytes }, nil)
 	check(t, err)
 	return s
 }

@@ -139,21 +139,32 @@ func (d *Depot) admit(m *artifact.Manifest, seal *api.Signed) (*Copy, error) {
 		return c, nil
 	}
 	c := newCopy(d, m, seal)
+	c.begun = true
+	if heir, draft := d.kin(c); heir != nil {
+		c.follow(heir)
+	} else if draft == nil || !c.inherit(draft) {
+		if err := d.makeRoom(c); err != nil {
+			return nil, err
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.copies[m.ID()] = c; !m.IsDraft() {
+		d.recent = slices.Insert(d.recent[:min(len(d.recent), maxDonors)], 0, m.ID())
+	}
+	return c, nil
+}
+
+// makeRoom gives up drafts and caches if a new build needs their room. A new draft takes only what is free.
+func (d *Depot) makeRoom(c *Copy) error {
 	need := c.unallocatedBytes()
 	err := d.checkSpace(need)
-	if errors.Is(err, ErrNoSpace) {
+	if errors.Is(err, ErrNoSpace) && !c.manifest.IsDraft() {
+		d.discardDrafts()
 		d.discardCaches()
 		err = d.checkSpace(need)
 	}
-	if err != nil {
-		return nil, err
-	}
-	c.begun = true
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.copies[m.ID()] = c
-	d.recent = slices.Insert(d.recent[:min(len(d.recent), maxDonors)], 0, m.ID())
-	return c, nil
+	return err
 }
 
 // checkSpace fails unless need bytes fit beside all that other copies have yet to write.
@@ -202,10 +213,7 @@ func (d *Depot) Keep(ids []string) error {
 	defer d.admitting.Unlock()
 	for _, id := range d.List() {
 		if !slices.Contains(ids, id) {
-			d.peek(id).retire()
-			d.mu.Lock()
-			delete(d.copies, id)
-			d.mu.Unlock()
+			d.forget(d.peek(id))
 		}
 	}
 	// Removal needs no order: what a crash leaves of a build is a damaged copy, and is treated as one.
@@ -219,4 +227,12 @@ func (d *Depot) Keep(ids []string) error {
 		return fmt.Errorf("removing old builds: %w", err)
 	}
 	return nil
+}
+
+// forget ends a copy, and leaves its folder for the caller to remove. It needs admitting.
+func (d *Depot) forget(c *Copy) {
+	c.retire()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.copies, c.manifest.ID())
 }

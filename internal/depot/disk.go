@@ -21,6 +21,7 @@ const (
 	StepRead    Step = "read"    // read part of a file
 	StepWrite   Step = "write"   // write part of a file
 	StepReplace Step = "replace" // swap a running program's file for a copy that can be written
+	StepRename  Step = "rename"  // give a draft's folder to its heir
 	StepSync    Step = "sync"    // sync a file or a folder
 	StepRemove  Step = "remove"  // remove a file or a tree
 )
@@ -138,6 +139,10 @@ func (d disk) symlink(target, path string) error {
 
 func (d disk) remove(path string) error {
 	return d.step(StepRemove, path, func() error { return os.RemoveAll(path) })
+}
+
+func (d disk) rename(from, to string) error {
+	return d.step(StepRename, from, func() error { return os.Rename(from, to) })
 }
 
 // replace puts a copy of the file at path in its place, by way of spare. A program that runs from it keeps the old one.
