@@ -609,10 +609,13 @@ func (x *ListServicesResponse) GetServices() []*GetServiceResponse {
 }
 
 type RegisterBuildRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Build         string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
-	SizeBytes     int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Service   string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Build     string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
+	SizeBytes int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// It is a draft: the part of a build that has been hashed so far. Stores and hosts fetch it, but no rollout can name
+	// it. It is dropped when it has not been registered for 30 s.
+	Draft         bool `protobuf:"varint,4,opt,name=draft,proto3" json:"draft,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +669,13 @@ func (x *RegisterBuildRequest) GetSizeBytes() int64 {
 		return x.SizeBytes
 	}
 	return 0
+}
+
+func (x *RegisterBuildRequest) GetDraft() bool {
+	if x != nil {
+		return x.Draft
+	}
+	return false
 }
 
 type RegisterBuildResponse struct {
@@ -3901,12 +3911,13 @@ const file_control_proto_rawDesc = "" +
 	"host_count\x18\x06 \x01(\rR\thostCount\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
-	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"e\n" +
+	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"{\n" +
 	"\x14RegisterBuildRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"\x81\x01\n" +
+	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x14\n" +
+	"\x05draft\x18\x04 \x01(\bR\x05draft\"\x81\x01\n" +
 	"\x15RegisterBuildResponse\x12(\n" +
 	"\x04seal\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
 	"\x06stores\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\x06stores\x12\x12\n" +

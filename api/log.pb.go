@@ -60,6 +60,8 @@ type Command struct {
 	//	*Command_FinishCommit
 	//	*Command_StageNext
 	//	*Command_Depart
+	//	*Command_StageDraft
+	//	*Command_DropDraft
 	//	*Command_StartRollout
 	//	*Command_OpenWave
 	//	*Command_ReachWave
@@ -350,6 +352,24 @@ func (x *Command) GetDepart() *Pick {
 	return nil
 }
 
+func (x *Command) GetStageDraft() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_StageDraft); ok {
+			return x.StageDraft
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetDropDraft() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DropDraft); ok {
+			return x.DropDraft
+		}
+	}
+	return ""
+}
+
 func (x *Command) GetStartRollout() *StartRolloutRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_StartRollout); ok {
@@ -516,6 +536,16 @@ type Command_Depart struct {
 	Depart *Pick `protobuf:"bytes,35,opt,name=depart,proto3,oneof"`
 }
 
+type Command_StageDraft struct {
+	// The id of the service's draft, for its hosts to fetch.
+	StageDraft string `protobuf:"bytes,38,opt,name=stage_draft,json=stageDraft,proto3,oneof"`
+}
+
+type Command_DropDraft struct {
+	// The id of a draft whose publisher has fallen silent.
+	DropDraft string `protobuf:"bytes,39,opt,name=drop_draft,json=dropDraft,proto3,oneof"`
+}
+
 type Command_StartRollout struct {
 	StartRollout *StartRolloutRequest `protobuf:"bytes,40,opt,name=start_rollout,json=startRollout,proto3,oneof"`
 }
@@ -592,6 +622,10 @@ func (*Command_FinishCommit) isCommand_Kind() {}
 func (*Command_StageNext) isCommand_Kind() {}
 
 func (*Command_Depart) isCommand_Kind() {}
+
+func (*Command_StageDraft) isCommand_Kind() {}
+
+func (*Command_DropDraft) isCommand_Kind() {}
 
 func (*Command_StartRollout) isCommand_Kind() {}
 
@@ -1400,6 +1434,10 @@ type ServiceRecord struct {
 	ShippedSeq uint64 `protobuf:"varint,14,opt,name=shipped_seq,json=shippedSeq,proto3" json:"shipped_seq,omitempty"`
 	// The commit that hosts are fetching for the next rollout.
 	Next *Pick `protobuf:"bytes,15,opt,name=next,proto3" json:"next,omitempty"`
+	// The newest draft of a build that is still being hashed. Stores fetch it.
+	Draft *Build `protobuf:"bytes,20,opt,name=draft,proto3" json:"draft,omitempty"`
+	// The drafts that hosts were told to fetch, oldest first.
+	StagedDrafts []*Build `protobuf:"bytes,21,rep,name=staged_drafts,json=stagedDrafts,proto3" json:"staged_drafts,omitempty"`
 	// The webhooks that have yet to be delivered, oldest first.
 	Outbox        []*Notice `protobuf:"bytes,17,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1544,6 +1582,20 @@ func (x *ServiceRecord) GetShippedSeq() uint64 {
 func (x *ServiceRecord) GetNext() *Pick {
 	if x != nil {
 		return x.Next
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetDraft() *Build {
+	if x != nil {
+		return x.Draft
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetStagedDrafts() []*Build {
+	if x != nil {
+		return x.StagedDrafts
 	}
 	return nil
 }
@@ -1772,7 +1824,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xfa\x0e\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xbe\x0f\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -1808,7 +1860,11 @@ const file_log_proto_rawDesc = "" +
 	"\rfinish_commit\x18! \x01(\v2!.fleetwave.v1.FinishCommitRequestH\x00R\ffinishCommit\x123\n" +
 	"\n" +
 	"stage_next\x18\" \x01(\v2\x12.fleetwave.v1.PickH\x00R\tstageNext\x12,\n" +
-	"\x06depart\x18# \x01(\v2\x12.fleetwave.v1.PickH\x00R\x06depart\x12H\n" +
+	"\x06depart\x18# \x01(\v2\x12.fleetwave.v1.PickH\x00R\x06depart\x12!\n" +
+	"\vstage_draft\x18& \x01(\tH\x00R\n" +
+	"stageDraft\x12\x1f\n" +
+	"\n" +
+	"drop_draft\x18' \x01(\tH\x00R\tdropDraft\x12H\n" +
 	"\rstart_rollout\x18( \x01(\v2!.fleetwave.v1.StartRolloutRequestH\x00R\fstartRollout\x125\n" +
 	"\topen_wave\x18) \x01(\v2\x16.fleetwave.v1.OpenWaveH\x00R\bopenWave\x128\n" +
 	"\n" +
@@ -1882,7 +1938,7 @@ const file_log_proto_rawDesc = "" +
 	" \x03(\v2\x1b.fleetwave.v1.ServiceRecordR\bservices\x126\n" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
 	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12,\n" +
-	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\x93\x05\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xf8\x05\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -1903,7 +1959,9 @@ const file_log_proto_rawDesc = "" +
 	"\x04head\x18\r \x01(\tR\x04head\x12\x1f\n" +
 	"\vshipped_seq\x18\x0e \x01(\x04R\n" +
 	"shippedSeq\x12&\n" +
-	"\x04next\x18\x0f \x01(\v2\x12.fleetwave.v1.PickR\x04next\x12,\n" +
+	"\x04next\x18\x0f \x01(\v2\x12.fleetwave.v1.PickR\x04next\x12)\n" +
+	"\x05draft\x18\x14 \x01(\v2\x13.fleetwave.v1.BuildR\x05draft\x128\n" +
+	"\rstaged_drafts\x18\x15 \x03(\v2\x13.fleetwave.v1.BuildR\fstagedDrafts\x12,\n" +
 	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\"X\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
@@ -2032,13 +2090,15 @@ var file_log_proto_depIdxs = []int32{
 	14, // 50: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
 	40, // 51: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
 	6,  // 52: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	13, // 53: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	34, // 54: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	39, // 53: fleetwave.v1.ServiceRecord.draft:type_name -> fleetwave.v1.Build
+	39, // 54: fleetwave.v1.ServiceRecord.staged_drafts:type_name -> fleetwave.v1.Build
+	13, // 55: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	34, // 56: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2071,6 +2131,8 @@ func file_log_proto_init() {
 		(*Command_FinishCommit)(nil),
 		(*Command_StageNext)(nil),
 		(*Command_Depart)(nil),
+		(*Command_StageDraft)(nil),
+		(*Command_DropDraft)(nil),
 		(*Command_StartRollout)(nil),
 		(*Command_OpenWave)(nil),
 		(*Command_ReachWave)(nil),

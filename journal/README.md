@@ -31,6 +31,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [trains](trains.md) | When the next build is chosen, and what follows a bad one. |
 | [chunks](chunks.md) | How a build is named and cut. |
 | [upload](upload.md) | Which store gets a build first, and in what order the second fetches. |
+| [drafts](drafts.md) | Chunks set out before their build has a name. |
 | [store-bucket](store-bucket.md) | Why a store's folder is its depot, and when it removes a build. |
 | [retention](retention.md) | The ledger decides what everybody keeps; a soak of 5,000 commits. |
 

@@ -59,7 +59,7 @@ func (a *app) planCommand() *cobra.Command {
 			}
 			p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
 			if len(args) > 1 {
-				source, err := cut(args[1])
+				source, err := cut(args[1], nil)
 				if err != nil {
 					return err
 				}

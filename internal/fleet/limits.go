@@ -25,6 +25,9 @@ const (
 	BackupPartBytes     = 1 << 20
 )
 
+// DraftLife is how long a draft is kept after its publisher last registered it.
+const DraftLife = 30 * time.Second
+
 // MaxTroubleBytes bounds a host's account of what is wrong with it.
 const MaxTroubleBytes = 300
 

@@ -117,7 +117,7 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	}
 	svc.Deleted, svc.Good, svc.Builds, svc.FrozenBecause = true, nil, nil, ""
 	svc.Commits, svc.Head, svc.ShippedSeq, svc.Next = nil, "", 0, nil
-	svc.Outbox = nil
+	svc.Outbox, svc.Draft, svc.StagedDrafts = nil, nil, nil
 	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
 }
 
@@ -170,6 +170,10 @@ func (svc *Service) deriveGoal() *api.Goal {
 	stage(goal.Stable.GetBuild(), goal.Stable.GetSizeBytes(), goal.Fallback)
 	next := svc.Build(svc.Commit(svc.Next.GetSeq()).GetBuild())
 	stage(next.GetId(), next.GetSizeBytes(), cmp.Or(r.GetRelease(), goal.Stable))
+	stage(svc.stagedDraft().GetId(), svc.stagedDraft().GetSizeBytes(), goal.Stable)
+	for _, draft := range svc.StagedDrafts {
+		goal.Drafts = append(goal.Drafts, draft.Id)
+	}
 	return goal
 }
 

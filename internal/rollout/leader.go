@@ -199,7 +199,7 @@ func (l *Leader) decide(svc *ledger.Service, lane *lane) decision {
 	}
 	r := svc.Running()
 	if r == nil {
-		return l.orStoreNews(svc, l.depart(svc, lane))
+		return l.orChores(svc, l.depart(svc, lane))
 	}
 	if lane.progress == nil || lane.progress.rollout != r.Id {
 		lane.progress = newProgress(r)
@@ -208,15 +208,26 @@ func (l *Leader) decide(svc *ledger.Service, lane *lane) decision {
 	if next.command == nil {
 		next.command = l.stageNext(svc, r, lane)
 	}
-	return l.orStoreNews(svc, next)
+	return l.orChores(svc, next)
 }
 
-// orStoreNews fills an idle turn with news of which stores hold what.
-func (l *Leader) orStoreNews(svc *ledger.Service, d decision) decision {
+// orChores fills an idle turn with news of which stores hold what, or else with the service's draft.
+func (l *Leader) orChores(svc *ledger.Service, d decision) decision {
 	if d.command == nil {
-		d.command = l.stores.news(svc)
+		d.command = cmp.Or(l.stores.news(svc), l.tendDraft(svc))
 	}
 	return d
+}
+
+// tendDraft passes a draft on to the hosts, or drops one whose publisher has fallen silent.
+func (l *Leader) tendDraft(svc *ledger.Service) *api.Command {
+	switch draft := svc.Draft; {
+	case draft != nil && l.time() >= fleet.Millis(draft.Registered.FleetMs)+fleet.DraftLife:
+		return &api.Command{Kind: &api.Command_DropDraft{DropDraft: draft.Id}}
+	case svc.DraftToStage() != nil:
+		return &api.Command{Kind: &api.Command_StageDraft{StageDraft: draft.Id}}
+	}
+	return nil
 }
 
 // Order takes an operator's or a builder's command. The Proposal comes out of a later Step, unless atOnce is true, in

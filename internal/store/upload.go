@@ -77,7 +77,10 @@ func (s *store) serveUpload(ctx context.Context, conn *wire.Conn) {
 		case err := <-result:
 			last := &api.Receipt{DoneBytes: u.doneBytes(), Stored: err == nil}
 			if err != nil {
-				s.log.Warn("an upload failed", "publisher", conn.Peer().Name, "err", err)
+				// A publisher hangs up on a draft as soon as it has the next.
+				if c := u.copy.Load(); c == nil || !c.Manifest().IsDraft() {
+					s.log.Warn("an upload failed", "publisher", conn.Peer().Name, "err", err)
+				}
 				last.Failure, last.Rejected = err.Error(), errors.As(err, new(rejection))
 			}
 			sendReceipt(conn, last)
@@ -107,7 +110,7 @@ func (u *upload) doneBytes() int64 {
 	return 0
 }
 
-// take returns nil once the offered build is in the inventory.
+// take returns nil once the offered build is in the inventory, or the offered draft has all the chunks that it names.
 func (s *store) take(ctx context.Context, u *upload) error {
 	offer := new(api.Offer)
 	if err := u.receive(offer, artifact.MaxManifestBytes+envelopeBytes); err != nil {
@@ -140,6 +143,9 @@ func (s *store) take(ctx context.Context, u *upload) error {
 				return err
 			}
 			continue
+		}
+		if m.IsDraft() {
+			return nil
 		}
 		select {
 		case <-changed:
@@ -192,7 +198,7 @@ func (s *store) pin(ctx context.Context, build string) (release func()) {
 }
 
 func lacking(c *depot.Copy) (chunks []uint32) {
-	for i, held := range c.Have() {
+	for i, held := range c.Have()[:c.Manifest().Hashed()] {
 		if !held {
 			chunks = append(chunks, uint32(i))
 		}

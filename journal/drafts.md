@@ -1,0 +1,51 @@
+# Drafts: chunks that leave before their build has a name
+
+A build is named by the hash of its manifest, so `ship` read all of it before a byte moved. For 10 GB at 2,000 MB/s that is
+5 s on a floor of 16. First I had the simulator read twenty times faster, to see the most that could be gained: 25.4 s
+became 21.1, on 51 racks of 8.
+
+## The options
+
+| | Why not |
+|---|---|
+| Hosts take unchecked chunks, and compare their hashes when the manifest comes | One liar poisons all who fetch through it, and nobody can be blamed. The depot would give out what it has not verified. |
+| The publisher signs each piece | A new kind of key, a new piece format, and no way to find a chunk on the local disk, for want of its hash. |
+| One name in the swarm, and a manifest that grows | A new message through every layer, and a second way to trust a hash. |
+| **A draft: an ordinary manifest, with zeros for the hashes still to come** | Chosen. |
+
+None of the first three was built. A draft needs no change to the swarm, the formats or the seal. No bytes are known that
+hash to zero, so it is never whole, and all that guards a start or a ready build holds as it was. The ledger also keeps it
+apart from the builds, so no order can name it.
+
+## How many, and how large
+
+**Simulated**, 51 racks of 8, seeds 1 to 3, with `DraftEnds` edited by hand:
+
+    scripts/shrink.sh 60 cold > s.yaml
+    bin/fleetwave-lab sim s.yaml --out out --rack-hosts 8 --pieces 4769 --lag 8ms
+
+| Drafts at | staged_s | WAN copies |
+|---|--:|--:|
+| None | 23.97, 23.82, 24.02 | 1.03 |
+| 1/3 | 20.29, 20.44, 20.35 | 1.04 |
+| 1/4 | 19.80, 20.20, 19.90 | 1.04 |
+| **1/9 and 1/3** | 19.40, 19.71, 19.91 | 1.05 |
+| 1/16 and 1/4 | 20.10, 19.76, 19.64 | 1.04 |
+| 1/27, 1/9 and 1/3 | 19.34, 19.32, 19.68 | 1.06 to 1.07 |
+
+Each change of name costs the WAN about 0.01 copies. A third draft buys 0.2 s, which is within the spread. A first try
+with 1,536 pieces and one seed put "1/16 and 1/4" 1.5 s ahead, and ahead of the bound too. That was the coarse model's noise.
+
+A draft is sent only if the rest of the hashing is expected to take a second, so most programs never have one.
+
+## What the handover needed
+
+The build takes over the draft's folder by one rename, with its checksums, so nothing is read or written twice. Reading
+the code showed four more things to be needed. Each has a test in `internal/depot/draft_test.go` or `internal/rollout`.
+
+- **The draft must live on.** A store moves on before its peers hear of the new goal. If it then refused them, they would
+  distrust it for a while, for every build. So the draft stays, as a view of its heir.
+- **Deltas must be inherited too,** or hosts would pass on whole chunks in place of the deltas that they had got.
+- **The rename waits for a sync that is under way.** If that fails, only the draft would learn which chunks were lost.
+- **Registering a draft must not change the goal.** Registrations skip the service's queue, so an operator's rollback that
+  was waiting for permits would have been rejected. The leader stages the draft, in a turn when it has nothing else to do.
