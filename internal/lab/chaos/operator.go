@@ -23,6 +23,8 @@ type operator struct {
 	rng *rand.Rand
 	// desk is held for each order, and is not to be had while the fleet is being restored.
 	desk sync.Locker
+	// shippers, unless it is nil, draws slow shippers and dying ones. It is apart so that a seed keeps its orders.
+	shippers *rand.Rand
 
 	recipes   []program.Recipe
 	shipments []*testbed.Shipment
@@ -99,9 +101,19 @@ func (o *operator) deliver(recipe program.Recipe) error {
 	}
 	parcel, err := o.Pack(recipe, len(o.recipes))
 	if err == nil {
+		parcel.Shipper = o.drawShipper()
 		o.shipments = append(o.shipments, o.Ship(parcel))
 	}
 	return err
+}
+
+func (o *operator) drawShipper() (s scenario.Shipper) {
+	if o.shippers != nil {
+		if s.Read = scenario.Seconds(1 + 3*o.shippers.Float64()); o.shippers.IntN(5) == 0 {
+			s.Dies = s.Read * scenario.Seconds(o.shippers.Float64())
+		}
+	}
+	return s
 }
 
 // rollBack undoes the running rollout or the last success, unless that would leave nothing to run.
@@ -172,6 +184,7 @@ func (o *operator) finish(ctx context.Context) error {
 	if err = errors.Join(err, o.Converge(ctx, recoveryTimeout)); err != nil {
 		return fmt.Errorf("P6: %w", err)
 	}
+	o.shippers = nil
 	if err := o.deliver(o.Next(contents[0], sound[0])); err != nil {
 		return err
 	}

@@ -52,7 +52,9 @@ func (r *run) prepare() error {
 			s := &ship{step: st}
 			recipe := st.service.Next(spec.Ship.Content, spec.Ship.Behaviour)
 			st.kind, packs = s, append(packs, func() (err error) {
-				s.parcel, err = st.service.Pack(recipe, st.number)
+				if s.parcel, err = st.service.Pack(recipe, st.number); err == nil {
+					s.parcel.Shipper = spec.Ship.Shipper
+				}
 				return err
 			})
 		case spec.Commits != nil:

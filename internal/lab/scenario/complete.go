@@ -192,6 +192,11 @@ func (c *completion) step(s Step) {
 		}
 		c.behaviour(&s.Ship.Behaviour)
 		c.need(s.Ship.Behaviour.Kind != BuildFails, "build_fails is for commits only")
+		c.within("read_s", float64(s.Ship.Shipper.Read), maxNumber)
+		if dies := s.Ship.Shipper.Dies; dies != 0 {
+			c.need(dies > 0 && dies < s.Ship.Shipper.Read, "dies_s must fall within read_s")
+			orDefault(&s.Ship.Expect, Refused)
+		}
 		if s.Ship.Behaviour.Sound() {
 			orDefault(&s.Ship.Expect, Succeeded)
 		}

@@ -133,6 +133,15 @@ type Ship struct {
 	Content   Content   `json:"content"`
 	Behaviour Behaviour `json:"behaviour"`
 	Expect    string    `json:"expect"`
+	Shipper   Shipper   `json:"shipper,omitzero"`
+}
+
+// A Shipper is the process that ships a program.
+type Shipper struct {
+	// Read is the least that reading the program takes, as on a slow disk. From about 1.2 s there are drafts.
+	Read Seconds `json:"read_s,omitempty"`
+	// Dies, if set, is when the process is killed. That is before it has read the program, so nothing is ordered.
+	Dies Seconds `json:"dies_s,omitempty"`
 }
 
 // Commits merges commits into the service's repository.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
 	"github.com/fleetwave/fleetwave/internal/switchover"
 )
 
@@ -224,6 +225,8 @@ func (p *part) tendBuilds() {
 	// A first build is put on the disk before any goal names it.
 	if keeps, ok := p.Keeps(); ok && len(keeps) > 0 && !slices.Equal(keeps, p.keeps) {
 		p.keeps = keeps
-		h.bytes.Keep(func(id string) bool { return h.w.builds[id].service != p.service || slices.Contains(keeps, id) })
+		h.bytes.Keep(func(b *swarmsim.Build) bool {
+			return h.w.builds[b.Final().ID].service != p.service || slices.Contains(keeps, b.ID)
+		})
 	}
 }

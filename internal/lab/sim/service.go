@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -50,6 +52,8 @@ type build struct {
 	service   string
 	behaviour scenario.Behaviour
 	confined  []string
+	// abandonAt is when the shipper of a draft stops uploading it.
+	abandonAt time.Duration
 	// gains has, by region, when its hosts came to hold the build.
 	gains map[string]*moments
 }
@@ -208,19 +212,31 @@ func (svc *service) key() string {
 	return fmt.Sprint(svc.Name, "-", svc.orders)
 }
 
-// ship does as `fleetwave ship`: it registers the build, and then starts the rollout and the upload at once.
-func (svc *service) ship(b *build, then func(rollout string, refusal error)) {
+// ship does as `fleetwave ship`: it sends drafts ahead while it reads the build, registers that, and then starts the
+// rollout and the upload at once.
+func (svc *service) ship(b *build, shipper scenario.Shipper, then func(rollout string, refusal error)) {
 	p, start := svc.w.operator, &api.StartRolloutRequest{Service: svc.Name, Build: b.ID}
 	registerKey, startKey := svc.key(), svc.key()
-	p.register(b, registerKey, func(r ledger.Result) {
-		if r.Err != nil {
-			then("", r.Err)
-			return
-		}
-		p.upload(b, func() {})
-		p.order(&api.Command{Key: startKey, Service: svc.Name, Kind: &api.Command_StartRollout{StartRollout: start}},
-			func(r ledger.Result) { then(r.Rollout, r.Err) })
+	reading := svc.w.shippersRead(b, shipper)
+	if p.sendDrafts(b, reading, cmp.Or(shipper.Dies.Duration(), reading)); shipper.Dies > 0 {
+		p.after(shipper.Dies.Duration(), func() { then("", errors.New("the shipper was killed while it read the program")) })
+		return
+	}
+	p.after(reading, func() {
+		p.announce(b, registerKey, func(r ledger.Result) {
+			if r.Err != nil {
+				then("", r.Err)
+				return
+			}
+			p.upload(b, func() {})
+			p.order(&api.Command{Key: startKey, Service: svc.Name, Kind: &api.Command_StartRollout{StartRollout: start}},
+				func(r ledger.Result) { then(r.Rollout, r.Err) })
+		})
 	})
+}
+
+func (w *world) shippersRead(b *build, shipper scenario.Shipper) time.Duration {
+	return max(readTime(b.size, w.Fleet.DiskMBPerS), shipper.Read.Duration())
 }
 
 // show notes what people can now see of the service.

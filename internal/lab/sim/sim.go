@@ -72,7 +72,7 @@ func (w *world) warmUp() bool {
 		for _, m := range slices.Concat(w.swarm.Stores, svc.machines()) {
 			m.Put(svc.first.Build, 0, svc.first.Pieces)
 		}
-		svc.ship(svc.first, func(string, error) {})
+		svc.ship(svc.first, scenario.Shipper{}, func(string, error) {})
 	}
 	if !w.await(warmUpLimit, w.onGoal) {
 		w.violation("the first builds were not running after %v", warmUpLimit)

@@ -64,7 +64,7 @@ func TestAPushIsNearItsFloorAndNeverUnderIt(t *testing.T) {
 		"the hosts' links": {"", "", 4},
 		"the WAN":          {"mbit: 100, rtt", "mbit: 10, rtt", 20}, // by two ways
 		"the racks":        {"rack_uplink_mbit: 200", "rack_uplink_mbit: 40", 10},
-		"the disks":        {"disk_mb_s: 1000", "disk_mb_s: 5", 20}, // to cut, and to write
+		"the disks":        {"disk_mb_s: 1000", "disk_mb_s: 5", 16.6}, // to cut, and to write what no draft had
 	} {
 		r, _ := play(t, parse(t, strings.Replace(smallFleet, floor.old, floor.new, 1)+oneShip), Resolution{})
 		step := r.Steps[0]

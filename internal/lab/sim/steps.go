@@ -124,8 +124,8 @@ func (st *step) start() {
 
 	switch {
 	case st.Ship != nil:
-		st.giveUpAt = st.began + readTime(st.build.size, w.Fleet.DiskMBPerS) + svc.Deadline.Duration() + slack
-		svc.ship(st.build, answered)
+		st.giveUpAt = st.began + w.shippersRead(st.build, st.Ship.Shipper) + svc.Deadline.Duration() + slack
+		svc.ship(st.build, st.Ship.Shipper, answered)
 	case st.Rollback != nil:
 		st.giveUpAt = st.began + svc.RollbackDeadline.Duration() + slack
 		order := &api.RollbackRequest{Service: svc.Name, Reason: "the scenario says so"}

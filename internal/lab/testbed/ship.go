@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,6 +22,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/publish"
 	"github.com/fleetwave/fleetwave/internal/wait"
 )
@@ -29,6 +31,7 @@ import (
 type Parcel struct {
 	program.Recipe
 	SizeBytes int64
+	Shipper   scenario.Shipper
 	step      int
 	dir       string
 }
@@ -115,7 +118,9 @@ func (s *Service) Ship(p *Parcel) *Shipment {
 
 func (s *Service) runShipper(ctx context.Context, p *Parcel, changed func(ShipState)) error {
 	b := s.bed
-	cmd := exec.Command(b.lab, shipCommand, b.Admin.Dir(), fmt.Sprintf("shipper-%s-%d", s.Name, p.step), s.Name, p.dir)
+	shipper, _ := json.Marshal(p.Shipper)
+	cmd := exec.Command(b.lab, shipCommand, b.Admin.Dir(), fmt.Sprintf("shipper-%s-%d", s.Name, p.step), s.Name, p.dir,
+		string(shipper))
 	cmd.Stderr = os.Stderr
 	lifeline, err1 := cmd.StdinPipe()
 	reports, err2 := cmd.StdoutPipe()
@@ -146,7 +151,7 @@ func (s *Service) runShipper(ctx context.Context, p *Parcel, changed func(ShipSt
 }
 
 // ship is the shipper's process. It works until its input ends.
-func ship(identityDir, name, service, dir string) error {
+func ship(identityDir, name, service, dir string, shipper scenario.Shipper) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() {
@@ -166,8 +171,12 @@ func ship(identityDir, name, service, dir string) error {
 	go client.KeepRenewed(ctx, id)
 	c := recorded(client.New(id), name, func(e history.Event) { report(shipReport{Event: &e}) })
 
-	source, err := artifact.Cut(dir)
-	if err != nil {
+	offer, stop := publish.Drafts(ctx, c, id, service)
+	source, err := cutSlowly(dir, shipper, offer, func() {
+		report(shipReport{State: &ShipState{Refused: true, Error: "the shipper was killed while it read the program"}})
+		syscall.Kill(os.Getpid(), syscall.SIGKILL)
+	})
+	if stop(); err != nil {
 		return err
 	}
 	state := &ShipState{Build: source.Manifest.ID()}
@@ -195,6 +204,24 @@ func ship(identityDir, name, service, dir string) error {
 	}
 	report(shipReport{State: state})
 	return nil
+}
+
+// cutSlowly holds back each draft, and the build, until the shipper's disk would have read so much.
+func cutSlowly(dir string, shipper scenario.Shipper, offer func(*artifact.Source), die func()) (*artifact.Source, error) {
+	began := time.Now()
+	await := func(share float64) {
+		due := shipper.Read * scenario.Seconds(share)
+		if shipper.Dies > 0 && due > shipper.Dies {
+			time.Sleep(shipper.Dies.Duration() - time.Since(began))
+			die()
+		}
+		time.Sleep(due.Duration() - time.Since(began))
+	}
+	defer await(1)
+	return artifact.CutInDrafts(dir, func(draft *artifact.Source) {
+		await(float64(draft.Manifest.Hashed()) / float64(draft.Manifest.NumChunks()))
+		offer(draft)
+	})
 }
 
 // Order gives an order about a rollout and, while its fate is unknown, gives it again with the same key.
@@ -226,8 +253,12 @@ func Internal(args []string) (handled bool, err error) {
 		return true, program.Build(args[1], args[2], args[3])
 	case len(args) == 2 && args[0] == verifyCommand:
 		return true, program.Check(args[1])
-	case len(args) == 5 && args[0] == shipCommand:
-		return true, ship(args[1], args[2], args[3], args[4])
+	case len(args) == 6 && args[0] == shipCommand:
+		var shipper scenario.Shipper
+		if err := json.Unmarshal([]byte(args[5]), &shipper); err != nil {
+			return true, err
+		}
+		return true, ship(args[1], args[2], args[3], args[4], shipper)
 	case len(args) > 1 && args[0] == machine.InitCommand:
 		return true, machine.Init(args[1:])
 	}

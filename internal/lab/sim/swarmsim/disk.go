@@ -22,10 +22,12 @@ func (m *Machine) Write(bytes int) time.Duration {
 }
 
 // Keep removes the other builds from the disk.
-func (m *Machine) Keep(keep func(id string) bool) {
+func (m *Machine) Keep(keep func(*Build) bool) {
 	m.do(func() {
 		for _, id := range slices.Sorted(maps.Keys(m.copies)) {
-			if !keep(id) {
+			if !keep(m.fleet.builds[id]) {
+				c := m.copies[id]
+				c.names = slices.DeleteFunc(c.names, func(b *Build) bool { return b.ID == id })
 				delete(m.copies, id)
 				delete(m.bases, id)
 				m.core.Closed(m.clock.now, id)
@@ -40,7 +42,10 @@ func (m *Machine) Whole() []string {
 }
 
 // Holds says whether a build is whole on the disk.
-func (m *Machine) Holds(id string) bool { return m.copies[id] != nil && m.copies[id].lacks == 0 }
+func (m *Machine) Holds(id string) bool {
+	c := m.copies[id]
+	return c != nil && c.lacks == 0 && c.ID == id
+}
 
 // delta returns the size of a piece against the base, and when it can be sent. A store encodes each piece once. A host
 // only passes on the deltas that it got.

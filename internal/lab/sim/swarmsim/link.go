@@ -106,9 +106,9 @@ func (l *link) answer(u swarm.Upload) {
 	case c == nil || u.Piece != swarm.Manifest && !c.has(u.Piece):
 		p.outcome = swarm.Refused
 	case u.Piece == swarm.Manifest:
-		p.build, p.bytes = c.Build, 32*c.Pieces
+		p.build, p.bytes = m.fleet.builds[u.Build], 32*c.Pieces
 	default:
-		p.build, p.written = c.Build, c.ChunkBytes
+		p.build, p.written = m.fleet.builds[u.Build], c.ChunkBytes
 		p.bytes, readyAt = m.delta(c, u.Piece, u.Base)
 	}
 	if m.Lies && p.outcome == swarm.Stored {
