@@ -122,12 +122,15 @@ func (c *caretaker) changeNode(ctx context.Context, what, name string) error {
 // revokeNode revokes a node's key, leaves it running without one, and enrols it again.
 func (c *caretaker) revokeNode(ctx context.Context) error {
 	role := pick(c.rng, []scenario.Role{host, host, store, relay, builder})
-	n, named := pick(c.rng, c.bed.Nodes(role)), map[scenario.Role]string{host: "host", store: "store", relay: "relay", builder: "builder"}
+	n, roleName := pick(c.rng, c.bed.Nodes(role)), string(role)
+	if role == relay {
+		roleName = "relay"
+	}
 	if err := c.changeNode(ctx, history.Revoke, n.Name); err != nil {
 		return err
 	}
 	c.linger(15)
-	token, err := c.run(ctx, "token", "create", "--role", named[role], "--name", n.Name)
+	token, err := c.run(ctx, "token", "create", "--role", roleName, "--name", n.Name)
 	if err != nil {
 		return err
 	}
@@ -138,16 +141,8 @@ func (c *caretaker) revokeNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	enrol, err := n.EnrolAgain(token)
-	if err != nil {
-		return err
-	}
-	return errors.Join(c.step(history.Enrol, []string{n.Name}, func() error {
-		return testbed.Retry(ctx, recoveryTimeout, n.Name+" to enrol again", func() error {
-			_, _, err := c.bed.Command(ctx, enrol...)
-			return err
-		})
-	}), restart())
+	err = c.step(history.Enrol, []string{n.Name}, func() error { return n.EnrolAgain(ctx, recoveryTimeout, token) })
+	return errors.Join(err, restart())
 }
 
 // exclude takes a host out of the count and puts it back. Meanwhile that host is dead, or another is, or none.

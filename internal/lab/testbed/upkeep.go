@@ -15,6 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/client"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -28,13 +29,20 @@ func (b *Bed) Scratch(name string) string { return b.scratch(name) }
 
 // Command runs the binary under test, and returns its stdout and its exit code. logs/commands.log has all that it said.
 func (b *Bed) Command(ctx context.Context, args ...string) (stdout string, code int, err error) {
+	return b.command(ctx, network.Endpoint{}, args)
+}
+
+func (b *Bed) command(ctx context.Context, at network.Endpoint, args []string) (stdout string, code int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	var out, complaint strings.Builder
 	cmd := exec.CommandContext(ctx, b.Fleetwave, args...)
 	cmd.Stdout, cmd.Stderr = &out, &complaint
 	began := time.Now()
-	if err = cmd.Run(); err != nil {
+	if err = at.Do(cmd.Start); err == nil {
+		err = cmd.Wait()
+	}
+	if err != nil {
 		err = fmt.Errorf("%w: %s", err, strings.TrimSpace(complaint.String()))
 	}
 	code = cmd.ProcessState.ExitCode()
@@ -107,8 +115,14 @@ func (n *Node) Restart(ctx context.Context, timeout time.Duration) error {
 	})
 }
 
-// EnrolAgain empties the node's identity folder, and returns the command that fills it. Its main process must be down.
-func (n *Node) EnrolAgain(token string) (args []string, err error) {
-	args, _ = n.command()
-	return append(args[1:], "--token", token, "--enrol-only"), machine.RemoveAll(n.IdentityDir)
+// EnrolAgain empties the node's identity folder, and fills it with a token. Its main process must be down.
+func (n *Node) EnrolAgain(ctx context.Context, timeout time.Duration, token string) error {
+	if err := machine.RemoveAll(n.IdentityDir); err != nil {
+		return err
+	}
+	args, _ := n.command()
+	return Retry(ctx, timeout, n.Name+" to enrol again", func() error {
+		_, _, err := n.bed.command(ctx, n.Endpoint, append(args[1:], "--token", token, "--enrol-only"))
+		return err
+	})
 }
