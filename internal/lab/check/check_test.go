@@ -15,7 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
-// Most broken stories stand beside the nearest one that is fine. want matches the only violation, if there is one.
+// Most broken stories stand beside the nearest one that is fine.
 func TestStories(t *testing.T) {
 	const ok, refused, unknown = history.OK, history.Refused, history.Unknown
 	const host, kill, isolate = scenario.Host, scenario.Kill, scenario.Isolate
@@ -78,10 +78,7 @@ func TestStories(t *testing.T) {
 	success := func(healthy uint32, missing ...*api.MissingHost) *api.Ending {
 		return &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, HealthyCount: healthy, Missing: missing}
 	}
-	for name, c := range map[string]struct {
-		story *story
-		want  string
-	}{
+	judgeAll(t, map[string]telling{
 		"a plain rollout":              {shipped().heals(20, "new"), ""},
 		"no ending":                    {s().ship(10, "new"), "P1.*first shown at never"},
 		"a late ending":                {s().ship(10, "new").timesOut(75, "new"), "P1.*due to end by 70"},
@@ -174,7 +171,17 @@ func TestStories(t *testing.T) {
 		"a rollout that is forgotten": {s().reads(10, history.Reading{Rollout: "lost", StableBuild: "old"}).heals(20, "old"), "P10.*ever knew"},
 		"a sound build blamed":        {s().ship(10, "new").rollsBack(12, "new", api.Cause_CAUSE_VERDICT), "P10.*blamed"},
 		"a node that crashes":         {s().add(10, history.Event{Exit: &history.Exit{Node: h1}}), "P10.*by itself"},
-	} {
+	})
+}
+
+// want matches the story's violations, if it has any.
+type telling struct {
+	story *story
+	want  string
+}
+
+func judgeAll(t *testing.T, stories map[string]telling) {
+	for name, c := range stories {
 		got := strings.Join(c.story.judge().Violations, "\n")
 		if (got == "") != (c.want == "") || !regexp.MustCompile("^"+c.want+".*$").MatchString(got) {
 			t.Errorf("%s: want %q, got:\n%s", name, c.want, got)

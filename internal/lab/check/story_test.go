@@ -17,6 +17,7 @@ import (
 
 const (
 	h1, h2 = "east-r0-h0", "west-r0-h0"
+	thief  = history.ThiefPrefix + "1"
 	fleet  = `
 fleet:
   regions: [{name: east, racks: 1, hosts_per_rack: 1}, {name: west, racks: 1, hosts_per_rack: 1}]
@@ -162,6 +163,26 @@ func (s *story) fault(from, until float64, do string, role scenario.Role, nodes 
 	undone := f
 	undone.Undone, undone.Began = true, at(until)
 	return s.add(from, history.Event{Fault: &f}).add(until, history.Event{Fault: &undone})
+}
+
+func (s *story) chore(from, until float64, what string, nodes ...string) *story {
+	return s.add(until, history.Event{Chore: &history.Chore{Began: at(from), What: what, Nodes: nodes}})
+}
+
+// replaces puts controller-3 in the place of controller-1.
+func (s *story) replaces(t float64) *story {
+	return s.chore(t-3, t-2, history.Add, "controller-3").
+		add(t-2, history.Event{Node: &scenario.Node{Name: "controller-3", Role: scenario.Controller, Region: "east"}}).
+		chore(t-1, t, history.Replace, "controller-3", "controller-1")
+}
+
+func (s *story) restores(backup, t float64) *story {
+	return s.chore(backup-0.5, backup, history.Backup).chore(t, t+1, history.Restore, "controller-0")
+}
+
+func (s *story) steals(t float64) *story {
+	s.put(t, "", history.OK).events[len(s.events)-1].Call.Client = thief
+	return s
 }
 
 func (s *story) noMajority(from, until float64) *story {
