@@ -615,7 +615,9 @@ type RegisterBuildRequest struct {
 	SizeBytes int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// It is a draft: the part of a build that has been hashed so far. Stores and hosts fetch it, but no rollout can name
 	// it. It is dropped when it has not been registered for 30 s.
-	Draft         bool `protobuf:"varint,4,opt,name=draft,proto3" json:"draft,omitempty"`
+	Draft bool `protobuf:"varint,4,opt,name=draft,proto3" json:"draft,omitempty"`
+	// From a builder: the commit that it is the build of.
+	Commit        string `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +678,13 @@ func (x *RegisterBuildRequest) GetDraft() bool {
 		return x.Draft
 	}
 	return false
+}
+
+func (x *RegisterBuildRequest) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
 }
 
 type RegisterBuildResponse struct {
@@ -3911,13 +3920,14 @@ const file_control_proto_rawDesc = "" +
 	"host_count\x18\x06 \x01(\rR\thostCount\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
-	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"{\n" +
+	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\x93\x01\n" +
 	"\x14RegisterBuildRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x14\n" +
-	"\x05draft\x18\x04 \x01(\bR\x05draft\"\x81\x01\n" +
+	"\x05draft\x18\x04 \x01(\bR\x05draft\x12\x16\n" +
+	"\x06commit\x18\x05 \x01(\tR\x06commit\"\x81\x01\n" +
 	"\x15RegisterBuildResponse\x12(\n" +
 	"\x04seal\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
 	"\x06stores\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\x06stores\x12\x12\n" +

@@ -2444,7 +2444,9 @@ type Commit struct {
 	// A force push took it off the branch.
 	Dropped bool `protobuf:"varint,14,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// The commits that a merge commit brought in.
-	Merged        []string `protobuf:"bytes,15,rep,name=merged,proto3" json:"merged,omitempty"`
+	Merged []string `protobuf:"bytes,15,rep,name=merged,proto3" json:"merged,omitempty"`
+	// Until it has been built: the build that a builder has last begun to put in a store.
+	Storing       string `protobuf:"bytes,16,opt,name=storing,proto3" json:"storing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2582,6 +2584,13 @@ func (x *Commit) GetMerged() []string {
 		return x.Merged
 	}
 	return nil
+}
+
+func (x *Commit) GetStoring() string {
+	if x != nil {
+		return x.Storing
+	}
+	return ""
 }
 
 var File_fleet_proto protoreflect.FileDescriptor
@@ -2812,7 +2821,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\tcommitted\x12\x1d\n" +
 	"\n" +
 	"ordered_by\x18\x03 \x01(\tR\torderedBy\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xd2\x03\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xec\x03\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -2830,7 +2839,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\ashipped\x18\f \x01(\v2\x13.fleetwave.v1.StampR\ashipped\x12'\n" +
 	"\x0fculprit_because\x18\r \x01(\tR\x0eculpritBecause\x12\x18\n" +
 	"\adropped\x18\x0e \x01(\bR\adropped\x12\x16\n" +
-	"\x06merged\x18\x0f \x03(\tR\x06merged*\xa2\x01\n" +
+	"\x06merged\x18\x0f \x03(\tR\x06merged\x12\x18\n" +
+	"\astoring\x18\x10 \x01(\tR\astoring*\xa2\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROLE_CONTROLLER\x10\x01\x12\x0e\n" +

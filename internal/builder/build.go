@@ -140,7 +140,7 @@ func (b *builder) build(ctx context.Context, service *api.Service, commit string
 
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	awaitReady, err := b.stores.publish(ctx, service.Name, output)
+	awaitReady, err := b.stores.publish(ctx, service.Name, commit, output)
 	if err != nil {
 		free()
 		return "", err

@@ -61,7 +61,8 @@ type controllers interface {
 // stores is where builds and their logs go.
 type stores interface {
 	// publish returns once one store has the build. Until awaitReady returns, the build's files may be needed again.
-	publish(ctx context.Context, service string, build *artifact.Source) (awaitReady func(context.Context) error, err error)
+	publish(ctx context.Context, service, commit string, build *artifact.Source) (
+		awaitReady func(context.Context) error, err error)
 	openLog(service, commit string) io.WriteCloser
 }
 
@@ -160,8 +161,21 @@ type fleetStores struct {
 	client *client.Client
 }
 
-func (f fleetStores) publish(ctx context.Context, service string, build *artifact.Source) (func(context.Context) error, error) {
-	p, err := publish.Register(ctx, f.client, f.id, service, build)
+// ofCommit registers a build as a commit's, so that the next train's hosts can fetch it while it is being stored.
+type ofCommit struct {
+	*client.Client
+	commit string
+}
+
+func (o ofCommit) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
+	req.Commit = o.commit
+	return o.Client.RegisterBuild(ctx, req)
+}
+
+func (f fleetStores) publish(
+	ctx context.Context, service, commit string, build *artifact.Source,
+) (func(context.Context) error, error) {
+	p, err := publish.Register(ctx, ofCommit{f.client, commit}, f.id, service, build)
 	if err != nil {
 		return nil, err
 	}

@@ -169,7 +169,7 @@ func (w *world) FinishCommit(_ context.Context, req *api.FinishCommitRequest) (*
 	return &api.Done{}, nil
 }
 
-func (w *world) publish(_ context.Context, _ string, build *artifact.Source) (func(context.Context) error, error) {
+func (w *world) publish(_ context.Context, _, _ string, build *artifact.Source) (func(context.Context) error, error) {
 	data := make([]byte, build.Manifest.Size())
 	_, err := build.ReadAt(data, 0)
 	w.mu.Lock()

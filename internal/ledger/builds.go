@@ -85,6 +85,9 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: svc.Name()}
 	}
 	b.Registered, b.RegisteredBy = s.data.Now, by
+	if c := svc.CommitByID(req.Commit); c != nil && c.Built == nil {
+		c.Storing = b.Id
+	}
 	svc.Builds = append(slices.DeleteFunc(svc.Builds, func(old *api.Build) bool { return old == b }), b)
 	return nil
 }

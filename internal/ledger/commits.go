@@ -63,9 +63,18 @@ func (svc *Service) neighbour(c *api.Commit, step int) *api.Commit {
 
 // Shippable reports whether the train may take a commit.
 func (svc *Service) Shippable(c *api.Commit) bool {
-	return c != nil && c.Seq > svc.ShippedSeq && !c.Dropped &&
-		svc.Build(c.Build).GetReady() != nil && svc.Barred(c.Build) == nil
+	return svc.Stageable(c) && svc.Build(c.Build).GetReady() != nil
 }
+
+// Stageable reports whether hosts may be sent a commit's build ahead of its train. It need not be ready yet.
+func (svc *Service) Stageable(c *api.Commit) bool {
+	return c != nil && c.Seq > svc.ShippedSeq && !c.Dropped && svc.Build(buildOf(c)) != nil && svc.Barred(buildOf(c)) == nil
+}
+
+// NextBuild returns the build that is staged for the next train, or nil.
+func (svc *Service) NextBuild() *api.Build { return svc.Build(buildOf(svc.Commit(svc.Next.GetSeq()))) }
+
+func buildOf(c *api.Commit) string { return cmp.Or(c.GetBuild(), c.GetStoring()) }
 
 // Stranded reports whether every store has lost a train's build, while another that carries its commits is ready.
 func (svc *Service) Stranded(r *api.Rollout) bool {
@@ -119,7 +128,7 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 		return nil
 	}
 	c.Build, c.BuildFailure, c.CulpritBecause = done.Build, fleet.Clip(done.Failure, maxFailureBytes), ""
-	c.Builder, c.BuildTookMs, c.Built = builder, done.TookMs, s.data.Now
+	c.Builder, c.BuildTookMs, c.Built, c.Storing = builder, done.TookMs, s.data.Now, ""
 
 	// Builds finish in any order, so this may settle the question for the next commit too.
 	for _, suspect := range []*api.Commit{c, svc.neighbour(c, 1)} {
@@ -172,7 +181,7 @@ func (svc *Service) nameCulprit() {
 }
 
 func (s *State) stageNext(svc *Service, pick *api.Pick) error {
-	if err := svc.checkPick(pick); err != nil {
+	if err := svc.checkPick(pick, svc.Stageable); err != nil {
 		return err
 	}
 	svc.Next = &api.Pick{Seq: pick.Seq, Because: pick.Because, At: s.data.Now}
@@ -180,7 +189,7 @@ func (s *State) stageNext(svc *Service, pick *api.Pick) error {
 }
 
 func (s *State) depart(svc *Service, pick *api.Pick) (*api.Rollout, error) {
-	if err := svc.checkPick(pick); err != nil {
+	if err := svc.checkPick(pick, svc.Shippable); err != nil {
 		return nil, err
 	}
 	if r := svc.Running(); r != nil {
@@ -196,11 +205,11 @@ func (s *State) depart(svc *Service, pick *api.Pick) (*api.Rollout, error) {
 	return r, nil
 }
 
-func (svc *Service) checkPick(pick *api.Pick) error {
+func (svc *Service) checkPick(pick *api.Pick, fit func(*api.Commit) bool) error {
 	if svc.FrozenBecause != "" {
 		return reject(Conflict, "%s is frozen (%s)", svc.Name(), svc.FrozenBecause)
 	}
-	if !svc.Shippable(svc.Commit(pick.Seq)) {
+	if !fit(svc.Commit(pick.Seq)) {
 		return reject(Conflict, "commit number %d of %s is shipped, dropped, barred or not ready", pick.Seq, svc.Name())
 	}
 	return nil

@@ -48,8 +48,8 @@ func (s *State) forgetOld(svc *Service) {
 
 func (s *State) neededBuilds(svc *Service) map[string]bool {
 	needed := map[string]bool{
-		svc.Running().GetRelease().GetBuild():    true,
-		svc.Commit(svc.Next.GetSeq()).GetBuild(): true,
+		svc.Running().GetRelease().GetBuild(): true,
+		svc.NextBuild().GetId():               true,
 	}
 	for _, release := range svc.Good {
 		needed[release.Build] = true

@@ -168,7 +168,7 @@ func (svc *Service) deriveGoal() *api.Goal {
 	}
 	stage(r.GetRelease().GetBuild(), r.GetRelease().GetSizeBytes(), goal.Stable)
 	stage(goal.Stable.GetBuild(), goal.Stable.GetSizeBytes(), goal.Fallback)
-	next := svc.Build(svc.Commit(svc.Next.GetSeq()).GetBuild())
+	next := svc.NextBuild()
 	stage(next.GetId(), next.GetSizeBytes(), cmp.Or(r.GetRelease(), goal.Stable))
 	stage(svc.stagedDraft().GetId(), svc.stagedDraft().GetSizeBytes(), goal.Stable)
 	for _, draft := range svc.StagedDrafts {

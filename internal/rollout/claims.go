@@ -131,6 +131,12 @@ func (l *Leader) claimOn(svc *ledger.Service, c *api.Commit) *claim {
 	return nil
 }
 
+// arriving reports whether a commit's build has reached a store, or the builder that began to upload it is still at it.
+func (l *Leader) arriving(svc *ledger.Service, c *api.Commit) bool {
+	held := l.claimOn(svc, c)
+	return c.Built != nil || held != nil && held.since <= fleet.Millis(svc.Build(c.Storing).GetRegistered().GetFleetMs())
+}
+
 // ExtendClaim reports whether a builder should go on with a commit.
 func (l *Leader) ExtendClaim(now *api.Stamp, builder, service, commit string) bool {
 	l.now = now

@@ -35,7 +35,7 @@ func (l *Leader) forewarn(v view) *api.Forewarning {
 	r, next, assigned := v.Rollout, foretold{v.Release.Build, len(v.Waves)}, v.assigned
 	if ledger.InLastWave(r) {
 		r = &api.Rollout{Policy: v.svc.Spec.Policy, HostCount: v.HostCount}
-		next, assigned = foretold{v.svc.Commit(v.svc.Next.GetSeq()).GetBuild(), 0}, roaring.New()
+		next, assigned = foretold{v.svc.NextBuild().GetId(), 0}, roaring.New()
 		left += changeoverTime
 	}
 	if next.build == "" || next == v.foretold {

@@ -25,7 +25,7 @@ type lane struct {
 	progress *progress
 	// stagingTakes is how long hosts last needed to fetch a build.
 	stagingTakes time.Duration
-	// underWay is the next train's build, if it was last seen to be still on its way to the hosts.
+	// underWay is the next train's build, if it was last seen to be still on its way to the hosts or stores.
 	underWay *api.Pick
 
 	complaint complaint

@@ -34,9 +34,16 @@ func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
 	if pick == nil {
 		return decision{wait: whyNoTrain(svc, waiting)}
 	}
-	// A staged build leaves at once, where a newer one would keep every commit waiting for its bytes.
-	if next := svc.Next; svc.Shippable(svc.Commit(next.GetSeq())) && l.time()-fleet.Millis(next.At.FleetMs) < 3*lane.lead() {
-		pick = next
+	// A staged build leaves at once, where another would keep every commit waiting for its bytes.
+	if c := svc.Commit(svc.Next.GetSeq()); svc.Stageable(c) {
+		switch stale := lane.staleAt(svc); {
+		case l.time() >= stale:
+		case svc.Shippable(c):
+			pick = svc.Next
+		case pick.Seq < c.Seq && l.arriving(svc, c):
+			return decision{wait: waitf("the staged build, of commit %s, to be in stores of %d regions",
+				fleet.Short(c.Id), ledger.ReadyRegions).until(stale)}
+		}
 	}
 	last := svc.Latest()
 	if last.GetRelease().GetBuild() == svc.Commit(pick.Seq).Build &&
@@ -118,15 +125,16 @@ func culpritBefore(svc *ledger.Service, c *api.Commit) *api.Commit {
 }
 
 // stageNext sends hosts the next train's build while this one bakes. Choosing early lets the bytes arrive and choosing
-// late carries more commits, so it chooses as late as still lets the bytes arrive.
+// late carries more commits, so it chooses as late as still lets the bytes arrive. The build may be one that is still being
+// stored: hosts then fetch it as the stores do.
 func (l *Leader) stageNext(svc *ledger.Service, r *api.Rollout, lane *lane) *api.Command {
 	if svc.FrozenBecause != "" || !lane.progress.staged && !ledger.InLastWave(r) || l.timeLeft(r) > lane.lead() {
 		return nil
 	}
 	if next := svc.Next; next != nil {
 		age := l.time() - fleet.Millis(next.At.FleetMs)
-		holding := l.census.hosts(svc.Name(), api.Fact_KIND_HOLDS, svc.Commit(next.Seq).Build)
-		if lane.progress.nextStaged != next.Seq && count(holding) >= ledger.Needed(r) {
+		holding := l.census.hosts(svc.Name(), api.Fact_KIND_HOLDS, svc.NextBuild().GetId())
+		if lane.progress.nextStaged != next.Seq && count(holding) >= ledger.Needed(r) && svc.Shippable(svc.Commit(next.Seq)) {
 			lane.progress.nextStaged = next.Seq
 			lane.noteStaging(age)
 		}
@@ -143,9 +151,9 @@ func (l *Leader) stageNext(svc *ledger.Service, r *api.Rollout, lane *lane) *api
 		return nil
 	}
 	for _, c := range slices.Backward(queue) {
-		if c.Seq > max(r.ToSeq, svc.Next.GetSeq()) && svc.Shippable(c) {
+		if c.Seq > max(r.ToSeq, svc.Next.GetSeq()) && svc.Stageable(c) && l.arriving(svc, c) {
 			return &api.Command{Kind: &api.Command_StageNext{
-				StageNext: &api.Pick{Seq: c.Seq, Because: "the newest commit that was ready in time to be staged"},
+				StageNext: &api.Pick{Seq: c.Seq, Because: "the newest commit that was built in time to be staged"},
 			}}
 		}
 	}
@@ -166,6 +174,17 @@ func (l *Leader) timeLeft(r *api.Rollout) time.Duration {
 
 // lead is how long before the end of a rollout the next build sets out.
 func (ln *lane) lead() time.Duration { return cmp.Or(ln.stagingTakes, firstStagingGuess) * 5 / 4 }
+
+// staleAt is when the train no longer prefers the staged build. One that is late is worth half a rollout's wait: a train
+// that left without it would have a build of its own to fetch, and would cost the commits in it a whole one.
+func (ln *lane) staleAt(svc *ledger.Service) time.Duration {
+	stale := fleet.Millis(svc.Next.At.FleetMs) + 3*ln.lead()
+	if last := svc.Latest(); ln.underWay != nil && last != nil {
+		ended := last.Ending.Ended.FleetMs
+		return max(stale, fleet.Millis(ended+(ended-last.Accepted.FleetMs)/2))
+	}
+	return stale
+}
 
 // setOut is when hosts were first told to fetch a rollout's build. Timing only what was left to do at the departure
 // would shorten the lead each time that it had been too short.

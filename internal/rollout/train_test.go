@@ -171,3 +171,53 @@ func TestABuildThatCameLateMakesTheNextSetOutSooner(t *testing.T) {
 		t.Errorf("c2 took %v to arrive, and c3 was given %v", took, r.Time-setOut)
 	}
 }
+
+// storing leaves a train waiting at its departure: c2 is ready, and c3 is staged but its builder is still uploading it.
+func storing(t *testing.T) (r *rig, keepClaim func(time.Duration)) {
+	r = newRig(t, 20, threeWaves())
+	r.mergeAndBuild("c1")
+	r.runFor(2 * time.Second)
+	first := r.Svc().Running()
+	r.mergeAndBuild("c2")
+	r.Merge("c3")
+	r.leader.Claim(r.Stamp(), "b")
+	r.Must(&api.Command{Kind: &api.Command_RegisterBuild{
+		RegisterBuild: &api.RegisterBuildRequest{Build: ledgertest.BuildID("c3"), Commit: "c3"},
+	}})
+	keepClaim = func(d time.Duration) {
+		for end := r.Time + d; r.Time < end; r.step() {
+			r.leader.ExtendClaim(r.Stamp(), "b", service, "c3")
+		}
+	}
+	for first.Ending == nil {
+		keepClaim(step)
+	}
+	keepClaim(time.Second)
+	staged := slices.ContainsFunc(r.goal.Stage, func(s *api.Stage) bool { return s.Build == ledgertest.BuildID("c3") })
+	if !staged || r.Svc().Running() != nil {
+		t.Fatalf("hosts are told to fetch %v, and the service is waiting for %s", r.goal.Stage, r.waitingFor())
+	}
+	return r, keepClaim
+}
+
+func TestABuildIsStagedWhileItIsStoredAndLeavesOnlyWhenReady(t *testing.T) {
+	r, _ := storing(t)
+	if r.Do(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: 3}}}).Err == nil {
+		t.Fatal("the ledger let a train leave with a build that no store has")
+	}
+	r.Built("c3")
+	if r.runFor(time.Second); r.Svc().Running().GetToSeq() != 3 {
+		t.Errorf("the train is %v", r.Svc().Running())
+	}
+}
+
+func TestATrainDoesNotWaitLongForAStagedBuild(t *testing.T) {
+	r, _ := storing(t)
+	if r.runFor(4500 * time.Millisecond); r.Svc().Running().GetToSeq() != 2 {
+		t.Errorf("its builder is silent, and the service is waiting for %s", r.waitingFor())
+	}
+	r, keepClaim := storing(t)
+	if keepClaim(8 * time.Second); r.Svc().Running().GetToSeq() != 2 {
+		t.Errorf("its upload does not end, and the service is waiting for %s", r.waitingFor())
+	}
+}

@@ -100,8 +100,10 @@ func (p *people) order(cmd *api.Command) {
 	p.w.after(p.w.between(0, 5*time.Second), func() { p.send(cmd) })
 }
 
-func (p *people) publish(build string) {
-	p.send(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: build}}})
+func (p *people) publish(build, commit string) {
+	p.send(&api.Command{Kind: &api.Command_RegisterBuild{
+		RegisterBuild: &api.RegisterBuildRequest{Build: build, Commit: commit},
+	}})
 	p.w.after(p.w.between(0, time.Second), func() {
 		if s := pick(p.w, p.w.stores); s.running() {
 			s.add(build)
@@ -135,7 +137,7 @@ func (p *people) build() {
 		if done.Build == "" {
 			done.Failure = "exit status 1"
 		} else {
-			p.publish(done.Build)
+			p.publish(done.Build, commit.Id)
 		}
 		p.w.after(1200*ms, func() { p.send(&api.Command{Kind: &api.Command_FinishCommit{FinishCommit: done}}) })
 	}
@@ -160,7 +162,7 @@ func (w *world) keepOrdering() {
 			build = pick(w, p.builds)
 		}
 		p.draft(build)
-		p.publish(build)
+		p.publish(build, "")
 		w.after(400*ms, func() {
 			p.order(&api.Command{Kind: &api.Command_StartRollout{
 				StartRollout: &api.StartRolloutRequest{Build: build, DespiteFreeze: true},

@@ -128,7 +128,7 @@ func (b *builder) build(svc *service, c *commit) {
 			turn := max(0, b.cutAt-b.now())
 			b.cutAt = b.now() + turn + readTime(c.build.size, b.w.Fleet.DiskMBPerS)
 			b.after(turn, func() {
-				b.register(c.build, "", func(r ledger.Result) {
+				b.register(c, func(r ledger.Result) {
 					if r.Err != nil {
 						next()
 					} else if !over {

@@ -55,9 +55,13 @@ func (s *store) tellInventory() {
 	}
 }
 
-// register cuts a build and makes it known, as package publish does.
-func (p *process) register(b *build, key string, then func(ledger.Result)) {
-	p.after(readTime(b.size, p.w.Fleet.DiskMBPerS), func() { p.announce(b, key, then) })
+// register cuts a commit's build and makes it known, as a builder does.
+func (p *process) register(c *commit, then func(ledger.Result)) {
+	b := c.build
+	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size, Commit: c.id}
+	p.after(readTime(b.size, p.w.Fleet.DiskMBPerS), func() {
+		p.order(&api.Command{Service: b.service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}, then)
+	})
 }
 
 func (p *process) announce(b *build, key string, then func(ledger.Result)) {
