@@ -70,3 +70,5 @@ One line each: what was wrong, how it was found, and the fix.
 - A host that had given up on the stable build, and slept through a rollback, went on serving the rolled-back build until the next candidate had arrived (P5). Found by reading, and shown in `switchover/testdata/rollback.txt`. It now tries the stable build meanwhile.
 - Not the product's: `check` held a start against a build that was forgotten 100 s later, shipped again, and read before it was ready again (P7). Seen twice with `chaos`, seed 9202. It now knows when a build may have been forgotten.
 - A thief of the fleet's keys could make up an admin, give one order, and so be renewed through every later rotation (P11). Found by `chaos --minutes 2 --seed 301 --chores controllers,keys,theft,exclude`. An order no longer puts an unknown key into the log ([key-rotation](key-rotation.md)).
+- The first mend of that checked the key and not the role, so a thief who also had a viewer's key could make it an admin's until the retirement, and create a token that outlived it (P11). Found by hand, from the runbook. The log now decides both.
+- `keys retire`, repeated with its key after an unknown fate, was refused for ever, because the log had kept its answer of "too early". Found by `chaos --minutes 4 --seed 308 --chores revoke,overrule,exclude,theft,keys`. That is now checked before the log, and a kept refusal says that it is one.

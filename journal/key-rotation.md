@@ -40,7 +40,7 @@ These were reasoned about. Only the last was built.
 **A wrong guess:** that `Renew` was then safe. Any caller that gave an order had its key put into the log, because the first admin
 needs that. So a thief made up an admin, gave one order, and was renewed for ever. `chaos --chores theft` found it. Now only the
 first admin gets in that way, and one who rotates the keys. From the rotation on, a certificate of the old root gives no order, and
-passes on nobody's call, unless the log has its key.
+passes on nobody's call, unless the log has its key in that role.
 
 ## What it does not do
 

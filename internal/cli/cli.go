@@ -202,7 +202,7 @@ func (a *app) order(use, short string, give func(ctx context.Context, key string
 		err := give(ctx, key, args)
 		if exit, ok := errors.AsType[*exitError](err); ok && exit.code == ExitRefused && repeated {
 			exit.err = fmt.Errorf(
-				"%w\nThat is about this attempt only. An earlier one with this key may have been carried out", exit.err)
+				"%w\nUnless that is the key's first answer, an earlier attempt with it may have been carried out", exit.err)
 		}
 		return err
 	}))

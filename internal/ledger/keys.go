@@ -49,12 +49,8 @@ func (s *State) retireKeys(by string, before uint32) error {
 	if keys.GetOldestTrusted() == keys.GetGeneration() || before != keys.Generation {
 		return reject(Conflict, "there are no former keys to retire: `fleetwave keys rotate` comes first")
 	}
-	// A restore can set the fleet's clock back.
-	now, rotated := s.data.Now, keys.Rotated
-	passed := fleet.Millis(max(now.FleetMs-rotated.GetFleetMs(), now.WallUnixMs-rotated.GetWallUnixMs()))
-	if left := fleet.RenewalDelay(uint32(len(s.byNumber))) + renewalSlack - passed; left > 0 {
-		return reject(Conflict, "nodes are still taking turns to renew: try again in %v",
-			left.Truncate(time.Second)+time.Second)
+	if err := s.CheckRenewalsOver(s.data.Now); err != nil {
+		return err
 	}
 	keys.OldestTrusted = before
 	s.reissueRoster(func(r *api.Roster) { r.Keys = keys })
@@ -62,5 +58,17 @@ func (s *State) retireKeys(by string, before uint32) error {
 		return t.Created.FleetMs <= keys.Rotated.GetFleetMs()
 	})
 	s.record(by, "retired the fleet's keys of generation %d", before-1)
+	return nil
+}
+
+// CheckRenewalsOver refuses a retirement until every node has had its turn to renew.
+func (s *State) CheckRenewalsOver(now *api.Stamp) error {
+	// A restore can set the fleet's clock back.
+	rotated := s.data.Roster.Keys.GetRotated()
+	passed := fleet.Millis(max(now.FleetMs-rotated.GetFleetMs(), now.WallUnixMs-rotated.GetWallUnixMs()))
+	if left := fleet.RenewalDelay(uint32(len(s.byNumber))) + renewalSlack - passed; left > 0 {
+		return reject(Conflict, "nodes are still taking turns to renew: try again in %v",
+			left.Truncate(time.Second)+time.Second)
+	}
 	return nil
 }

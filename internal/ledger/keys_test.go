@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/ledger/ledgertest"
 )
@@ -31,6 +33,9 @@ func TestAMadeUpCertificateDoesNotOutlastARotation(t *testing.T) {
 	expect(admin("admin"), rollback(), false, false)
 	expect(admin("thief"), rollback(), false, true)
 	expect(&api.Node{Name: "admin", PublicKey: []byte("another")}, rollback(), false, true)
+	promoted := proto.CloneOf(l.Nodes()[0])
+	promoted.Role = api.Role_ROLE_DEPLOY
+	expect(promoted, rollback(), false, true)
 }
 
 func TestRotationLeavesNobodyBehind(t *testing.T) {

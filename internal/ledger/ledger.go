@@ -289,7 +289,7 @@ func (s *State) Answered(cmd *api.Command) (Result, bool) {
 	case !ok:
 		return Result{}, false
 	case r.Rejection != "":
-		return Result{Err: &Rejection{Kind: RejectionKind(r.RejectionKind), Message: r.Rejection}}, true
+		return Result{Err: reject(RejectionKind(r.RejectionKind), "%s (this key's first answer: a new try needs a new key)", r.Rejection)}, true
 	}
 	return Result{Rollout: r.Rollout}, true
 }

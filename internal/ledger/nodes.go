@@ -172,10 +172,11 @@ func checkNode(n *api.Node) error {
 func (s *State) Recognise(who *api.Node, cmd *api.Command) (introduce bool, err error) {
 	n := s.byName[who.GetName()]
 	switch {
-	case who == nil || bytes.Equal(n.GetPublicKey(), who.PublicKey):
+	case who == nil || bytes.Equal(n.GetPublicKey(), who.PublicKey) && n.GetRole() == who.Role:
 		return false, nil
 	case who.Generation < s.data.Roster.Keys.GetGeneration():
-		return false, reject(Denied, "the fleet's keys have been rotated, and it does not know this key as %s's: enrol again", who.Name)
+		return false, reject(Denied, "the fleet's keys have been rotated, and it does not know this key as that of %s %s: enrol again",
+			fleet.RoleName(who.Role), who.Name)
 	}
 	return n == nil && (who.Name == firstAdmin || cmd.GetRotateKeys() != nil), nil
 }
