@@ -2,7 +2,6 @@ package wire
 
 import (
 	"container/list"
-	"context"
 	"sync"
 	"time"
 )
@@ -22,13 +21,13 @@ type lobby struct {
 
 type guest struct {
 	came   time.Time
-	putOut context.CancelFunc
+	putOut func()
 }
 
 func newLobby(places int) *lobby { return &lobby{places: make(chan struct{}, places)} }
 
-// enter waits for a place, and returns the context for the handshake. One goroutine calls it.
-func (l *lobby) enter() (ctx context.Context, leave func()) {
+// enter waits for a place. One goroutine calls it. Leaving twice does no harm.
+func (l *lobby) enter(putOut func()) (leave func()) {
 	select {
 	case l.places <- struct{}{}:
 	default:
@@ -42,15 +41,13 @@ func (l *lobby) enter() (ctx context.Context, leave func()) {
 		l.places <- struct{}{}
 	}
 
-	ctx, cancel := context.WithTimeout(context.Background(), HandshakeTimeout)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	entry := l.guests.PushBack(guest{time.Now(), cancel})
-	return ctx, func() {
-		cancel()
+	entry := l.guests.PushBack(guest{time.Now(), putOut})
+	return sync.OnceFunc(func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.guests.Remove(entry)
 		<-l.places
-	}
+	})
 }

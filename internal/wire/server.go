@@ -24,6 +24,9 @@ const (
 	// answered late, give up, and join the crush. One that dawdles loses its turn, but not its connection.
 	hostTurns = 64
 	hostTurn  = 500 * time.Millisecond
+	// Those that wait for a turn are not the ones who are slow. So many of them queue outside the lobby, where nobody
+	// puts them out and they keep no other caller waiting.
+	maxQueuedHosts = 8192
 	// maxBacklog bounds the verified connections of one protocol that wait for Accept. More are closed.
 	maxBacklog = 4096
 	// acceptPause follows a failure to accept, which usually means that the process is out of files.
@@ -32,9 +35,9 @@ const (
 
 // A Server is a node's one port. It turns away the protocols that Stream and HTTP have not yet named.
 type Server struct {
-	id    *identity.Identity
-	tcp   net.Listener
-	turns chan struct{}
+	id           *identity.Identity
+	tcp          net.Listener
+	queue, turns chan struct{}
 
 	mu        sync.Mutex
 	closed    bool
@@ -82,7 +85,7 @@ func Serve(tcp *net.TCPListener, id *identity.Identity) *Server { return serve(t
 
 func serve(tcp *net.TCPListener, id *identity.Identity, handshakes int) *Server {
 	s := &Server{id: id, tcp: tcp, listeners: map[string]*Listener{}, sockets: map[*socket]struct{}{}}
-	s.turns = make(chan struct{}, hostTurns)
+	s.queue, s.turns = make(chan struct{}, maxQueuedHosts), make(chan struct{}, hostTurns)
 	go s.accept(handshakes)
 	return s
 }
@@ -139,10 +142,12 @@ func (s *Server) accept(handshakes int) {
 		}
 		sock := newSocket(tcp)
 		s.track(sock)
-		ctx, leave := lobby.enter()
+		ctx, cancel := context.WithTimeout(context.Background(), HandshakeTimeout)
+		leave := lobby.enter(cancel)
 		go func() {
+			defer cancel()
 			defer leave()
-			if err := s.greet(ctx, sock); err != nil {
+			if err := s.greet(ctx, sock, leave); err != nil {
 				slog.Debug("turned a connection away", "from", sock.RemoteAddr(), "error", err)
 				sock.Close()
 			}
@@ -166,7 +171,7 @@ func (s *Server) track(sock *socket) {
 }
 
 // greet shakes hands, and passes the connection to its protocol's listener.
-func (s *Server) greet(ctx context.Context, sock *socket) error {
+func (s *Server) greet(ctx context.Context, sock *socket, leaveLobby func()) error {
 	var (
 		l    *Listener
 		peer *api.Node
@@ -177,8 +182,10 @@ func (s *Server) greet(ctx context.Context, sock *socket) error {
 	endTurn := func() {}
 	defer func() { endTurn() }()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
-		if slices.Contains(hello.SupportedProtos, HostLink) {
-			endTurn, err = s.awaitTurn(ctx)
+		if slices.Contains(hello.SupportedProtos, HostLink) && slices.Contains(config.NextProtos, HostLink) {
+			if endTurn, err = s.awaitTurn(ctx, leaveLobby); err == nil && sock.abandoned() {
+				err = errors.New("it gave up waiting")
+			}
 		}
 		return nil, err
 	}
@@ -219,7 +226,13 @@ func (s *Server) greet(ctx context.Context, sock *socket) error {
 	return l.offer(newConn(conn))
 }
 
-func (s *Server) awaitTurn(ctx context.Context) (end func(), err error) {
+func (s *Server) awaitTurn(ctx context.Context, leaveLobby func()) (end func(), err error) {
+	select {
+	case s.queue <- struct{}{}:
+		leaveLobby()
+		defer func() { <-s.queue }()
+	default:
+	}
 	select {
 	case s.turns <- struct{}{}:
 	case <-ctx.Done():

@@ -61,6 +61,15 @@ func (s *socket) flush(p []byte, wait bool) error {
 	return err
 }
 
+// abandoned reports whether the peer has hung up, and left nothing to read.
+func (s *socket) abandoned() (gone bool) {
+	_ = s.raw.Control(func(fd uintptr) {
+		n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+		gone = n == 0 && err == nil
+	})
+	return gone
+}
+
 func (s *socket) failure(op string, errno syscall.Errno) error {
 	return &net.OpError{Op: op, Net: "tcp", Addr: s.RemoteAddr(), Err: os.NewSyscallError(op, errno)}
 }
