@@ -21,7 +21,9 @@ const (
 	// Decisions are shown at once.
 	statusGapPerHost = 8 * time.Microsecond
 	minStatusGap     = 20 * time.Millisecond
-	absentGap        = 250 * time.Millisecond
+	// One host's going makes every service's counts stale. A step spends only so long on them, since permits wait meanwhile.
+	recountFor = 2 * time.Millisecond
+	absentGap  = 250 * time.Millisecond
 	// Counts go to every relay, on the links that permits take, so they go less often still: 10 kB/s for each.
 	relayGapPerByte = 100 * time.Microsecond
 	maxRelayGap     = time.Second
@@ -90,22 +92,7 @@ func (b *bulletin) update(state *ledger.State, leader *rollout.Leader, goals []*
 		}
 	}
 
-	var changed []*api.ServiceStatus
-	gap := max(minStatusGap, statusGapPerHost*time.Duration(leader.Present().GetCardinality()))
-	for _, svc := range state.Services() {
-		old := b.statuses[svc.Name()]
-		if !leader.MayShow(svc) || !old.stale(svc, leader.Mark(svc), gap) {
-			continue
-		}
-		s := cmp.Or(old, new(status))
-		if fresh := leader.Status(svc); old == nil || !sameButForTime(s.value, fresh) {
-			s.value, s.heldBack, changed = fresh, true, append(changed, fresh)
-		}
-		if s.changed != svc.ChangedIndex {
-			s.relayAt = time.Time{}
-		}
-		s.mark, s.changed, s.at, b.statuses[svc.Name()] = leader.Mark(svc), svc.ChangedIndex, time.Now(), s
-	}
+	changed := b.refresh(state, leader)
 	for _, s := range b.statuses {
 		if s.heldBack && time.Now().After(s.relayAt) {
 			s.edition, s.heldBack, news = next, false, true
@@ -125,11 +112,36 @@ func (b *bulletin) update(state *ledger.State, leader *rollout.Leader, goals []*
 	return news
 }
 
-func (s *status) stale(svc *ledger.Service, mark rollout.StatusMark, gap time.Duration) bool {
-	if s == nil || s.changed != svc.ChangedIndex {
-		return true
+// refresh works out the statuses that are due, and returns those that have changed.
+func (b *bulletin) refresh(state *ledger.State, leader *rollout.Leader) (changed []*api.ServiceStatus) {
+	redo := func(svc *ledger.Service) {
+		old := b.statuses[svc.Name()]
+		s := cmp.Or(old, new(status))
+		if fresh := leader.Status(svc); old == nil || !sameButForTime(s.value, fresh) {
+			s.value, s.heldBack, changed = fresh, true, append(changed, fresh)
+		}
+		if s.changed != svc.ChangedIndex {
+			s.relayAt = time.Time{}
+		}
+		s.mark, s.changed, s.at, b.statuses[svc.Name()] = leader.Mark(svc), svc.ChangedIndex, time.Now(), s
 	}
-	return s.mark != mark && time.Since(s.at) >= gap
+
+	var stale []*ledger.Service
+	gap := max(minStatusGap, statusGapPerHost*time.Duration(leader.Present().GetCardinality()))
+	for _, svc := range state.Services() {
+		switch s := b.statuses[svc.Name()]; {
+		case !leader.MayShow(svc):
+		case s == nil || s.changed != svc.ChangedIndex:
+			redo(svc)
+		case time.Since(s.at) >= gap && s.mark != leader.Mark(svc):
+			stale = append(stale, svc)
+		}
+	}
+	slices.SortFunc(stale, func(x, y *ledger.Service) int { return b.statuses[x.Name()].at.Compare(b.statuses[y.Name()].at) })
+	for began := time.Now(); len(stale) > 0 && time.Since(began) < recountFor; stale = stale[1:] {
+		redo(stale[0])
+	}
+	return changed
 }
 
 // sameButForTime is true of most services when one host comes or goes.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +32,7 @@ type link struct {
 
 	// The rest is under the machine's lock.
 	term         *term
+	summary      *api.Summary // all that has come since the last step
 	edition      uint64
 	roster       *api.Signed
 	directory    uint64
@@ -230,12 +231,42 @@ func (c *controller) hear(l *link) error {
 		wait.Nudge(t.step)
 	}
 	if m.Summary != nil {
-		if err := t.leader.Summary(l.name(), m.Summary); err != nil {
-			return fmt.Errorf("the relay sent a bad summary: %w", err)
-		}
+		l.summary = overlay(l.summary, m.Summary)
 		wait.Nudge(t.step)
 	}
 	return nil
+}
+
+// overlay returns one summary that says as much as two in a row. A busy leader thus skips what has been overtaken, and
+// asks do not queue behind it.
+func overlay(old, next *api.Summary) *api.Summary {
+	if old == nil {
+		return next
+	}
+	if next.PresentHosts == nil {
+		next.PresentHosts = old.PresentHosts
+	}
+	replaced := map[string]bool{}
+	for _, tally := range next.Tallies {
+		replaced[tally.Service] = true
+	}
+	next.Tallies = append(slices.DeleteFunc(old.Tallies, func(t *api.Tally) bool { return replaced[t.Service] }), next.Tallies...)
+	return next
+}
+
+// takeSummaries needs the lock.
+func (t *term) takeSummaries() {
+	for name, l := range t.links {
+		if l.summary == nil {
+			continue
+		}
+		if err := t.leader.Summary(name, l.summary); err != nil {
+			t.Log.Warn("hanging up on a relay that sent a bad summary", "relay", name, "err", err)
+			t.detach(l)
+			l.conn.Close()
+		}
+		l.summary = nil
+	}
 }
 
 // grant answers a batch of asks, if a majority still backs this leader after they were made.

@@ -112,6 +112,7 @@ func (t *term) run() {
 func (t *term) takeStep() {
 	t.machine.Lock()
 	defer t.machine.Unlock()
+	t.takeSummaries()
 	effects := t.leader.Step(t.machine.now())
 	for _, p := range effects.Proposals {
 		waiter := t.orders[p]

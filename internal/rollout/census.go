@@ -28,9 +28,9 @@ const (
 // it, but a success rests on proofs.
 type census struct {
 	relays []*relayView // by name
-	// present is every host that some relay hears.
-	present *roaring.Bitmap
-	merged  map[string]map[fact]*roaring.Bitmap
+	// Some relay hears each host in once, and several each in twice. Both are nil while they are out of date.
+	once, twice *roaring.Bitmap
+	merged      map[string]map[fact]*roaring.Bitmap
 	// changes counts the news about each service, and about presence under "".
 	changes map[string]uint64
 
@@ -67,7 +67,7 @@ type fact struct {
 
 func newCensus(now time.Duration) *census {
 	return &census{
-		present: roaring.New(), merged: map[string]map[fact]*roaring.Bitmap{}, changes: map[string]uint64{},
+		merged: map[string]map[fact]*roaring.Bitmap{}, changes: map[string]uint64{},
 		heard: roaring.New(), heardBefore: roaring.New(), windowEnds: now + absenceWindow,
 	}
 }
@@ -88,7 +88,7 @@ func (l *Leader) Summary(relay string, s *api.Summary) error {
 			return err
 		}
 		view.present = present
-		c.recount()
+		c.presenceChanged()
 	}
 	for _, t := range s.Tallies {
 		if _, err := l.state.Service(t.Service); err != nil {
@@ -134,18 +134,26 @@ func parseTally(t *api.Tally, old *tally) (*tally, error) {
 func (l *Leader) RelayLost(relay string) {
 	c := l.census
 	c.relays = slices.DeleteFunc(c.relays, func(v *relayView) bool { return v.name == relay })
-	c.recount()
+	c.presenceChanged()
 }
 
-func (c *census) recount() {
-	sets := make([]*roaring.Bitmap, len(c.relays))
-	for i, view := range c.relays {
-		sets[i] = view.present
-	}
-	c.present = roaring.FastOr(sets...)
-	c.heard.Or(c.present)
+func (c *census) presenceChanged() {
+	c.once, c.twice = nil, nil
 	clear(c.merged)
 	c.changes[""]++
+}
+
+// present is every host that some relay hears. The caller must not change the set.
+func (c *census) present() *roaring.Bitmap {
+	if c.once == nil {
+		c.once, c.twice = roaring.New(), roaring.New()
+		for _, view := range c.relays {
+			c.twice.Or(roaring.And(c.once, view.present))
+			c.once.Or(view.present)
+		}
+		c.heard.Or(c.once)
+	}
+	return c.once
 }
 
 // hosts returns the hosts of which a fact holds. The caller must not change the set.
@@ -156,17 +164,16 @@ func (c *census) hosts(service string, kind api.Fact_Kind, subject string) *roar
 	if set := c.merged[service][f]; set != nil {
 		return set
 	}
-	sets, presences := make([]*roaring.Bitmap, len(c.relays)), uint64(0)
+	sets := make([]*roaring.Bitmap, len(c.relays))
 	for i, view := range c.relays {
 		sets[i] = view.says(service, f)
-		presences += view.present.GetCardinality()
 	}
 	set := roaring.FastOr(sets...)
-	if someTwice := presences > c.present.GetCardinality(); someTwice && kind == api.Fact_KIND_HEALTHY {
+	if c.present(); kind == api.Fact_KIND_HEALTHY && set.Intersects(c.twice) {
+		doubtful := roaring.And(set, c.twice)
 		for i, view := range c.relays {
-			sets[i] = roaring.AndNot(view.present, sets[i])
+			set.AndNot(roaring.AndNot(roaring.And(doubtful, view.present), sets[i]))
 		}
-		set.AndNot(roaring.FastOr(sets...))
 	}
 	if c.merged[service] == nil {
 		c.merged[service] = map[fact]*roaring.Bitmap{}
@@ -220,22 +227,22 @@ func (c *census) flow(service, build, region string) *api.Flow {
 }
 
 func (c *census) age(now time.Duration) {
-	if now >= c.windowEnds {
-		c.heardBefore, c.heard = c.heard, c.present.Clone()
+	if present := c.present(); now >= c.windowEnds {
+		c.heardBefore, c.heard = c.heard, present.Clone()
 		c.windowEnds = now + absenceWindow
 		c.windowsPassed++
 	}
 }
 
 // Present returns the hosts that some relay hears. The caller must not change the set.
-func (l *Leader) Present() *roaring.Bitmap { return l.census.present }
+func (l *Leader) Present() *roaring.Bitmap { return l.census.present() }
 
 // Absent returns the hosts that the swarm should do without, or nil if this leader has not listened for long enough.
 func (l *Leader) Absent() *roaring.Bitmap {
 	if l.census.windowsPassed == 0 {
 		return nil
 	}
-	absent := l.state.AllHosts()
+	absent := roaring.AndNot(l.state.AllHosts(), l.census.present())
 	absent.AndNot(l.census.heard)
 	absent.AndNot(l.census.heardBefore)
 	return absent

@@ -76,7 +76,7 @@ func (l *Leader) countedSets(svc *ledger.Service, release *api.Release) countedS
 		return roaring.And(members, l.census.hosts(svc.Name(), kind, subject))
 	}
 	sets := countedSets{
-		hosts: members, present: roaring.And(members, l.census.present), assigned: members,
+		hosts: members, present: roaring.And(members, l.census.present()), assigned: members,
 		holding: of(api.Fact_KIND_HOLDS, release.GetBuild()), serving: of(api.Fact_KIND_SERVES, release.GetId()),
 		healthy: of(api.Fact_KIND_HEALTHY, release.GetId()), faltered: of(api.Fact_KIND_FALTERED, release.GetRollout()),
 	}
@@ -101,7 +101,7 @@ func (l *Leader) Troubled(svc *ledger.Service) *roaring.Bitmap {
 	if goal.LastWave {
 		onCandidate = members
 	}
-	fine := roaring.AndNot(l.census.present, onCandidate)
+	fine := roaring.AndNot(l.census.present(), onCandidate)
 	if goal.Stable != nil {
 		fine.And(l.census.hosts(svc.Name(), api.Fact_KIND_HEALTHY, goal.Stable.Id))
 	}
@@ -111,7 +111,7 @@ func (l *Leader) Troubled(svc *ledger.Service) *roaring.Bitmap {
 
 // HostStatus says what one host is doing about each of its services.
 func (l *Leader) HostStatus(host *api.Node, services []*ledger.Service) *api.HostStatus {
-	status := &api.HostStatus{Node: host, Present: l.census.present.Contains(host.Number)}
+	status := &api.HostStatus{Node: host, Present: l.census.present().Contains(host.Number)}
 	for _, svc := range services {
 		if !fleet.Member(svc.Goal, host) {
 			continue

@@ -72,7 +72,7 @@ func (l *Leader) look(svc *ledger.Service, r *api.Rollout, p *progress) view {
 	of := func(among *roaring.Bitmap, kind api.Fact_Kind, subject string) *roaring.Bitmap {
 		return roaring.And(among, l.census.hosts(r.Service, kind, subject))
 	}
-	v.present = roaring.And(p.counted, l.census.present)
+	v.present = roaring.And(p.counted, l.census.present())
 	v.holding = of(p.counted, api.Fact_KIND_HOLDS, r.Release.Build)
 	v.healthy = of(v.assigned, api.Fact_KIND_HEALTHY, r.Release.Id)
 
@@ -203,7 +203,7 @@ func healthyNeeded(r *api.Rollout, wave int) int {
 // mayReplaceStragglers is false while the hosts that are missing could be the build's fault. Silence before the switch
 // says nothing about the build. Silence after it does, unless it is as rare as an accident.
 func (l *Leader) mayReplaceStragglers(v view) bool {
-	patience := stragglerPatience + stragglerPatiencePerHost*time.Duration(count(l.census.present))
+	patience := stragglerPatience + stragglerPatiencePerHost*time.Duration(count(l.census.present()))
 	if ledger.InLastWave(v.Rollout) || l.time() < max(v.lastProgress+patience, l.began+fleet.ReportLife) {
 		return false
 	}
