@@ -92,10 +92,12 @@ func (Fact_Kind) EnumDescriptor() ([]byte, []int) {
 }
 
 type HostToRelay struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Report        *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	Ask           *Ask                   `protobuf:"bytes,2,opt,name=ask,proto3" json:"ask,omitempty"`
-	Proof         *Proof                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	Ask    *Ask                   `protobuf:"bytes,2,opt,name=ask,proto3" json:"ask,omitempty"`
+	Proof  *Proof                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	// All that the last report on this connection said is still so. Only for a relay that has said takes_repeats.
+	Repeat        bool `protobuf:"varint,4,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *HostToRelay) GetProof() *Proof {
 	return nil
 }
 
+func (x *HostToRelay) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
+}
+
 type RelayToHost struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Roster         *Signed                `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
@@ -161,7 +170,9 @@ type RelayToHost struct {
 	// True in the answer to a report while the relay hears no leader, so that the host can try another relay.
 	Leaderless bool `protobuf:"varint,6,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
 	// How many hosts the relay has. The more there are, the longer each should hesitate before it leaves.
-	Herd          uint32         `protobuf:"varint,7,opt,name=herd,proto3" json:"herd,omitempty"`
+	Herd uint32 `protobuf:"varint,7,opt,name=herd,proto3" json:"herd,omitempty"`
+	// Comes with the roster, and holds for the connection.
+	TakesRepeats  bool           `protobuf:"varint,8,opt,name=takes_repeats,json=takesRepeats,proto3" json:"takes_repeats,omitempty"`
 	Forewarnings  []*Forewarning `protobuf:"bytes,12,rep,name=forewarnings,proto3" json:"forewarnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -244,6 +255,13 @@ func (x *RelayToHost) GetHerd() uint32 {
 		return x.Herd
 	}
 	return 0
+}
+
+func (x *RelayToHost) GetTakesRepeats() bool {
+	if x != nil {
+		return x.TakesRepeats
+	}
+	return false
 }
 
 func (x *RelayToHost) GetForewarnings() []*Forewarning {
@@ -1608,11 +1626,12 @@ var File_link_proto protoreflect.FileDescriptor
 const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"link.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\x1a\vswarm.proto\"\x8b\x01\n" +
+	"link.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\x1a\vswarm.proto\"\xa3\x01\n" +
 	"\vHostToRelay\x12,\n" +
 	"\x06report\x18\x01 \x01(\v2\x14.fleetwave.v1.ReportR\x06report\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x11.fleetwave.v1.AskR\x03ask\x12)\n" +
-	"\x05proof\x18\x03 \x01(\v2\x13.fleetwave.v1.ProofR\x05proof\"\x84\x03\n" +
+	"\x05proof\x18\x03 \x01(\v2\x13.fleetwave.v1.ProofR\x05proof\x12\x16\n" +
+	"\x06repeat\x18\x04 \x01(\bR\x06repeat\"\xa9\x03\n" +
 	"\vRelayToHost\x12,\n" +
 	"\x06roster\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\x12*\n" +
 	"\x05goals\x18\x02 \x03(\v2\x14.fleetwave.v1.SignedR\x05goals\x12C\n" +
@@ -1622,7 +1641,8 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x06 \x01(\bR\n" +
 	"leaderless\x12\x12\n" +
-	"\x04herd\x18\a \x01(\rR\x04herd\x12=\n" +
+	"\x04herd\x18\a \x01(\rR\x04herd\x12#\n" +
+	"\rtakes_repeats\x18\b \x01(\bR\ftakesRepeats\x12=\n" +
 	"\fforewarnings\x18\f \x03(\v2\x19.fleetwave.v1.ForewarningR\fforewarnings\"Y\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x127\n" +

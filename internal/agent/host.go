@@ -107,6 +107,9 @@ func (h Host) Run(ctx context.Context) error {
 				(<-c.inbox)()
 			}
 		case <-c.Payload.Changed():
+			for _, s := range c.services {
+				s.stir()
+			}
 		case <-timer.C:
 		}
 		wake := earliest(c.stepServices(), c.tendLink(), c.report())
@@ -162,6 +165,10 @@ func (c *control) hear(m *api.RelayToHost) error {
 		}
 	}
 	for _, signed := range m.Goals {
+		// Each new connection brings every goal again.
+		if slices.ContainsFunc(c.services, func(s *service) bool { return s.has(signed) }) {
+			continue
+		}
 		goal, err := openGoal(signed, c.Identity.Open)
 		if err != nil {
 			return err
@@ -173,7 +180,8 @@ func (c *control) hear(m *api.RelayToHost) error {
 			}
 			s = c.addService(goal.Service, nil, nil)
 		}
-		if s.machine.Goal(signed, goal) {
+		if s.stir().Goal(signed, goal) {
+			s.goal = signed
 			s.log.Debug("new goal", "epoch", goal.Epoch)
 			if !fleet.Member(goal, c.Identity.Node()) {
 				s.wants = nil
@@ -188,7 +196,7 @@ func (c *control) hear(m *api.RelayToHost) error {
 	}
 	for _, f := range m.Forewarnings {
 		if s := c.service(f.Service); s != nil {
-			s.machine.Forewarned(clock.Boot(), f)
+			s.stir().Forewarned(clock.Boot(), f)
 		}
 	}
 	if m.Permit != nil {
@@ -197,13 +205,15 @@ func (c *control) hear(m *api.RelayToHost) error {
 			return fmt.Errorf("permit: %w", err)
 		}
 		for _, s := range c.services {
-			s.machine.Granted(m.Permit, grant)
+			if s.machine.Granted(m.Permit, grant) {
+				s.stir()
+			}
 		}
 	}
 	if m.Challenge != nil {
 		if s := c.service(m.Challenge.Service); s != nil {
 			s.machine.ProofKey = c.Identity.ProofKey() // A rotation changes it.
-			s.machine.Challenge(m.Challenge)
+			s.stir().Challenge(m.Challenge)
 		} else {
 			c.send(&api.HostToRelay{Proof: &api.Proof{Nonce: m.Challenge.Nonce}})
 		}

@@ -35,21 +35,24 @@ const (
 	// The controllers get about a thousand calls a second from 120,000 hosts that can reach no relay.
 	rosterGapPerHost, maxRosterGap = 20 * time.Millisecond, 10 * time.Minute
 	// A relay that is slow may only be busy, and if its thousands of hosts all left, their handshakes would make the next
-	// one slower still. So each waits a share of this longer, drawn afresh for each connection.
-	hesitationPerHost, maxHesitation = 3 * time.Millisecond, 12 * time.Second
+	// one slower still. So each waits from one to this many times fleet.Hush longer, drawn afresh for each connection.
+	maxHushes = 4
+	// Going home is never urgent, and when every relay has restarted, the whole fleet has it to do.
+	hesitationsInExile = 10
 	// overlap keeps the old relay's count of the host until the new one's has reached the leader.
 	overlap = 500 * time.Millisecond
 )
 
 // A link is the host's connection to one relay at a time. Its times are on the boot clock.
 type link struct {
-	conn    *wire.Conn
-	since   time.Duration
-	moveAt  time.Duration // when to give up on a relay that is leaderless; zero if it is not
-	homeAt  time.Duration // when to look for a better one
-	onTrial bool          // the host left a working relay for this one, and has not yet had a good answer
-	share   float64       // of the hesitation
-	herd    atomic.Uint32 // the most hosts that a relay has said it has
+	conn     *wire.Conn
+	since    time.Duration
+	servedAt time.Duration // when the host was last seen not to be stranded
+	moveAt   time.Duration // when to give up on a relay that is leaderless; zero if it is not
+	homeAt   time.Duration // when to look for a better one
+	onTrial  bool          // the host left a working relay for this one, and has not yet had a good answer
+	share    float64       // of the hesitation
+	herd     atomic.Uint32 // the most hosts that a relay has said it has
 
 	dialling context.CancelFunc // nil unless it is
 	dialAt   time.Duration
@@ -68,8 +71,11 @@ func (c *control) tendLink() time.Duration {
 	if now < l.dialAt {
 		return l.dialAt
 	}
-	stranded := now-l.since > strandedPatience+l.hesitation(l.share) &&
-		slices.ContainsFunc(c.services, func(s *service) bool { return s.machine.Stranded() })
+	if !slices.ContainsFunc(c.services, func(s *service) bool { return s.machine.Stranded() }) {
+		l.servedAt = now
+	}
+	// Among thousands, permits are late for all at once. Their moving would only make them later.
+	stranded := now > l.servedAt && now > max(l.since+strandedPatience, l.servedAt)+l.hesitation(l.share)
 	switch {
 	case l.conn == nil:
 		c.dial(c.relays(), false)
@@ -78,7 +84,7 @@ func (c *control) tendLink() time.Duration {
 		l.shun(l.conn.Peer().Name)
 		c.dial(c.relaysBeforeMine(), false)
 	case now >= l.homeAt:
-		l.homeAt, l.shunned = now+jittered(firstExile, l.exiles, maxExile), nil
+		l.homeAt, l.shunned = now+l.exile(), nil
 		if better := c.relaysBeforeMine(); len(better) == 0 {
 			l.exiles = 0
 		} else {
@@ -115,7 +121,7 @@ func (c *control) dial(relays []*api.Node, byChoice bool) {
 	}
 	go func() {
 		defer cancel()
-		conn, err := dialFirst(ctx, c.Identity, relays)
+		conn, err := dialFirst(ctx, c.Identity, relays, l.hesitation(rand.Float64()))
 		if err != nil && askForRoster {
 			err = errors.Join(err, refreshRoster(ctx, c.Identity))
 		}
@@ -147,15 +153,15 @@ func (c *control) dialled(conn *wire.Conn, err error, byChoice bool) {
 		time.AfterFunc(overlap, func() { old.Close() })
 	}
 	l.conn, l.since, l.share, l.moveAt, l.onTrial = conn, now, rand.Float64(), 0, byChoice
-	l.homeAt = now + jittered(firstExile, l.exiles, maxExile)
-	c.reports.sentAt = 0
+	l.homeAt = now + l.exile()
+	c.reports.sentAt, c.reports.mayRepeat = 0, false
 	for _, s := range c.services {
-		s.machine.Reconnected()
+		s.stir().Reconnected()
 	}
 	go c.listen(conn, l.share)
 }
 
-// listen relies on the relay's answering every report, the first of which is sent at once.
+// listen relies on the relay's answering reports, but for a hush. The first is sent at once.
 func (c *control) listen(conn *wire.Conn, share float64) {
 	defer conn.Close()
 	for nextReport, wasPlain := time.Duration(0), false; ; nextReport = fleet.ReportEvery {
@@ -188,13 +194,13 @@ func (c *control) received(conn *wire.Conn, m *api.RelayToHost, err error) {
 		c.drop(err)
 		return
 	}
+	c.reports.mayRepeat = c.reports.mayRepeat || m.TakesRepeats
 	switch {
 	case m.Leaderless && l.onTrial:
 		l.moveAt = now
 	case m.Leaderless && l.moveAt == 0:
 		l.moveAt = now + jittered(firstPatience, l.moves, maxPatience) + l.hesitation(l.share)
-	case m.Leaderless:
-	case m.Roster == nil && m.Neighbourhoods == nil: // a relay has these to give even when it hears no leader
+	case fleet.Reassures(m):
 		l.moveAt, l.onTrial, l.failures, l.moves = 0, false, 0, 0
 	}
 }
@@ -230,7 +236,12 @@ func (c *control) hangUp() {
 
 // hesitation is how much longer than the least this host puts up with a poor relay.
 func (l *link) hesitation(share float64) time.Duration {
-	return time.Duration(share * float64(min(time.Duration(l.herd.Load())*hesitationPerHost, maxHesitation)))
+	return time.Duration((1 + share*(maxHushes-1)) * float64(fleet.Hush(l.herd.Load())))
+}
+
+// exile is how long the host stays with this relay before it looks for a better.
+func (l *link) exile() time.Duration {
+	return jittered(firstExile, l.exiles, maxExile) + hesitationsInExile*l.hesitation(l.share)
 }
 
 func (l *link) pause() {

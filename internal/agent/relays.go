@@ -23,7 +23,10 @@ const (
 	dialStagger = 700 * time.Millisecond
 	// busyStagger takes its place once the relay's machine has taken the connection. Hosts arrive in thousands, and if
 	// each began a second handshake whenever the first was slow, all would get slower. It grows each time.
-	busyStagger   = 3 * time.Second
+	busyStagger = 3 * time.Second
+	// A host among many tries the next relay only after this part of its hesitation, even if the last refused at once.
+	// Or, when all have restarted, every host would knock at every door, and the first to open would get the whole fleet.
+	staggerShare  = 8
 	dialTimeout   = wire.HandshakeTimeout
 	rosterTimeout = 2 * time.Second
 )
@@ -46,19 +49,19 @@ func preferredRelays(host *api.Node, relays []*api.Node, shunned []string) []*ap
 }
 
 // dialFirst returns a connection to the first of the relays to answer, each having a head start on the next.
-func dialFirst(ctx context.Context, id *identity.Identity, relays []*api.Node) (*wire.Conn, error) {
+func dialFirst(ctx context.Context, id *identity.Identity, relays []*api.Node, hesitation time.Duration) (*wire.Conn, error) {
 	if len(relays) == 0 {
 		return nil, errors.New("the roster has no relay to try: start one")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	won, failed := make(chan *wire.Conn), make(chan error, len(relays))
-	stagger := time.NewTimer(dialStagger)
+	stagger := time.NewTimer(0)
 	defer stagger.Stop()
 	var queues atomic.Int64
 	taken := &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
 		if err == nil {
-			stagger.Reset(busyStagger * time.Duration(queues.Add(1)))
+			stagger.Reset(busyStagger*time.Duration(queues.Add(1)) + hesitation)
 		}
 	}}
 	attempt := func(relay *api.Node) {
@@ -78,17 +81,18 @@ func dialFirst(ctx context.Context, id *identity.Identity, relays []*api.Node) (
 
 	var firstErr error
 	for tried, failures := 0, 0; failures < len(relays); {
-		if tried < len(relays) {
-			stagger.Reset(dialStagger)
-			go attempt(relays[tried])
-			tried++
-		}
 		select {
 		case conn := <-won:
 			return conn, nil
 		case err := <-failed:
 			failures, firstErr = failures+1, cmp.Or(firstErr, err)
+			stagger.Reset(hesitation / staggerShare)
 		case <-stagger.C:
+			if tried < len(relays) {
+				stagger.Reset(dialStagger + hesitation/staggerShare)
+				go attempt(relays[tried])
+				tried++
+			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

@@ -20,6 +20,8 @@ type reports struct {
 	number uint64
 	last   []*api.ServiceReport
 	sentAt time.Duration // zero on a new connection
+	// mayRepeat lets a host whose machines have not been stepped since its last report say only that.
+	mayRepeat bool
 }
 
 // report tells the relay at once of anything that a decision may wait for, and otherwise keeps the last report fresh.
@@ -28,25 +30,24 @@ func (c *control) report() time.Duration {
 	var services []*api.ServiceReport
 	gap := fleet.ReportEvery
 	for _, s := range c.services {
-		report := s.machine.Report()
-		if report == nil {
-			continue
+		if s.report != nil {
+			services = append(services, s.report)
 		}
-		services = append(services, report)
-		if slices.ContainsFunc(s.wants, func(w *api.Stage) bool { return !c.Payload.Holding(w.Build).Whole }) {
+		if s.fetching {
 			gap = progressEvery
 		}
-		if report.Trouble != s.trouble && report.Trouble != "" {
-			s.log.Warn(report.Trouble)
-		}
-		s.trouble = report.Trouble
 	}
 	if c.link.conn == nil {
 		return never
 	}
 
 	r, now := &c.reports, clock.Boot()
-	if r.sentAt == 0 || now >= r.sentAt+gap || !slices.EqualFunc(services, r.last, sameNews) {
+	switch {
+	case r.sentAt != 0 && now < r.sentAt+gap && slices.EqualFunc(services, r.last, sameNews):
+	case r.mayRepeat && r.sentAt != 0 && gap == fleet.ReportEvery && slices.Equal(services, r.last):
+		r.sentAt = now
+		c.send(&api.HostToRelay{Repeat: true})
+	default:
 		for _, report := range services {
 			report.Flows = c.flows(c.service(report.Service))
 		}
@@ -67,6 +68,6 @@ func (c *control) flows(s *service) (flows []*api.Flow) {
 
 // sameNews leaves out the epoch. No decision waits for it, and every host would answer every goal at once.
 func sameNews(a, b *api.ServiceReport) bool {
-	return a.Service == b.Service && a.Trouble == b.Trouble &&
+	return a == b || a.Service == b.Service && a.Trouble == b.Trouble &&
 		slices.EqualFunc(a.Facts, b.Facts, func(a, b *api.Fact) bool { return a.Kind == b.Kind && a.Subject == b.Subject })
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"net"
@@ -15,14 +16,33 @@ import (
 	"github.com/fleetwave/fleetwave/internal/switchover"
 )
 
+// maxRest is the longest that a machine goes without a step. It should need none: it says when it does.
+const maxRest = 10 * time.Second
+
 // A service joins one switchover.Machine to the world.
 type service struct {
 	name    string
 	machine *switchover.Machine
 	keeper  Keeper
 	log     *slog.Logger
-	wants   []*api.Stage
-	trouble string // as last logged
+	goal    *api.Signed // the last that a relay brought
+
+	// The outcome of the last step.
+	wakeAt            time.Duration
+	wants             []*api.Stage
+	keeps             []string
+	decided, fetching bool // keeps is complete; some of wants is not yet whole
+	report            *api.ServiceReport
+}
+
+// stir returns the machine, to be told of an event, and sees that a step follows.
+func (s *service) stir() *switchover.Machine {
+	s.wakeAt = 0
+	return s.machine
+}
+
+func (s *service) has(goal *api.Signed) bool {
+	return s.goal != nil && bytes.Equal(s.goal.Body, goal.GetBody())
 }
 
 func (c *control) addService(name string, memory *api.HostMemory, goal *api.Goal) *service {
@@ -30,36 +50,63 @@ func (c *control) addService(name string, memory *api.HostMemory, goal *api.Goal
 	s.machine = switchover.New(clock.Boot(), switchover.Config{
 		Host: c.Identity.Node(), ProofKey: c.Identity.ProofKey(), Nonce: newNonce, Holding: c.Payload.Holding,
 	}, memory, goal)
-	s.keeper = c.Keeper(c.ctx, name, func(state *api.KeeperState) { c.post(func() { s.machine.Keeper(state) }) })
+	s.keeper = c.Keeper(c.ctx, name, func(state *api.KeeperState) { c.post(func() { s.stir().Keeper(state) }) })
 	i, _ := c.position(name)
 	c.services = slices.Insert(c.services, i, s)
 	return s
 }
 
-// stepServices lets each machine decide, carries out what it says, and returns when one next needs to.
+// stepServices steps each machine that is due, and returns when one next is. Most turns are for one service, or for none.
 func (c *control) stepServices() (wake time.Duration) {
-	var keep []string
-	mayCollect := len(c.services) > 0
+	now, stepped := clock.Boot(), false
 	for _, s := range c.services {
-		s.machine.Among(c.link.herd.Load())
-		actions, next := s.machine.Step(clock.Boot())
-		for _, action := range actions {
-			c.carryOut(s, action)
+		if now >= s.wakeAt {
+			c.step(s)
+			stepped = true
 		}
-		wake = earliest(wake, next)
-
-		if wants := s.machine.Wants(); !slices.EqualFunc(wants, s.wants, equal) {
-			s.wants = wants
-			c.Payload.Want(s.name, wants)
-		}
-		builds, ok := s.machine.Keeps()
-		keep, mayCollect = append(keep, builds...), mayCollect && ok
+		wake = earliest(wake, s.wakeAt)
 	}
-	if mayCollect && !slices.Equal(keep, c.kept) {
+	if stepped {
+		c.collect()
+	}
+	return wake
+}
+
+// step lets the machine decide, and carries out what it says.
+func (c *control) step(s *service) {
+	s.machine.Among(c.link.herd.Load())
+	now := clock.Boot()
+	actions, next := s.machine.Step(now)
+	for _, action := range actions {
+		c.carryOut(s, action)
+	}
+	s.wakeAt = earliest(next, now+maxRest)
+
+	if wants := s.machine.Wants(); !slices.EqualFunc(wants, s.wants, equal) {
+		s.wants = wants
+		c.Payload.Want(s.name, wants)
+	}
+	s.fetching = slices.ContainsFunc(s.wants, func(w *api.Stage) bool { return !c.Payload.Holding(w.Build).Whole })
+	s.keeps, s.decided = s.machine.Keeps()
+	report := s.machine.Report()
+	if trouble := report.GetTrouble(); trouble != "" && trouble != s.report.GetTrouble() {
+		s.log.Warn(trouble)
+	}
+	s.report = report
+}
+
+// collect removes the builds that no service keeps, once all have said.
+func (c *control) collect() {
+	var keep []string
+	for _, s := range c.services {
+		if keep = append(keep, s.keeps...); !s.decided {
+			return
+		}
+	}
+	if !slices.Equal(keep, c.kept) {
 		c.kept = keep
 		c.Payload.Keep(keep)
 	}
-	return wake
 }
 
 func (c *control) carryOut(s *service, a switchover.Action) {
@@ -68,7 +115,7 @@ func (c *control) carryOut(s *service, a switchover.Action) {
 	case a.Save != nil:
 		go func() {
 			err := c.Memory.Save(s.name, a.Save)
-			c.post(func() { s.machine.Saved(clock.Boot(), err) })
+			c.post(func() { s.stir().Saved(clock.Boot(), err) })
 		}()
 	case a.Verify != "":
 		go func() {
@@ -77,7 +124,7 @@ func (c *control) carryOut(s *service, a switchover.Action) {
 			if err != nil && c.ctx.Err() == nil {
 				s.log.Warn("a build failed verification", "error", err)
 			}
-			c.post(func() { s.machine.Verified(ended, a.Verify, err) })
+			c.post(func() { s.stir().Verified(ended, a.Verify, err) })
 		}()
 	case a.Recheck != "":
 		go func() {
@@ -85,7 +132,7 @@ func (c *control) carryOut(s *service, a switchover.Action) {
 			if !untouched {
 				s.log.Warn("a build's files have changed since they were read: reading them again", "build", fleet.Short(a.Recheck))
 			}
-			c.post(func() { s.machine.Rechecked(a.Recheck, untouched) })
+			c.post(func() { s.stir().Rechecked(a.Recheck, untouched) })
 		}()
 	case a.Order != nil:
 		if start := a.Order.GetStart(); start != nil {

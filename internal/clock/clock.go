@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,7 +14,8 @@ import (
 // and it runs on while a process is frozen or the machine is suspended. Permits are counted on it.
 func Boot() time.Duration {
 	var ts unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &ts); err != nil {
+	// The call cannot block, so the runtime is not told of it: it would wake its monitor thread to watch over it.
+	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&ts)), 0); err != 0 {
 		panic("clock: this kernel has no CLOCK_BOOTTIME: " + err.Error())
 	}
 	return time.Duration(ts.Nano())

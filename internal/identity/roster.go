@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -49,6 +51,9 @@ func (id *Identity) Revoked(key []byte) bool { return id.roster.Load().revoked[s
 // AdoptRoster verifies a roster and, if it is the newest so far, keeps it and hangs up on the peers that it revokes.
 // It takes effect even if it cannot be saved, because a full disk must not keep a stolen key alive.
 func (id *Identity) AdoptRoster(signed *api.Signed) error {
+	if signed != nil && proto.Equal(signed, id.SignedRoster()) { // as on every new connection
+		return nil
+	}
 	next := &roster{Roster: &api.Roster{}, signed: signed, revoked: map[string]bool{}, replaced: make(chan struct{})}
 	generation, err := id.open(signed, next.Roster, id.oldestTrusted())
 	if err != nil {

@@ -74,6 +74,24 @@ func NewLayout(service string, hosts, stores []*api.Node) *Layout {
 	return l
 }
 
+// SeenFrom returns those of the hosts on which the places in some regions depend: all that are there, and elsewhere only
+// the racks that have gateways. A relay has no need to lay out the rest. It reuses the slice.
+func SeenFrom(regions map[string]bool, hosts []*api.Node) []*api.Node {
+	racks, seen := map[string][]string{}, map[[2]string]bool{}
+	for _, h := range hosts {
+		if key := [2]string{h.Region, h.Rack}; !regions[h.Region] && !seen[key] {
+			seen[key], racks[h.Region] = true, append(racks[h.Region], h.Rack)
+		}
+	}
+	clear(seen)
+	for region, names := range racks {
+		for _, name := range seat(names, hashName) {
+			seen[[2]string{region, name}] = true
+		}
+	}
+	return slices.DeleteFunc(hosts, func(h *api.Node) bool { return !regions[h.Region] && !seen[[2]string{h.Region, h.Rack}] })
+}
+
 // Neighbourhood returns the host's place, or nil if it has none.
 func (l *Layout) Neighbourhood(name string) *api.Neighbourhood {
 	p := l.places[name]

@@ -105,3 +105,20 @@ func BenchmarkLayoutOf120000Hosts(b *testing.B) {
 		NewLayout("search", hosts, stores)
 	}
 }
+
+func TestARegionsPlacesDependOnlyOnWhatIsSeenFromIt(t *testing.T) {
+	hosts, stores := fleetOf([2]int{30, 12}, [2]int{1, 1}, [2]int{9, 40}, [2]int{8, 2}, [2]int{3, 5}, [2]int{50, 3})
+	whole := NewLayout("search", hosts, stores)
+	for _, region := range []string{"g0", "g1", "g4"} {
+		seen := SeenFrom(map[string]bool{region: true}, slices.Clone(hosts))
+		if len(seen) == len(hosts) {
+			t.Errorf("%s sees every host", region)
+		}
+		part := NewLayout("search", seen, stores)
+		for _, h := range hosts {
+			if got, want := part.Neighbourhood(h.Name), whole.Neighbourhood(h.Name); h.Region == region && !proto.Equal(got, want) {
+				t.Fatalf("%s is placed at %v, not %v", h.Name, got, want)
+			}
+		}
+	}
+}

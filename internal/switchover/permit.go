@@ -20,11 +20,13 @@ const (
 
 	askAgainUnanswered = 500 * time.Millisecond
 	askAgainHeldBack   = 200 * time.Millisecond
-	// Thousands of hosts that all ask again are what keeps their answers from coming.
-	askAgainPerHost = 250 * time.Microsecond
-	askAgainAtMost  = silenceForgottenAfter - askAgainUnanswered
+	askAgainAtMost     = silenceForgottenAfter - askAgainUnanswered
+	// Thousands of hosts that all ask again, complain or move are what keeps their answers from coming. In a large herd
+	// they are up to this much slower to ask again, and twice as much to do the rest.
+	herdPatience = 3 * time.Second
 	// Permits that come late, one after another, mean that too many hosts are asking. Each such permit doubles a random
-	// pause before the next ask. The first costs nothing, because a failover causes one too.
+	// pause before the next ask. The first costs nothing, because a failover causes one too. But in a large herd the wait
+	// for a permit measures a queue, and from the first on the next asks are spread over twice that.
 	lateAfter            = fleet.PermitLife / 2
 	firstQuiet, maxQuiet = 500 * time.Millisecond, 8 * time.Second
 	// permitMargin is the least that must be left of a permit for it to be worth using.
@@ -63,10 +65,11 @@ func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
 	if fleet.Allows(p.grant, m.goal, r.Id) && !m.reached(p.ends-permitMargin) {
 		return p.ends, true
 	}
-	unanswered := min(askAgainUnanswered+time.Duration(p.herd)*askAgainPerHost, askAgainAtMost)
+	unanswered := askAgainUnanswered
 	if p.late > 1 {
 		unanswered = askAgainAtMost
 	}
+	unanswered += p.patience()
 	pause := unanswered
 	if len(p.asks) == 0 {
 		pause = askAgainHeldBack
@@ -75,7 +78,7 @@ func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
 		return 0, false
 	}
 
-	if len(p.asks) == 0 || m.now-p.askedAt > silenceForgottenAfter {
+	if len(p.asks) == 0 || m.now-p.askedAt > silenceForgottenAfter+p.patience() {
 		p.silentSince = m.now
 	}
 	nonce := m.Nonce()
@@ -107,14 +110,18 @@ func (p *permits) backOff(now time.Duration) {
 	case a == nil && now-p.lateAt > 2*maxQuiet, a != nil && now-a.at < lateAfter:
 		p.late, p.quietTill = 0, 0
 	case a != nil && a.at >= p.lateAt: // or else it was held up along with the last
+		spread := fleet.ForHerd(p.herd, min(2*(now-a.at), maxQuiet))
 		if p.late, p.lateAt = p.late+1, now; p.late > 1 {
-			p.quietTill = now + doubled(firstQuiet, p.late-2, maxQuiet)*time.Duration(a.nonce[0])/256
+			spread += doubled(firstQuiet, p.late-2, maxQuiet)
 		}
+		p.quietTill = now + spread*time.Duration(a.nonce[0])/256
 	}
 	if p.answered != nil {
 		p.answered, p.silentSince = nil, now
 	}
 }
+
+func (p *permits) patience() time.Duration { return fleet.ForHerd(p.herd, herdPatience) }
 
 // Among says how many hosts share the relay.
 func (m *Machine) Among(herd uint32) { m.permits.herd = herd }
@@ -125,7 +132,7 @@ func (m *Machine) Reconnected() { m.permits.release = "" }
 // silence is for how long the host has been asking in vain.
 func (m *Machine) silence() time.Duration {
 	p := &m.permits
-	if len(p.asks) == 0 || m.now-p.askedAt > silenceForgottenAfter {
+	if len(p.asks) == 0 || m.now-p.askedAt > silenceForgottenAfter+p.patience() {
 		return 0
 	}
 	return p.askedAt - p.silentSince
@@ -134,4 +141,6 @@ func (m *Machine) silence() time.Duration {
 func (m *Machine) cutOff() bool { return m.silence() >= CutOffAfter }
 
 // Stranded reports whether clients are waiting on a permit that the present relay does not bring.
-func (m *Machine) Stranded() bool { return !m.served() && m.silence() >= strandedAfter }
+func (m *Machine) Stranded() bool { return !m.served() && m.ignored() }
+
+func (m *Machine) ignored() bool { return m.silence() >= strandedAfter+2*m.permits.patience() }

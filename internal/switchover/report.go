@@ -61,7 +61,7 @@ func (m *Machine) trouble() string {
 		return fmt.Sprintf("%s %s", name(release), m.record(release).LastFailure)
 	case m.check(release.Build) != nil && m.check(release.Build).err != nil:
 		return fmt.Sprintf("%s failed verification: %v", name(release), m.check(release.Build).err)
-	case m.silence() >= strandedAfter:
+	case m.ignored():
 		return "waiting for a permit, but no controller answers"
 	}
 	return m.fetchTrouble()

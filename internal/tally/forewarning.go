@@ -28,10 +28,15 @@ func (r *Relay) takeForewarning(now time.Duration, m *api.Forewarning) error {
 	return nil
 }
 
+func (h *Host) needsForewarning(now time.Duration, p *part) bool {
+	f := p.service.forewarning
+	return f != p.sentForewarning && now < f.opensAt && f.hosts.Contains(h.node.Number)
+}
+
 func (h *Host) nextForewarnings(now time.Duration) (due []*api.Forewarning) {
 	for _, p := range h.parts {
 		f := p.service.forewarning
-		if f != p.sentForewarning && now < f.opensAt && f.hosts.Contains(h.node.Number) {
+		if h.needsForewarning(now, p) {
 			due = append(due, &api.Forewarning{
 				Service: p.service.goal.Service, Build: f.build, OpensInMs: (f.opensAt - now).Milliseconds(),
 			})

@@ -15,12 +15,13 @@ type Host struct {
 	gone  bool
 	woken bool
 
-	report     *api.Report // nil once it has expired
+	newest     *api.Report
+	report     *api.Report // the same, until it expires
 	reportedAt time.Duration
-	number     uint64 // of its last report
 	parts      []*part
 
 	unanswered bool // a report is
+	quietUntil time.Duration
 	sentRoster *api.Signed
 	asks       int // waiting, in a batch, or in permits
 	permits    []*api.Permit
@@ -33,6 +34,7 @@ type part struct {
 	said    *api.ServiceReport // as it stands in the service's sum
 
 	sentEpoch       uint64
+	sentInWave      bool
 	sentChallenge   *challenge
 	sentForewarning *forewarning
 	place           placeID            // of the newest neighbourhood, sent or not
@@ -111,24 +113,44 @@ func (r *Relay) FromHost(now time.Duration, h *Host, m *api.HostToRelay) error {
 	if err := r.Admit(h.node); err != nil {
 		return err
 	}
-	if report := m.Report; report != nil {
-		if err := tidy(report); err != nil {
-			return err
-		}
-		if report.Number > h.number || h.number == 0 {
-			h.number, h.reportedAt = report.Number, now
-			r.count(h, report)
-		}
-		h.unanswered = true
-		r.wake(h)
+	if err := r.takeReport(now, h, m); err != nil {
+		return err
 	}
 	if m.Ask != nil {
 		if err := r.takeAsk(now, h, m.Ask); err != nil {
 			return err
 		}
+		if slices.ContainsFunc(h.parts, h.needsGoal) {
+			r.wake(h)
+		}
 	}
 	if m.Proof != nil {
 		return r.takeProof(h, m.Proof)
+	}
+	return nil
+}
+
+func (r *Relay) takeReport(now time.Duration, h *Host, m *api.HostToRelay) error {
+	switch {
+	case m.Report != nil:
+		if err := tidy(m.Report); err != nil {
+			return err
+		}
+		if m.Report.Number > h.newest.GetNumber() || h.newest.GetNumber() == 0 {
+			h.newest, h.reportedAt = m.Report, now
+		}
+	case m.Repeat && h.newest != nil:
+		h.reportedAt = now
+	default:
+		return nil
+	}
+	if h.reportedAt == now && h.report != h.newest {
+		r.count(h, h.newest)
+	}
+	h.unanswered = h.unanswered || now >= h.quietUntil || !r.hearsLeader(now) ||
+		slices.ContainsFunc(h.parts, func(p *part) bool { return h.needsForewarning(now, p) })
+	if h.unanswered || slices.ContainsFunc(h.parts, h.needsGoal) {
+		r.wake(h)
 	}
 	return nil
 }
@@ -155,13 +177,12 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 	}
 	m := &api.RelayToHost{}
 	if h.sentRoster != r.roster {
+		m.TakesRepeats = true
 		m.Roster, h.sentRoster = r.roster, r.roster
 	}
 	for _, p := range h.parts {
-		// A host that a goal leaves out needs it too, if it still goes by an older one.
-		epoch := p.service.goal.Epoch
-		if p.sentEpoch < epoch && (p.member || p.said != nil && p.said.Epoch < epoch) {
-			m.Goals, p.sentEpoch = append(m.Goals, p.service.signed), epoch
+		if s := p.service; h.needsGoal(p) {
+			m.Goals, p.sentEpoch, p.sentInWave = append(m.Goals, s.signed), s.goal.Epoch, s.wave.Contains(h.node.Number)
 		}
 		if p.unsentPlace != nil {
 			m.Neighbourhoods, p.unsentPlace = append(m.Neighbourhoods, p.unsentPlace), nil
@@ -177,6 +198,9 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 	}
 	m.Forewarnings = h.nextForewarnings(now)
 	m.Leaderless = h.unanswered && !r.hearsLeader(now)
-	m.Herd, h.unanswered = uint32(len(r.hosts)), false
+	m.Herd, h.unanswered, h.quietUntil = uint32(len(r.hosts)), false, 0
+	if fleet.Reassures(m) {
+		h.quietUntil = now + fleet.Hush(m.Herd)
+	}
 	return m
 }

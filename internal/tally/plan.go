@@ -3,6 +3,7 @@ package tally
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -66,10 +67,11 @@ func (r *Relay) DirectoryVersion() uint64 { return r.fleet.version }
 // A Survey is a copy of what neighbourhoods depend on. Laying out a large fleet takes too long to hold up goals and
 // permits for, so a Planner does it from the copy, on the side.
 type Survey struct {
-	hosts  []*api.Node
-	absent *roaring.Bitmap
-	stores []*api.Node
-	swarms []surveyedSwarm
+	hosts   []*api.Node
+	absent  *roaring.Bitmap
+	stores  []*api.Node
+	swarms  []surveyedSwarm
+	regions map[string]bool // of the hosts that are connected
 }
 
 type surveyedSwarm struct {
@@ -95,16 +97,24 @@ func (r *Relay) Survey() *Survey {
 		return nil
 	}
 	d.unplanned = false
-	local := map[*service][]Placement{}
+	local, regions := map[*service][]Placement{}, map[string]bool{}
 	for h := range r.eachHost {
+		if n := int(h.node.Number); n < len(d.hosts) && d.hosts[n] != nil {
+			regions[d.hosts[n].Region] = true
+		}
 		for _, p := range h.parts {
 			if p.member {
 				local[p.service] = append(local[p.service], Placement{host: h, part: p, id: p.place})
 			}
 		}
 	}
+	if len(local) == 0 {
+		return nil
+	}
 	// A host that is connected here is not absent, whatever the leader last heard.
-	survey := &Survey{hosts: slices.Clone(d.hosts), absent: roaring.AndNot(d.absent, r.connected), stores: d.stores}
+	survey := &Survey{
+		hosts: slices.Clone(d.hosts), absent: roaring.AndNot(d.absent, r.connected), stores: d.stores, regions: regions,
+	}
 	for _, s := range r.services {
 		if len(local[s]) > 0 {
 			survey.swarms = append(survey.swarms, surveyedSwarm{s.goal, local[s]})
@@ -189,14 +199,14 @@ func (p *Planner) revise(old plan, survey *Survey, goal *api.Goal, news *roaring
 	}
 	next.placed = roaring.AndNot(next.selected, survey.absent)
 	if old.layout != nil && next.placed.Equals(old.placed) && !next.placed.Intersects(news) &&
-		slices.Equal(survey.stores, p.last.stores) {
+		slices.Equal(survey.stores, p.last.stores) && maps.Equal(survey.regions, p.last.regions) {
 		return next
 	}
 	var hosts []*api.Node
 	for number := range roaring.Values(next.placed) {
 		hosts = append(hosts, survey.hosts[number])
 	}
-	next.layout = swarm.NewLayout(goal.Service, hosts, survey.stores)
+	next.layout = swarm.NewLayout(goal.Service, swarm.SeenFrom(survey.regions, hosts), survey.stores)
 	return next
 }
 

@@ -59,6 +59,10 @@ type service struct {
 	sum         sum
 	challenge   *challenge   // the newest
 	forewarning *forewarning // likewise
+
+	// Every goal since the one of epoch widenedFrom has only added hosts to an early wave, which is now this.
+	widenedFrom uint64
+	wave        *roaring.Bitmap
 }
 
 // New returns a relay that knows nothing.
@@ -103,36 +107,5 @@ func (r *Relay) AdoptRoster(signed *api.Signed) error {
 	for h := range r.eachHost {
 		r.wake(h)
 	}
-	return nil
-}
-
-func (r *Relay) adoptGoal(signed *api.Signed) error {
-	goal := &api.Goal{}
-	if err := r.open(signed, goal); err != nil {
-		return fmt.Errorf("goal: %w", err)
-	}
-	s, known := r.serviceNamed[goal.Service]
-	if !known {
-		s = &service{sum: newSum()}
-		r.services = append(r.services, s)
-		r.serviceNamed[goal.Service] = s
-	} else if goal.Epoch <= s.goal.Epoch {
-		return nil
-	}
-	reselect := !known || goal.Deleted != s.goal.Deleted || !proto.Equal(goal.Hosts, s.goal.Hosts)
-	s.goal, s.signed = goal, signed
-
-	for h := range r.eachHost {
-		if reselect {
-			r.enlist(h, s)
-		}
-		if !known {
-			r.count(h, h.report) // what it said of this service has been left out so far
-		}
-		if h.part(s) != nil {
-			r.wake(h)
-		}
-	}
-	r.fleet.unplanned = r.fleet.unplanned || reselect
 	return nil
 }

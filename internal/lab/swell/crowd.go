@@ -7,9 +7,13 @@ import (
 	"log/slog"
 	"net/rpc"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"sync"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -25,6 +29,9 @@ const (
 	// enrolling is how many hosts of one crowd enrol at once.
 	enrolling = 128
 
+	// A crowd collects its garbage only when it has used this much.
+	crowdBaseBytes, bytesPerHost = 256 << 20, 400 << 10
+
 	crowdEnv = "FLEETWAVE_SWELL_CROWD"
 )
 
@@ -33,6 +40,7 @@ func BeCrowd() {
 	if os.Getenv(crowdEnv) == "" {
 		return
 	}
+	useHugePages()
 	serveProfiles()
 	server := rpc.NewServer()
 	if err := server.Register(&Crowd{hosts: map[int]*host{}}); err != nil {
@@ -40,6 +48,14 @@ func BeCrowd() {
 	}
 	server.ServeConn(pipes{os.Stdin, os.Stdout})
 	os.Exit(0)
+}
+
+// useHugePages marks the addresses that the heap will have. A real host has a small heap and a processor's caches to
+// itself, where each turn of one of thousands begins with finding its pages again.
+func useHugePages() {
+	heap := make([]byte, debug.SetMemoryLimit(-1))
+	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE) // It is only slower without.
+	runtime.GC()
 }
 
 type pipes struct {
@@ -63,7 +79,6 @@ type host struct {
 type Enrolment struct {
 	Token string
 	Hosts []int
-	Fleet int
 }
 
 // Enrol has each host make a key, enrol, and start at once.
@@ -71,14 +86,13 @@ func (c *Crowd) Enrol(e Enrolment, _ *struct{}) error {
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(enrolling)
-	c.diary.fleet = e.Fleet
 	for _, i := range e.Hosts {
 		group.Go(func() error {
 			id, err := client.Enrol(ctx, "", e.Token, hostNode(i))
 			if err != nil {
 				return err
 			}
-			disk := newDisk(&c.diary)
+			disk := newDisk(&c.diary, id.Node().Number)
 			h := &host{Host: agent.Host{Identity: id, Payload: disk, Memory: disk, Keeper: c.diary.newKeeper, Log: log}}
 			h.start()
 			c.mu.Lock()
@@ -126,14 +140,15 @@ func (c *Crowd) Times(s step, times *[]int64) error {
 
 // A step is something that a host does in a rollout.
 type step = struct {
-	Rollout string
-	Stage   int
+	Build string
+	Stage int
 }
 
-// The stages are taking the goal of each wave, then that of the success, and apart from those, switching.
+// A host learns in turn that a build is staged, that it is to run it, that all are, and that it has succeeded. Apart
+// from those, it switches.
 const (
-	firstWave = 1 + iota
-	secondWave
+	staged = 1 + iota
+	assigned
 	lastWave
 	ended
 	switched
@@ -141,8 +156,7 @@ const (
 
 // A diary records when a crowd's hosts took each step.
 type diary struct {
-	fleet int      // how many hosts there are in all
-	steps sync.Map // by the signature of a goal
+	goals sync.Map // parsed, by signature
 
 	mu    sync.Mutex
 	times map[step][]int64
@@ -158,22 +172,30 @@ func (d *diary) note(s step) {
 	d.times[s] = append(d.times[s], now)
 }
 
-func (d *diary) stepOf(signed *api.Signed) step {
-	if s, ok := d.steps.Load(string(signed.GetSignature())); ok {
-		return s.(step)
+type parsedGoal struct {
+	api.Goal
+	wave *roaring.Bitmap
+}
+
+// stepOf returns how far a goal takes a host.
+func (d *diary) stepOf(signed *api.Signed, host uint32) step {
+	known, ok := d.goals.Load(string(signed.GetSignature()))
+	if !ok {
+		g := new(parsedGoal)
+		_ = proto.Unmarshal(signed.GetBody(), &g.Goal) // the host has opened it already
+		g.wave, _ = fleet.DecodeHosts(g.WaveHosts)
+		known, _ = d.goals.LoadOrStore(string(signed.GetSignature()), g)
 	}
-	goal := new(api.Goal)
-	_ = proto.Unmarshal(signed.GetBody(), goal) // the host has opened it already
-	s := step{goal.Candidate.GetRollout(), lastWave}
-	if goal.Candidate == nil {
-		s = step{goal.Stable.GetRollout(), ended}
-	} else if wave, err := fleet.DecodeHosts(goal.WaveHosts); err == nil && !goal.LastWave {
-		if s.Stage = firstWave; float64(wave.GetCardinality()) >= float64(d.fleet)*waves[1]/100 {
-			s.Stage = secondWave
-		}
+	switch g := known.(*parsedGoal); {
+	case g.LastWave:
+		return step{g.Candidate.Build, lastWave}
+	case g.wave.Contains(host):
+		return step{g.Candidate.Build, assigned}
+	case len(g.Stage) > 0 && g.Stage[0].Build != g.Stable.GetBuild():
+		return step{g.Stage[0].Build, staged}
+	default:
+		return step{g.Stable.GetBuild(), ended}
 	}
-	d.steps.Store(string(signed.GetSignature()), s)
-	return s
 }
 
 // hostNode places the i-th host. Whole racks are dealt to the regions, and to the teams, in turn.

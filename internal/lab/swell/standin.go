@@ -25,6 +25,7 @@ const (
 // A disk stands in for a host's swarm, its builds and its memory.
 type disk struct {
 	diary   *diary
+	host    uint32
 	changed chan struct{}
 
 	mu       sync.Mutex
@@ -32,8 +33,10 @@ type disk struct {
 	memories map[string]*api.HostMemory
 }
 
-func newDisk(d *diary) *disk {
-	return &disk{diary: d, changed: make(chan struct{}, 1), whole: map[string]bool{}, memories: map[string]*api.HostMemory{}}
+func newDisk(d *diary, host uint32) *disk {
+	return &disk{
+		diary: d, host: host, changed: make(chan struct{}, 1), whole: map[string]bool{}, memories: map[string]*api.HostMemory{},
+	}
 }
 
 func (d *disk) Want(_ string, stages []*api.Stage) {
@@ -93,12 +96,12 @@ func (d *disk) Save(service string, m *api.HostMemory) error {
 	d.memories[service] = m
 	d.mu.Unlock()
 	// A host may skip a goal that has been overtaken, and has then taken both.
-	was, is := d.diary.stepOf(before.GetGoal()), d.diary.stepOf(m.Goal)
-	if was.Rollout != is.Rollout {
+	was, is := d.diary.stepOf(before.GetGoal(), d.host), d.diary.stepOf(m.Goal, d.host)
+	if was.Build != is.Build {
 		was.Stage = 0
 	}
 	for stage := was.Stage + 1; stage <= is.Stage; stage++ {
-		d.diary.note(step{is.Rollout, stage})
+		d.diary.note(step{is.Build, stage})
 	}
 	return nil
 }
@@ -134,7 +137,7 @@ func (k *keeper) Send(order *api.KeeperOrder) {
 			k.state.Programs = slices.DeleteFunc(k.state.Programs, func(p *api.Program) bool { return p.Id != to.Program })
 			for _, p := range k.state.Programs {
 				p.Phase, p.HealthySinceNs = api.Program_PHASE_SERVING, now
-				k.diary.note(step{p.Release.Rollout, switched})
+				k.diary.note(step{p.Release.Build, switched})
 			}
 		default:
 			k.state.Programs = slices.DeleteFunc(k.state.Programs, func(p *api.Program) bool { return p.Id == order.GetStop() })

@@ -123,8 +123,10 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	return result, nil
 }
 
-func (w *world) teams() int  { return min(teams, (w.Hosts+hostsPerRack-1)/hostsPerRack) }
-func (w *world) needed() int { return w.Hosts - fleet.MayBeMissing(w.Hosts) }
+func (w *world) teams() int { return min(teams, (w.Hosts+hostsPerRack-1)/hostsPerRack) }
+
+// most is 99.5%.
+func most(hosts int) int { return hosts - fleet.MayBeMissing(hosts) }
 
 func (p *Phase) print(out io.Writer) {
 	fmt.Fprintf(out, "\n%s (%.1f s)\n", p.Name, p.Seconds)

@@ -54,7 +54,7 @@ func (t *trial) enrol(ctx context.Context, p *Phase) error {
 	}
 	began := time.Now()
 	err = t.tellCrowds(ctx, "Enrol", func(crowd int) (any, any) {
-		e := Enrolment{Token: token, Fleet: t.Hosts}
+		e := Enrolment{Token: token}
 		for i := crowd; i < t.Hosts; i += len(t.crowds) {
 			e.Hosts = append(e.Hosts, i)
 		}
@@ -111,23 +111,29 @@ func (t *trial) timeRollout(ctx context.Context, p *Phase) error {
 	p.note("seconds from accepted to succeeded", t.undisturbed.Seconds(), 0)
 	p.note("log entries", float64(after.AppliedIndex-before.AppliedIndex), 0)
 
-	took := func(stage int) (at int64) {
+	took := func(stage, hosts int) (at int64) {
 		if err == nil {
 			err = until(ctx, fmt.Sprint("hosts to take stage ", stage), func() (ok bool) {
-				at, ok = t.mostTook(ctx, step{r.Id, stage})
+				at, ok = t.tookBy(ctx, step{r.Release.Build, stage}, hosts)
 				return ok
 			})
 		}
 		return at
 	}
-	last := r.Waves[len(r.Waves)-1]
-	for i, wave := range r.Waves {
-		p.note(fmt.Sprint("seconds for the goal of wave ", i+1, " to reach 99.5% of hosts"),
-			seconds(wave.Opened.WallUnixMs, took(firstWave+i)), 1)
+	all, last, earlier := most(t.Hosts), r.Waves[len(r.Waves)-1], 0
+	p.note("seconds for the goal that stages the build to reach 99.5% of all hosts",
+		seconds(r.Accepted.WallUnixMs, took(staged, all)), 1)
+	for i, wave := range r.Waves[:len(r.Waves)-1] {
+		added := int(wave.Size) - earlier
+		p.note(fmt.Sprintf("seconds for that of wave %d to reach 99.5%% of the %d that it adds", i+1, added),
+			seconds(wave.Opened.WallUnixMs, took(assigned, earlier+most(added))), 1)
+		earlier += added
 	}
-	p.note("seconds for the goal of the success to do so", seconds(r.Ending.Ended.WallUnixMs, took(ended)), 1)
-	p.note("seconds from opening the last wave until 99.5% have switched", seconds(last.Opened.WallUnixMs, took(switched)), 0)
-	p.note("seconds more for their reports to reach the leader", seconds(took(switched), last.Reached.WallUnixMs), 1)
+	p.note("seconds for that of the last wave to reach 99.5% of all", seconds(last.Opened.WallUnixMs, took(lastWave, all)), 1)
+	p.note("seconds for that of the success to do so", seconds(r.Ending.Ended.WallUnixMs, took(ended, all)), 1)
+	switchedAt := took(switched, all)
+	p.note("seconds from opening the last wave until 99.5% have switched", seconds(last.Opened.WallUnixMs, switchedAt), 0)
+	p.note("seconds more for their reports to reach the leader", seconds(switchedAt, last.Reached.WallUnixMs), 1)
 	p.note("seconds to gather the proofs", seconds(last.Reached.WallUnixMs+t.Bake.Milliseconds(), r.Ending.Decided.WallUnixMs), 0)
 	return err
 }

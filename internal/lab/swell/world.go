@@ -214,13 +214,14 @@ func (w *world) startCrowds() error {
 	}
 	crowds := (w.Hosts + maxCrowd - 1) / maxCrowd
 	for i := range crowds {
-		p := &process{name: fmt.Sprint("crowd", i), argv: []string{self}}
+		// Servers have machines of their own in life, so here they go first. The hosts have whatever is left.
+		p := &process{name: fmt.Sprint("crowd", i), argv: []string{"nice", "-n", "10", self}}
 		p.logFile = w.newLog(p.name)
 		// The hosts are short of cores and not of memory.
 		p.env = []string{
-			crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), "GOGC=400", "GOMEMLIMIT=3500MiB",
-			"GODEBUG=madvdontneed=0",
-			fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/crowds)),
+			crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), "GOGC=off",
+			fmt.Sprint("GOMEMLIMIT=", crowdBaseBytes+bytesPerHost*w.Hosts/crowds), "GODEBUG=madvdontneed=0",
+			fmt.Sprint("GOMAXPROCS=", max(3, runtime.NumCPU()/crowds)),
 		}
 		var ends pipes
 		err := p.start(func(cmd *exec.Cmd) {
@@ -268,18 +269,18 @@ func (w *world) power(ctx context.Context, method string, hosts []int) error {
 	return w.tellCrowds(ctx, method, func(int) (any, any) { return hosts, new(struct{}) })
 }
 
-// mostTook returns the wall time by which 99.5% of the hosts had taken a step, or false if they have not.
-func (w *world) mostTook(ctx context.Context, s step) (unixMs int64, ok bool) {
+// tookBy returns the wall time by which n hosts had taken a step, or false if they have not.
+func (w *world) tookBy(ctx context.Context, s step, n int) (unixMs int64, ok bool) {
 	parts := make([][]int64, len(w.crowds))
 	if w.tellCrowds(ctx, "Times", func(i int) (any, any) { return s, &parts[i] }) != nil {
 		return 0, false
 	}
 	times := slices.Concat(parts...)
-	if len(times) < w.needed() {
+	if len(times) < n {
 		return 0, false
 	}
 	slices.Sort(times)
-	return times[w.needed()-1], true
+	return times[n-1], true
 }
 
 // leader returns the controller that leads, and what it says of the fleet.
