@@ -218,7 +218,10 @@ func (svc *service) ship(b *build, shipper scenario.Shipper, then func(rollout s
 	p, start := svc.w.operator, &api.StartRolloutRequest{Service: svc.Name, Build: b.ID}
 	registerKey, startKey := svc.key(), svc.key()
 	reading := svc.w.shippersRead(b, shipper)
-	if p.sendDrafts(b, reading, cmp.Or(shipper.Dies.Duration(), reading)); shipper.Dies > 0 {
+	if b != svc.first { // which is on every disk already, and has nothing to send ahead
+		p.sendDrafts(b, reading, cmp.Or(shipper.Dies.Duration(), reading))
+	}
+	if shipper.Dies > 0 {
 		p.after(shipper.Dies.Duration(), func() { then("", errors.New("the shipper was killed while it read the program")) })
 		return
 	}
