@@ -35,13 +35,6 @@ func (c control) RetireKeys(ctx context.Context, req *api.KeysRequest) (*api.Don
 	roster := c.Identity.Roster()
 	generation := roster.GetKeys().GetGeneration()
 	if roster.GetKeys().GetOldestTrusted() < generation {
-		// The log would give a key that came too early the same refusal for ever.
-		_, err := peek(ctx, func(t *term) (*api.Done, uint64, error) {
-			return nil, 0, t.state.CheckRenewalsOver(t.machine.now())
-		})
-		if err != nil {
-			return nil, err
-		}
 		late := make([]error, len(roster.Servers))
 		var probes sync.WaitGroup
 		for i, n := range roster.Servers {
@@ -52,6 +45,13 @@ func (c control) RetireKeys(ctx context.Context, req *api.KeysRequest) (*api.Don
 			return nil, wire.Refusal(connect.CodeFailedPrecondition,
 				fmt.Errorf("every server must have the new keys first; try again in a few seconds, "+
 					"and start or remove any that is down:\n%w", err))
+		}
+		// The log would give a key that came too early the same refusal for ever.
+		_, err := peek(ctx, func(t *term) (*api.Done, uint64, error) {
+			return nil, 0, t.state.CheckRenewalsOver(t.machine.now())
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	return done(ctx, &api.Command{Key: req.Key, Kind: &api.Command_RetireKeys{RetireKeys: generation}})
