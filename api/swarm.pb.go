@@ -31,10 +31,14 @@ type Neighbourhood struct {
 	Neighbours []*Node `protobuf:"bytes,2,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
 	// For each lane of pieces, the host that brings it into this rack.
 	Doors []string `protobuf:"bytes,3,rep,name=doors,proto3" json:"doors,omitempty"`
-	// For each lane, the host that brings it into this region. Empty unless this host is one of them.
+	// This host's crew: for each lane, the host that brings it into this region. Empty unless this host is one of them.
 	Gateways []string `protobuf:"bytes,4,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// How many of the service's hosts the region has, rounded up to a power of two so that it seldom changes.
-	RegionHosts   uint32 `protobuf:"varint,5,opt,name=region_hosts,json=regionHosts,proto3" json:"region_hosts,omitempty"`
+	RegionHosts uint32 `protobuf:"varint,5,opt,name=region_hosts,json=regionHosts,proto3" json:"region_hosts,omitempty"`
+	// The pieces that the region's other crews bring in. Bit n stands for every piece whose number is n, modulo 64.
+	OtherCrewsPieces uint64 `protobuf:"fixed64,6,opt,name=other_crews_pieces,json=otherCrewsPieces,proto3" json:"other_crews_pieces,omitempty"`
+	// The doors and gateways that are neighbours only so that their claims are heard.
+	Quiet         []string `protobuf:"bytes,7,rep,name=quiet,proto3" json:"quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +108,20 @@ func (x *Neighbourhood) GetRegionHosts() uint32 {
 	return 0
 }
 
+func (x *Neighbourhood) GetOtherCrewsPieces() uint64 {
+	if x != nil {
+		return x.OtherCrewsPieces
+	}
+	return 0
+}
+
+func (x *Neighbourhood) GetQuiet() []string {
+	if x != nil {
+		return x.Quiet
+	}
+	return nil
+}
+
 // What a peer sends in answer to a request for a build's manifest.
 type SealedManifest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -162,7 +180,7 @@ var File_swarm_proto protoreflect.FileDescriptor
 
 const file_swarm_proto_rawDesc = "" +
 	"\n" +
-	"\vswarm.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\xb2\x01\n" +
+	"\vswarm.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\xf6\x01\n" +
 	"\rNeighbourhood\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x122\n" +
 	"\n" +
@@ -170,7 +188,9 @@ const file_swarm_proto_rawDesc = "" +
 	"neighbours\x12\x14\n" +
 	"\x05doors\x18\x03 \x03(\tR\x05doors\x12\x1a\n" +
 	"\bgateways\x18\x04 \x03(\tR\bgateways\x12!\n" +
-	"\fregion_hosts\x18\x05 \x01(\rR\vregionHosts\"V\n" +
+	"\fregion_hosts\x18\x05 \x01(\rR\vregionHosts\x12,\n" +
+	"\x12other_crews_pieces\x18\x06 \x01(\x06R\x10otherCrewsPieces\x12\x14\n" +
+	"\x05quiet\x18\a \x03(\tR\x05quiet\"V\n" +
 	"\x0eSealedManifest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12(\n" +
 	"\x04seal\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\x04sealB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"

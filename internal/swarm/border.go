@@ -10,6 +10,9 @@ const (
 	// barred is the turn of a node that is not to import.
 	barred      = 0xff
 	hoardWeight = 4
+	// Gateways do not wait for their store until they have 1/openingShare of a build. Connections start slowly, and they
+	// have more.
+	openingShare = 100
 	// laggard is how far behind ours a rack must be for us to spare it what we can get elsewhere.
 	laggard = 100 * time.Millisecond
 )
@@ -26,11 +29,11 @@ type border struct {
 	seat [lanes]uint8
 	// backlog is how many pieces are inside or on their way in, and missing here.
 	backlog int
-	// sightedAt says when each piece was first seen outside, in milliseconds from the download's start, plus one.
-	sightedAt []uint32
 }
 
 func (d *download) linesStale() { d.borders[sameRegion].fresh, d.borders[far].fresh = false, false }
+
+func (d *download) isOpening() bool { return d.pieces-d.lacks < d.pieces/openingShare }
 
 // border returns the border beyond which the tier lies.
 func (n *Node) border(d *download, beyond tier) *border {
@@ -38,7 +41,7 @@ func (n *Node) border(d *download, beyond tier) *border {
 	if b.fresh {
 		return b
 	}
-	*b = border{fresh: true, backlog: b.backlog, sightedAt: b.sightedAt}
+	*b = border{fresh: true, backlog: b.backlog}
 	seats, role := d.service.place.GetDoors(), uint64(isDoor)
 	if beyond == far {
 		seats, role = d.service.place.GetGateways(), isGateway
@@ -57,6 +60,7 @@ func (n *Node) border(d *download, beyond tier) *border {
 		case s.standing&isReady == 0 || mine&^s.standing&hasBase != 0:
 		case !s.peer.isStore():
 			present = append(present, name)
+		case !n.isStore() && d.isOpening():
 		case !n.isStore() || name < n.self.Name:
 			stores++
 		}
@@ -81,6 +85,14 @@ func (n *Node) border(d *download, beyond tier) *border {
 		}
 	}
 	return b
+}
+
+// leftToOtherCrews has a bit for each piece, in any word, that other gateways are to bring in from the peer.
+func (d *download) leftToOtherCrews(from *Peer) uint64 {
+	if from.tier == far || from.isStore() {
+		return d.service.place.GetOtherCrewsPieces()
+	}
+	return 0
 }
 
 // survey works out how far the rack has got, and corrects the borders' running counts.
@@ -136,32 +148,48 @@ func (s *source) ease() int {
 	return s.progress
 }
 
-// sighted notes that pieces can be had from the tier.
-func (d *download) sighted(now Time, beyond tier, span Span) {
-	if beyond == sameRack {
+// sightings say when each piece was first seen, in milliseconds from the download's start, plus one.
+type sightings []uint32
+
+// sightingsAt returns those of the peer's kind. The region's store has most pieces long before its hosts do, and if that
+// counted, all doors of a rack would find it their turn as soon as another rack had one.
+func (d *download) sightingsAt(p *Peer) *sightings {
+	switch {
+	case p.tier == far:
+		return &d.seenAbroad
+	case p.isStore():
+		return &d.seenInStore
+	}
+	return &d.seenInRegion
+}
+
+// sighted notes that pieces can be had from the peer.
+func (d *download) sighted(now Time, at *Peer, span Span) {
+	if at.tier == sameRack {
 		return
 	}
-	b := &d.borders[beyond]
-	if short := int(span.Word+1)*64 - len(b.sightedAt); short > 0 {
-		b.sightedAt = append(b.sightedAt, make([]uint32, short)...)
+	seen := d.sightingsAt(at)
+	if short := int(span.Word+1)*64 - len(*seen); short > 0 {
+		*seen = append(*seen, make([]uint32, short)...)
 	}
 	for piece := range span.pieces() {
-		if b.sightedAt[piece] == 0 {
-			b.sightedAt[piece] = uint32((now-d.startedAt)/time.Millisecond) + 1
+		if (*seen)[piece] == 0 {
+			(*seen)[piece] = uint32((now-d.startedAt)/time.Millisecond) + 1
 		}
 	}
 }
 
-// waited is how long those before this node have had to take the piece.
-func (d *download) waited(now Time, b *border, piece int) time.Duration {
-	return now - max(d.unsettledAt, d.startedAt+Time(b.sightedAt[piece]-1)*time.Millisecond)
+// waited is how long those before this node have had to take the piece from the peer or its like.
+func (d *download) waited(now Time, from *Peer, piece int) time.Duration {
+	return now - max(d.unsettledAt, d.startedAt+Time((*d.sightingsAt(from))[piece]-1)*time.Millisecond)
 }
 
 // claim tells the other importers on this side of the border that the pieces are on their way.
 func (n *Node) claim(now Time, d *download, beyond tier, span Span) {
 	// The others take this node's lanes only when they run short, so a claim to those can mostly wait.
 	by, b := now, &d.borders[beyond]
-	if !n.isStore() && b.turn[bits.TrailingZeros64(span.Bits)%lanes] == 0 && n.pace.timeFor(d, d.lacks) > regionLead {
+	if !n.isStore() && b.turn[bits.TrailingZeros64(span.Bits)%lanes] == 0 && n.pace.timeFor(d, d.lacks) > regionLead &&
+		!d.isOpening() {
 		by = n.pace.reviews(now, 2)
 	}
 	d.borders[beyond].backlog += bits.OnesCount64(span.Bits)

@@ -39,6 +39,8 @@ type download struct {
 	startedAt   Time
 	unsettledAt Time // when a peer that others relied on last failed
 
+	seenInRegion, seenInStore, seenAbroad sightings
+
 	movedAt, fedAt     Time // when a piece last came at all, and when one last came by the usual rules
 	starving, stranded bool
 	pausedUntil        Time
@@ -57,6 +59,7 @@ type source struct {
 	standing  uint64
 	hunger    uint8 // as it was last told
 	trusted   bool  // to deliver in good time what it has or has claimed
+	quiet     bool  // it is heard, and not asked
 	dry       bool  // it had nothing for us when last looked at
 }
 
@@ -171,7 +174,7 @@ func (d *download) hear(now Time, s *source, note Note) {
 		s.described, s.dry = true, false
 		s.holds += bits.OnesCount64(note.Bits &^ s.has.word(note.Word))
 		s.has.add(note.Span)
-		d.sighted(now, s.peer.tier, note.Span)
+		d.sighted(now, s.peer, note.Span)
 	case Lost:
 		s.lose(note.Span)
 	case Progress:
@@ -230,7 +233,7 @@ func (n *Node) review(now Time) {
 			if s.trusted && !trusted {
 				d.unsettle(now, s.peer)
 			}
-			s.trusted = trusted
+			s.trusted, s.quiet = trusted, n.isQuiet(d, s)
 		}
 		d.starving = now-d.fedAt > n.pace.starvedAfter()
 		stagger := uint64(strandedStagger) * uint64(max(1, d.service.place.GetRegionHosts()))
@@ -252,14 +255,24 @@ func (n *Node) review(now Time) {
 	}
 }
 
+// isQuiet says whether to leave what the source has to come by way of others. Only asking shows that a peer crawls or
+// hangs, with pieces that nobody else will import. So it is asked after all if it is far behind, and near the end.
+func (n *Node) isQuiet(d *download, s *source) bool {
+	lead := n.pace.lead(d, sameRegion)
+	return d.lacks > lead/8 && d.pieces-d.lacks-s.holds < lead/2 && !d.starving &&
+		slices.Contains(d.service.place.GetQuiet(), s.peer.Node.Name)
+}
+
 // tellHunger lets the source know which news can wait: that of lanes which others are to import, and all of it while the
 // source has plenty for us anyway.
 func (n *Node) tellHunger(now Time, d *download, s *source) {
 	if !d.opened {
 		return
 	}
-	hunger := uint8(allLanes)
-	if s.peer.tier != sameRack {
+	hunger, others := uint8(allLanes), d.leftToOtherCrews(s.peer)
+	if s.quiet {
+		hunger = 0
+	} else if s.peer.tier != sameRack {
 		for lane, turn := range n.border(d, s.peer.tier).turn {
 			if turn > 0 {
 				hunger &^= 1 << lane
@@ -271,7 +284,7 @@ func (n *Node) tellHunger(now Time, d *download, s *source) {
 		enough /= 2 // So that it does not change at every review.
 	}
 	for w := uint32(0); int(w) < len(d.missing) && offers < enough && hunger != 0; w++ {
-		offer := s.has.word(w) & d.missing[w] &^ d.asked.word(w) & (uint64(hunger) * laneBits(0))
+		offer := s.has.word(w) & d.missing[w] &^ d.asked.word(w) &^ others & (uint64(hunger) * laneBits(0))
 		for _, o := range d.sources {
 			if offer != 0 && o.peer.tier < s.peer.tier {
 				offer &^= o.has.word(w) | o.claimed.word(w)

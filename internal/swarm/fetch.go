@@ -55,7 +55,7 @@ func (n *Node) Answered(now Time, p *Peer, outcome Outcome, bytes int) {
 	a := n.settle(p)
 	d := a.download
 	n.count(d.build, p, bytes)
-	n.spend(now, p, bytes-int(a.bytes))
+	n.spend(now, d, p, bytes-int(a.bytes))
 	n.arrivals.spend(now, bytes)
 	if outcome == Stored && a.piece != Manifest {
 		d.weigh(bytes)
@@ -252,7 +252,7 @@ func (n *Node) expect(p *Peer, a ask) {
 	p.asks = append(p.asks, a)
 	p.askedBytes += int(a.bytes)
 	n.pace.askedBytes[p.tier] += int(a.bytes)
-	n.spend(a.at, p, int(a.bytes))
+	n.spend(a.at, a.download, p, int(a.bytes))
 }
 
 // charge counts bytes against a service's share. One that has had nothing to fetch saves up no credit.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"hash/fnv"
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -13,10 +14,16 @@ import (
 const (
 	// lanes is how many ways the pieces are dealt: piece i is in lane i % lanes.
 	lanes = 8
-	// rackRings and laneRings say how many rings, each in an order of its own, join a large rack's hosts and a
-	// lane's doors. Two or more make a graph whose paths grow with the logarithm of its size.
-	rackRings = 4
+	// rackRings and laneRings say how many rings join a rack's hosts and a lane's doors. A host shares its link evenly
+	// among those who ask, so with more neighbours each piece takes longer at each hop.
+	rackRings = 3
 	laneRings = 2
+	// maxStrideGrowth bounds the groups whose rings are all in one order. Beyond it their paths would be long.
+	maxStrideGrowth = 5
+	// A region has two crews of gateways, and maxCrews from manyRacks racks. More would each get too thin a share of a
+	// store's link, or of the WAN, and take longer over their first pieces than they saved.
+	maxCrews  = 4
+	manyRacks = maxCrews * lanes
 	// farNeighbours bounds the regions that one gateway talks to.
 	farNeighbours = 12
 )
@@ -35,6 +42,7 @@ type place struct {
 	hash       uint64
 	rack       *rack
 	neighbours []*api.Node
+	quiet      []string
 }
 
 type rack struct {
@@ -45,11 +53,14 @@ type rack struct {
 }
 
 type region struct {
-	name     string
-	hosts    int
-	racks    []*rack
-	gateways [lanes]*place
+	name  string
+	hosts int
+	racks []*rack
+	crews []crew
 }
+
+// A crew is a gateway for each lane. Runs of one piece from each lane are dealt to a region's crews in turn.
+type crew = [lanes]*place
 
 // NewLayout arranges the hosts. The result does not depend on the order of either list.
 func NewLayout(service string, hosts, stores []*api.Node) *Layout {
@@ -61,13 +72,7 @@ func NewLayout(service string, hosts, stores []*api.Node) *Layout {
 		}
 		r.arrange()
 	}
-	for lane := range lanes {
-		gateways := make([]*place, len(regions))
-		for i, r := range regions {
-			gateways[i] = r.gateways[lane]
-		}
-		join(gateways, farNeighbours/2, uint64(lane))
-	}
+	joinRegions(regions)
 	for _, s := range stores {
 		attachStore(brief(s), regions)
 	}
@@ -75,7 +80,7 @@ func NewLayout(service string, hosts, stores []*api.Node) *Layout {
 }
 
 // SeenFrom returns those of the hosts on which the places in some regions depend: all that are there, and elsewhere only
-// the racks that have gateways. A relay has no need to lay out the rest. It reuses the slice.
+// the racks that may have gateways. A relay has no need to lay out the rest. It reuses the slice.
 func SeenFrom(regions map[string]bool, hosts []*api.Node) []*api.Node {
 	racks, seen := map[string][]string{}, map[[2]string]bool{}
 	for _, h := range hosts {
@@ -85,7 +90,7 @@ func SeenFrom(regions map[string]bool, hosts []*api.Node) []*api.Node {
 	}
 	clear(seen)
 	for region, names := range racks {
-		for _, name := range seat(names, hashName) {
+		for _, name := range foremost(names, hashName) {
 			seen[[2]string{region, name}] = true
 		}
 	}
@@ -103,10 +108,16 @@ func (l *Layout) Neighbourhood(name string) *api.Neighbourhood {
 		Service:     l.service,
 		Neighbours:  distinct(slices.Clone(p.neighbours)),
 		Doors:       names(p.rack.doors),
+		Quiet:       slices.Sorted(slices.Values(p.quiet)),
 		RegionHosts: 1 << bits.Len(uint(region.hosts-1)),
 	}
-	if slices.Contains(region.gateways[:], p) {
-		n.Gateways = names(region.gateways)
+	if i := slices.IndexFunc(region.crews, func(c crew) bool { return slices.Contains(c[:], p) }); i >= 0 {
+		n.Gateways = names(region.crews[i])
+		for run := range 64 / lanes {
+			if run%len(region.crews) != i {
+				n.OtherCrewsPieces |= allLanes << (run * lanes)
+			}
+		}
 	}
 	return n
 }
@@ -141,20 +152,81 @@ func (l *Layout) group(hosts []*api.Node) []*region {
 func (k *rack) arrange() {
 	k.doors = seat(k.hosts, func(p *place) uint64 { return p.hash })
 	join(k.hosts, rackRings, 0)
-	joinAll(k.doors[:])
+	introduce(k.doors)
 }
 
+// arrange gives the region several crews if it can. A whole lane is more than a gateway can pass on to each neighbour,
+// so with one crew the pieces queue there for longer than all their other hops take.
 func (r *region) arrange() {
-	for lane, k := range seat(r.racks, func(k *rack) uint64 { return k.hash }) {
-		r.gateways[lane] = k.doors[lane]
+	count := 2
+	if len(r.racks) >= manyRacks {
+		count = maxCrews
 	}
-	joinAll(r.gateways[:])
+	for ; r.crews == nil; count /= 2 {
+		r.crews = seatCrews(foremost(r.racks, func(k *rack) uint64 { return k.hash }), count)
+	}
 	doors := make([]*place, len(r.racks))
 	for lane := range lanes {
 		for i, k := range r.racks {
 			doors[i] = k.doors[lane]
 		}
 		join(doors, laneRings, uint64(lane))
+	}
+	for _, c := range r.crews {
+		introduce(c)
+	}
+}
+
+// foremost returns the racks from which a region's gateways are chosen. It reorders them all.
+func foremost[T any](racks []T, hash func(T) uint64) []T {
+	slices.SortFunc(racks, func(a, b T) int { return cmp.Compare(hash(a), hash(b)) })
+	return racks[:min(len(racks), manyRacks)]
+}
+
+// seatCrews spreads each crew over the racks, so that it outlives any one. It returns nil if there are too few doors for
+// each to be in one crew only.
+func seatCrews(racks []*rack, count int) []crew {
+	crews, crewOf, seats := make([]crew, count), map[*place]int{}, map[*rack]int{}
+	for lane := range lanes {
+		for i := range crews {
+			free := slices.DeleteFunc(slices.Clone(racks), func(k *rack) bool {
+				other, seated := crewOf[k.doors[lane]]
+				return seated && other != i
+			})
+			if len(free) == 0 {
+				return nil
+			}
+			load := func(k *rack) int {
+				if lane > 0 && crews[i][lane-1].rack == k {
+					return 2*seats[k] + 1
+				}
+				return 2 * seats[k]
+			}
+			salt := uint64(i*lanes + lane)
+			k := slices.MinFunc(free, func(a, b *rack) int {
+				return cmp.Or(load(a)-load(b), cmp.Compare(mix(b.hash+salt), mix(a.hash+salt)))
+			})
+			crews[i][lane], crewOf[k.doors[lane]] = k.doors[lane], i
+			seats[k]++
+		}
+	}
+	return crews
+}
+
+// joinRegions links the gateways that bring in the same pieces.
+func joinRegions(regions []*region) {
+	crews := 0
+	for _, r := range regions {
+		crews = max(crews, len(r.crews))
+	}
+	gateways := make([]*place, len(regions))
+	for turn := range crews {
+		for lane := range lanes {
+			for i, r := range regions {
+				gateways[i] = r.crews[turn%len(r.crews)][lane]
+			}
+			join(gateways, farNeighbours/2, uint64(lane))
+		}
 	}
 }
 
@@ -167,15 +239,18 @@ func attachStore(store *api.Node, regions []*region) {
 			others = append(others, r)
 			continue
 		}
-		for _, g := range r.gateways {
-			g.neighbours = append(g.neighbours, store)
+		for _, c := range r.crews {
+			for _, g := range c {
+				g.neighbours = append(g.neighbours, store)
+			}
 		}
 	}
 	if len(others) == 0 {
 		return
 	}
 	for lane, r := range seat(others, func(r *region) uint64 { return hashName(r.name) ^ hashName(store.Name) }) {
-		r.gateways[lane].neighbours = append(r.gateways[lane].neighbours, store)
+		g := r.crews[lane%len(r.crews)][lane]
+		g.neighbours = append(g.neighbours, store)
 	}
 }
 
@@ -193,22 +268,29 @@ func seat[T comparable](candidates []T, hash func(T) uint64) (seats [lanes]T) {
 	return seats
 }
 
-// join links the places in rings, or each to all the others if that takes hardly more links. It reorders them.
+// join links the places in rings, or each to all the others if that takes no more links. It reorders them.
+//
+// In a large group each ring has an order of its own, which makes paths grow with the logarithm of its size. In a small
+// one such rings would often meet, and a host with fewer links than its neighbours falls behind for good. So there the
+// rings go through one order in ever longer strides, and all have the same number.
 func join(places []*place, rings int, salt uint64) {
-	if len(places) <= 2*rings+2 {
+	size := len(places)
+	if size <= 2*rings+1 {
 		joinAll(places)
 		return
 	}
-	for ring := range uint64(rings) {
-		key := mix(salt<<8 | ring)
-		slices.SortFunc(places, func(a, b *place) int { return cmp.Compare(mix(a.hash^key), mix(b.hash^key)) })
+	growth, stride := math.Pow(float64(size), 1/float64(rings)), 0
+	for ring := range rings {
+		if ring == 0 || growth > maxStrideGrowth {
+			key := mix(salt<<8 | uint64(ring))
+			slices.SortFunc(places, func(a, b *place) int { return cmp.Compare(mix(a.hash^key), mix(b.hash^key)) })
+			stride = 1
+		} else {
+			longest := (size-1)/2 - (rings - 1 - ring)
+			stride = min(max(stride+1, int(math.Pow(growth, float64(ring)))), longest)
+		}
 		for i, p := range places {
-			// In a small group the rings often meet, which would leave some hosts with too few links.
-			step := 1
-			for step < len(places)/2 && slices.Contains(p.neighbours, places[(i+step)%len(places)].node) {
-				step++
-			}
-			link(p, places[(i+step)%len(places)])
+			link(p, places[(i+stride)%size])
 		}
 	}
 }
@@ -217,6 +299,19 @@ func joinAll(places []*place) {
 	for i, a := range places {
 		for _, b := range places[:i] {
 			link(a, b)
+		}
+	}
+}
+
+// introduce lets those who share a border hear each other. If they all traded too, they would have more neighbours than
+// other hosts, and would feed each other first.
+func introduce(seats [lanes]*place) {
+	for i, a := range seats {
+		for _, b := range seats[:i] {
+			if a != b && !slices.Contains(a.neighbours, b.node) {
+				link(a, b)
+				a.quiet, b.quiet = append(a.quiet, b.node.Name), append(b.quiet, a.node.Name)
+			}
 		}
 	}
 }

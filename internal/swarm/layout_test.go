@@ -47,7 +47,7 @@ func TestLinksAreMutualAndEveryHostIsFewHopsFromAStore(t *testing.T) {
 			}
 		}
 	}
-	if len(queue) > 2*lanes {
+	if len(queue) > (maxCrews+1)*lanes {
 		t.Errorf("%d hosts are linked to one store", len(queue))
 	}
 	for ; len(queue) > 0; queue = queue[1:] {
@@ -58,7 +58,7 @@ func TestLinksAreMutualAndEveryHostIsFewHopsFromAStore(t *testing.T) {
 		}
 	}
 	for _, h := range hosts {
-		if links := len(neighboursOf(l, h.Name)); hops[h.Name] == 0 || hops[h.Name] > 10 || links > 64 {
+		if links := len(neighboursOf(l, h.Name)); hops[h.Name] == 0 || hops[h.Name] > 10 || links > 72 {
 			t.Fatalf("%s is %d hops from the store, with %d neighbours", h.Name, hops[h.Name], links)
 		}
 	}
@@ -75,6 +75,52 @@ func TestThoseWhoShareABorderHearEachOther(t *testing.T) {
 					t.Fatalf("%s cannot hear the claims of %s", h.Name, other)
 				}
 			}
+		}
+	}
+}
+
+func TestTheHostsOfARackTradeWithEquallyMany(t *testing.T) {
+	for size := 1; size <= 100; size++ {
+		hosts, _ := fleetOf([2]int{1, size})
+		l := NewLayout("search", hosts, nil)
+		for _, h := range hosts {
+			p := l.Neighbourhood(h.Name)
+			traded := slices.DeleteFunc(p.Neighbours, func(o *api.Node) bool { return slices.Contains(p.Quiet, o.Name) })
+			if want := min(size-1, 2*rackRings); len(traded) != want {
+				t.Fatalf("in a rack of %d, %s trades with %d hosts, want %d", size, h.Name, len(traded), want)
+			}
+		}
+	}
+}
+
+func TestEachPieceHasOneFirstGatewayInEachRegionAndTheyAreLinked(t *testing.T) {
+	hosts, stores := fleetOf([2]int{100, 9}, [2]int{7, 2}, [2]int{2, 3})
+	l := NewLayout("search", hosts, stores)
+	for piece := range 64 {
+		var first []string
+		for _, h := range hosts {
+			if p := l.Neighbourhood(h.Name); p.Gateways != nil && p.Gateways[piece%lanes] == h.Name && p.OtherCrewsPieces>>piece&1 == 0 {
+				first = append(first, h.Name)
+			}
+		}
+		if len(first) != 3 {
+			t.Fatalf("piece %d enters three regions through %v", piece, first)
+		}
+		for i, name := range first {
+			if next := first[(i+1)%3]; !slices.Contains(neighboursOf(l, name), next) {
+				t.Fatalf("%s cannot pass piece %d to %s", name, piece, next)
+			}
+		}
+	}
+}
+
+func TestNoCrewSitsInOneRack(t *testing.T) {
+	hosts, stores := fleetOf([2]int{2, 8}, [2]int{3, 40}, [2]int{5, 1}, [2]int{40, 2})
+	l := NewLayout("search", hosts, stores)
+	for _, h := range hosts {
+		crew := l.Neighbourhood(h.Name).Gateways
+		if crew != nil && !slices.ContainsFunc(crew, func(o string) bool { return l.places[o].node.Rack != h.Rack }) {
+			t.Fatalf("the crew %v is all in one rack", crew)
 		}
 	}
 }

@@ -48,15 +48,20 @@ func (b *budget) opensAt(now Time) Time {
 
 // spend counts bytes from the peer against the caps. A link between regions is shared by all the importers at its end,
 // so each keeps the same account of it, and tells the others what it takes. Any one of them can then use the whole cap.
-func (n *Node) spend(now Time, from *Peer, bytes int) {
+// Crews do not hear each other, so each supposes that the others take as much as it does. A store hears them all.
+func (n *Node) spend(now Time, d *download, from *Peer, bytes int) {
 	n.intake.spend(now, bytes)
 	if from.wan == nil || from.wan.rate == 0 || bytes == 0 {
 		return
 	}
-	from.wan.spend(now, bytes)
-	note := Note{Kind: Spent, Slot: uint32(hashName(from.Node.Region)), Span: Span{Bits: uint64(bytes)}}
+	byAllCrews := bytes * d.service.crews()
+	from.wan.spend(now, byAllCrews)
+	note := Note{Kind: Spent, Slot: uint32(hashName(from.Node.Region))}
 	for _, p := range n.peers {
 		if p.tier != far && slices.ContainsFunc(p.watchers, func(w *watcher) bool { return w.standing&isGateway != 0 }) {
+			if note.Bits = uint64(byAllCrews); p.isStore() {
+				note.Bits = uint64(bytes)
+			}
 			p.send(now, note)
 		}
 	}

@@ -3,6 +3,7 @@ package swarm
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -45,6 +46,11 @@ type service struct {
 	wants []*api.Stage // most urgent first
 	// spent is the bytes asked for on its behalf. The service that has had least goes next.
 	spent int64
+}
+
+// crews is how many crews of gateways share the region's imports with this host's, counting that.
+func (s *service) crews() int {
+	return 64 / max(lanes, bits.OnesCount64(^s.place.GetOtherCrewsPieces()))
 }
 
 // A build is known for as long as it is held, wanted or watched.

@@ -8,9 +8,9 @@ import (
 const (
 	// A peer's window grows until its answers wait this long: as long as queuePieces take on this node's link, within
 	// bounds. Fewer leave links idle, and more would hold up the goals and permits that share them.
-	queuePieces = 14
+	queuePieces = 18
 	minQueue    = 50 * time.Millisecond
-	maxQueue    = 300 * time.Millisecond
+	maxQueue    = 500 * time.Millisecond
 	// minWindowBytes is what a peer may always owe, or else one piece.
 	minWindowBytes = 64 << 10
 

@@ -13,7 +13,7 @@ const wordsToCompare = 16
 // says whether they are a last resort, which the usual rules forbid.
 func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, lastResort bool) {
 	tier := from.peer.tier
-	if !from.trusted && !d.starving {
+	if from.quiet || !from.trusted && !d.starving {
 		return Span{}, false
 	}
 	var line *border
@@ -27,11 +27,15 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 	thrifty := tier == far && n.pace.canWaitForDoubtful(d)
 	// A host asks a store only for what no other host can give it. That is left for the next build, and for other services.
 	spareStore := from.peer.isStore() && !n.isStore()
+	others := d.leftToOtherCrews(from.peer)
 	words := uint32(min(len(from.has), len(d.missing)))
 	start, bestScore, compared := uint32(n.roll()>>33), math.MaxInt, 0
 	for i := uint32(0); i < words && compared < wordsToCompare; i++ {
 		w := (start + i) % words
 		offer := from.has[w] & d.missing[w] &^ d.asked.word(w)
+		if offer&^others != 0 || !d.starving {
+			offer &^= others
+		}
 		if offer == 0 {
 			continue
 		}
@@ -58,7 +62,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 		}
 		score := 0
 		if line != nil {
-			offer, score = n.myTurn(now, d, tier, Span{w, offer})
+			offer, score = n.myTurn(now, d, from.peer, Span{w, offer})
 		}
 		if offer == 0 {
 			continue
@@ -82,11 +86,12 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 		best.Bits = plain
 	}
 	best.Bits = someOf(best.Bits, limit, int(start>>20))
-	return best, !from.trusted || line != nil && line.turn[0] == barred
+	return best, !from.trusted || best.Bits&others != 0 || line != nil && line.turn[0] == barred
 }
 
 // myTurn narrows an offer from beyond a border to the pieces that this node may import, and has the best seat for.
-func (n *Node) myTurn(now Time, d *download, beyond tier, offer Span) (mine uint64, score int) {
+func (n *Node) myTurn(now Time, d *download, from *Peer, offer Span) (mine uint64, score int) {
+	beyond := from.tier
 	line, moment, bestSeat := &d.borders[beyond], n.pace.moment(d, beyond), uint8(math.MaxUint8)
 	short := n.isStore() || line.backlog < n.pace.lead(d, beyond)/2
 	for lane := range lanes {
@@ -96,7 +101,7 @@ func (n *Node) myTurn(now Time, d *download, beyond tier, offer Span) (mine uint
 		}
 		if turn := min(line.turn[lane], lanes); turn > 0 {
 			for piece := range (Span{offer.Word, due}).pieces() {
-				if d.waited(now, line, piece) < time.Duration(turn)*moment {
+				if d.waited(now, from, piece) < time.Duration(turn)*moment {
 					due &^= spanOf(piece).Bits
 				}
 			}

@@ -37,9 +37,11 @@ type trial struct {
 
 const floor = 8389 * time.Millisecond
 
-func newTrial(t *testing.T) trial {
+func newTrial(t *testing.T) trial { return newTrialOf(t, smallFleet) }
+
+func newTrialOf(t *testing.T, fleet string) trial {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(smallFleet))
+	s, err := scenario.Parse([]byte(fleet))
 	if err != nil {
 		t.Fatal(err)
 	}
