@@ -24,7 +24,7 @@ func swellCommand() *cobra.Command {
 	}
 	config, flags := swell.Config{Progress: os.Stdout}, c.Flags()
 	self, _ := os.Executable()
-	flags.IntVar(&config.Hosts, "hosts", 12_000, "how many hosts; 120,000 take about 32 cores and 80 GB")
+	flags.IntVar(&config.Hosts, "hosts", 12_000, "how many hosts; 120,000 take about 32 cores and 65 GB")
 	flags.IntVar(&config.Relays, "relays", 0, "how many relays (default: in each region, one more than one for each 8,000 hosts)")
 	flags.IntVar(&config.Watchers, "watchers", 2000, "how many people watch")
 	flags.DurationVar(&config.RoundTrip, "round-trip", 80*time.Millisecond, "the delay between regions")

@@ -130,6 +130,12 @@ func (c *Crowd) each(hosts []int, do func(*host)) error {
 	return nil
 }
 
+// Collect collects the garbage. That stalls thousands of hosts for seconds, and a real one for no time at all.
+func (c *Crowd) Collect(struct{}, *struct{}) error {
+	runtime.GC()
+	return nil
+}
+
 // Times returns the wall times, in milliseconds, at which hosts took a step.
 func (c *Crowd) Times(s step, times *[]int64) error {
 	c.diary.mu.Lock()

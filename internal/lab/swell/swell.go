@@ -109,8 +109,11 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 		if len(cfg.Phases) > 0 && slices.Contains(AllPhases, phase.name) && !slices.Contains(cfg.Phases, phase.name) {
 			continue
 		}
+		err := w.tellCrowds(ctx, "Collect", struct{}{})
+		if err != nil {
+			return result, err
+		}
 		p, began := &Phase{Name: phase.name}, time.Now()
-		var err error
 		p.Load = w.measure(ctx, &t.watchers, func() { err = phase.run(ctx, p) })
 		p.Seconds = time.Since(began).Seconds()
 		p.print(cfg.Progress)

@@ -23,6 +23,9 @@ import (
 // doomedSlack is how much longer than an undisturbed rollout the one that must not succeed is given to do so wrongly.
 const doomedSlack = 15 * time.Second
 
+// Some scouts enrol after each so many other hosts.
+const scoutsEvery = 6000
+
 var waves = []float64{1, 10, 100}
 
 // A trial is the story of one run.
@@ -53,18 +56,32 @@ func (t *trial) enrol(ctx context.Context, p *Phase) error {
 		return err
 	}
 	began := time.Now()
-	err = t.tellCrowds(ctx, "Enrol", func(crowd int) (any, any) {
-		e := Enrolment{Token: token}
-		for i := crowd; i < t.Hosts; i += len(t.crowds) {
-			e.Hosts = append(e.Hosts, i)
-		}
-		return e, new(struct{})
-	})
-	if err == nil {
-		err = until(ctx, "the leader to hear every host", func() bool {
+	heard := func(ctx context.Context, hosts int) error {
+		return until(ctx, fmt.Sprint("the leader to hear ", hosts, " hosts"), func() bool {
 			_, says, _ := t.leader(ctx)
-			return int(says.GetPresentHostCount()) == t.Hosts
+			return int(says.GetPresentHostCount()) >= hosts
 		})
+	}
+	group, enrolling := errgroup.WithContext(ctx)
+	for i, hosts := range t.dealHosts() {
+		group.Go(func() (err error) {
+			// A relay serves hosts in the order in which they enrolled, so the scouts must not all be first.
+			parts := 1
+			if i == scouts {
+				parts += t.Hosts / scoutsEvery
+			}
+			for part := 0; part < parts && err == nil; part++ {
+				if i == scouts {
+					err = heard(enrolling, (t.Hosts-len(hosts))*(part+1)/parts)
+				}
+				some := hosts[part*len(hosts)/parts : (part+1)*len(hosts)/parts]
+				err = cmp.Or(err, t.crowds[i].tell(enrolling, "Enrol", Enrolment{token, some}, new(struct{})))
+			}
+			return err
+		})
+	}
+	if err = group.Wait(); err == nil {
+		err = heard(ctx, t.Hosts)
 	}
 	p.note("seconds until the leader hears every host", time.Since(began).Seconds(), (10 * time.Minute).Seconds())
 	return err
@@ -111,26 +128,31 @@ func (t *trial) timeRollout(ctx context.Context, p *Phase) error {
 	p.note("seconds from accepted to succeeded", t.undisturbed.Seconds(), 0)
 	p.note("log entries", float64(after.AppliedIndex-before.AppliedIndex), 0)
 
-	took := func(stage, hosts int) (at int64) {
+	tookAmong := func(crowds []*process, stage, hosts int) (at int64) {
 		if err == nil {
 			err = until(ctx, fmt.Sprint("hosts to take stage ", stage), func() (ok bool) {
-				at, ok = t.tookBy(ctx, step{r.Release.Build, stage}, hosts)
+				at, ok = tookBy(ctx, crowds, step{r.Release.Build, stage}, hosts)
 				return ok
 			})
 		}
 		return at
 	}
+	took := func(stage, hosts int) int64 { return tookAmong(t.crowds, stage, hosts) }
 	all, last, earlier := most(t.Hosts), r.Waves[len(r.Waves)-1], 0
-	p.note("seconds for the goal that stages the build to reach 99.5% of all hosts",
-		seconds(r.Accepted.WallUnixMs, took(staged, all)), 1)
+	toAll := func(goal string, stage int, decided *api.Stamp) {
+		p.note("seconds for the goal of "+goal+" to reach 99.5% of all hosts", seconds(decided.WallUnixMs, took(stage, all)), 1)
+		p.note("  half of them", seconds(decided.WallUnixMs, took(stage, (t.Hosts+1)/2)), 0)
+		p.note("  99.5% of the scouts", seconds(decided.WallUnixMs, tookAmong(t.crowds[scouts:][:1], stage, most(t.scouts()))), 1)
+	}
+	toAll("the start", staged, r.Accepted)
 	for i, wave := range r.Waves[:len(r.Waves)-1] {
 		added := int(wave.Size) - earlier
-		p.note(fmt.Sprintf("seconds for that of wave %d to reach 99.5%% of the %d that it adds", i+1, added),
+		p.note(fmt.Sprintf("seconds for the goal of wave %d to reach 99.5%% of the %d hosts that it adds", i+1, added),
 			seconds(wave.Opened.WallUnixMs, took(assigned, earlier+most(added))), 1)
 		earlier += added
 	}
-	p.note("seconds for that of the last wave to reach 99.5% of all", seconds(last.Opened.WallUnixMs, took(lastWave, all)), 1)
-	p.note("seconds for that of the success to do so", seconds(r.Ending.Ended.WallUnixMs, took(ended, all)), 1)
+	toAll("the last wave", lastWave, last.Opened)
+	toAll("the success", ended, r.Ending.Ended)
 	switchedAt := took(switched, all)
 	p.note("seconds from opening the last wave until 99.5% have switched", seconds(last.Opened.WallUnixMs, switchedAt), 0)
 	p.note("seconds more for their reports to reach the leader", seconds(switchedAt, last.Reached.WallUnixMs), 1)
@@ -139,7 +161,7 @@ func (t *trial) timeRollout(ctx context.Context, p *Phase) error {
 }
 
 func (t *trial) idle(ctx context.Context, _ *Phase) error {
-	wait.Sleep(ctx, 2*fleet.ReportEvery)
+	wait.Sleep(ctx, 2*fleet.ReportGap(hostsPerRelay))
 	return ctx.Err()
 }
 
@@ -153,7 +175,7 @@ func (t *trial) missing(ctx context.Context, p *Phase) error {
 		names = append(names, hostNode(off[i]).Name)
 	}
 
-	if err := t.power(ctx, "Stop", off[:spare]); err != nil {
+	if err := t.tellCrowds(ctx, "Stop", off[:spare]); err != nil {
 		return err
 	}
 	r, err := t.succeed(ctx, mainService, nil)
@@ -169,7 +191,7 @@ func (t *trial) missing(ctx context.Context, p *Phase) error {
 	}
 	p.note("hosts off, all named by a success", float64(spare), 0)
 
-	if err := t.power(ctx, "Stop", off[spare:]); err != nil {
+	if err := t.tellCrowds(ctx, "Stop", off[spare:]); err != nil {
 		return err
 	}
 	if err := t.apply(ctx, mainService, t.undisturbed+doomedSlack); err != nil {
@@ -191,7 +213,7 @@ func (t *trial) missing(ctx context.Context, p *Phase) error {
 	}
 	p.note("hosts off and all others healthy: rolled back at the deadline", float64(len(off)), 0)
 
-	if err := t.power(ctx, "Start", off); err != nil {
+	if err := t.tellCrowds(ctx, "Start", off); err != nil {
 		return err
 	}
 	if err := t.awaitHealth(ctx); err != nil {
@@ -246,6 +268,10 @@ func (t *trial) disturb(ctx context.Context, p *Phase, target float64, wave int,
 		return err
 	}
 	p.note("seconds longer than an undisturbed rollout, and a success", (duration(r) - t.undisturbed).Seconds(), target)
+	if wave < len(r.Waves) {
+		p.note("seconds by which the next wave was late",
+			seconds(r.Waves[wave-1].Reached.WallUnixMs+t.Bake.Milliseconds(), r.Waves[wave].Opened.WallUnixMs), target)
+	}
 	p.note("hosts that it lists as missing", float64(len(r.Ending.Missing)), 0)
 	return t.awaitHealth(ctx)
 }

@@ -35,6 +35,10 @@ const (
 	serverCores     = 4
 )
 
+// takeTurns starts a relay or a crowd. They fill the machine, so they give way to the controllers, and to the process that
+// is the WAN. Nor do they interrupt each other, or every message between them would cost two switches of a core.
+var takeTurns = []string{"nice", "-n", "10", "chrt", "--batch", "0"}
+
 // A world is the processes of one run.
 type world struct {
 	Config
@@ -192,11 +196,14 @@ func (w *world) startServers(ctx context.Context, role api.Role, n int, list *[]
 	}
 	for i := range n {
 		kind := fleet.RoleName(role)
-		p, address, err := w.server(kind, fmt.Sprint(kind, i), serverCores, role == api.Role_ROLE_STORE)
+		p, address, err := w.server(kind, fmt.Sprint(kind, i), min(serverCores, max(2, runtime.NumCPU()/n)), role == api.Role_ROLE_STORE)
 		if err != nil {
 			return err
 		}
 		p.argv = append(p.argv, "--name", p.name, "--region", regionName(i%regions), "--advertise", address, "--token", token)
+		if role == api.Role_ROLE_RELAY {
+			p.argv = slices.Concat(takeTurns, p.argv)
+		}
 		*list = append(*list, p)
 	}
 	if err := start(*list...); err != nil {
@@ -207,21 +214,41 @@ func (w *world) startServers(ctx context.Context, role api.Role, n int, list *[]
 	})
 }
 
+// One host in scoutOneIn is in a small crowd that never waits for the others' turns. It is sent the same things by the same
+// busy relays, and so shows when a host with a processor of its own would have them.
+const scouts, scoutOneIn = 0, 100
+
+func (w *world) scouts() int { return (w.Hosts + scoutOneIn - 1) / scoutOneIn }
+
+// dealHosts returns the hosts of each crowd.
+func (w *world) dealHosts() [][]int {
+	hosts, dealt := make([][]int, len(w.crowds)), 0
+	for i := range w.Hosts {
+		crowd := scouts
+		if i%scoutOneIn != 0 {
+			crowd, dealt = 1+dealt%(len(w.crowds)-1), dealt+1
+		}
+		hosts[crowd] = append(hosts[crowd], i)
+	}
+	return hosts
+}
+
 func (w *world) startCrowds() error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	crowds := (w.Hosts + maxCrowd - 1) / maxCrowd
-	for i := range crowds {
-		// Servers have machines of their own in life, so here they go first. The hosts have whatever is left.
-		p := &process{name: fmt.Sprint("crowd", i), argv: []string{"nice", "-n", "10", self}}
+	for i := range 1 + crowds {
+		p, hosts := &process{name: fmt.Sprint("crowd", i), argv: append(slices.Clone(takeTurns), self)}, w.Hosts/crowds
+		if i == scouts {
+			p.argv, hosts = []string{self}, w.scouts()
+		}
 		p.logFile = w.newLog(p.name)
 		// The hosts are short of cores and not of memory.
 		p.env = []string{
-			crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), "GOGC=off",
-			fmt.Sprint("GOMEMLIMIT=", crowdBaseBytes+bytesPerHost*w.Hosts/crowds), "GODEBUG=madvdontneed=0",
-			fmt.Sprint("GOMAXPROCS=", max(3, runtime.NumCPU()/crowds)),
+			crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), "GOGC=off", "GODEBUG=madvdontneed=0",
+			fmt.Sprint("GOMEMLIMIT=", crowdBaseBytes+bytesPerHost*hosts), fmt.Sprint("GOMAXPROCS=", max(3, runtime.NumCPU()/crowds)),
 		}
 		var ends pipes
 		err := p.start(func(cmd *exec.Cmd) {
@@ -244,38 +271,38 @@ func serveProfiles() {
 	go (&http.Server{Addr: os.Getenv(crowdEnv), Handler: mux, ReadHeaderTimeout: time.Minute}).ListenAndServe()
 }
 
-// tellCrowds calls a method of every Crowd at once, each with its own argument and place for the answer.
-func (w *world) tellCrowds(ctx context.Context, method string, args func(crowd int) (in, out any)) error {
+// tell calls a method of a Crowd.
+func (p *process) tell(ctx context.Context, method string, in, out any) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case call := <-p.crowd.Go("Crowd."+method, in, out, nil).Done:
+		if call.Error != nil {
+			return fmt.Errorf("%s: %w (see %s)", p.name, call.Error, p.logFile)
+		}
+		return nil
+	}
+}
+
+// tellCrowds tells them all the same thing at once.
+func (w *world) tellCrowds(ctx context.Context, method string, in any) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for i, p := range w.crowds {
-		in, out := args(i)
-		group.Go(func() error {
-			select {
-			case <-ctx.Done():
-				return ctx.Err()
-			case call := <-p.crowd.Go("Crowd."+method, in, out, nil).Done:
-				if call.Error != nil {
-					return fmt.Errorf("%s: %w (see %s)", p.name, call.Error, p.logFile)
-				}
-				return nil
-			}
-		})
+	for _, p := range w.crowds {
+		group.Go(func() error { return p.tell(ctx, method, in, new(struct{})) })
 	}
 	return group.Wait()
 }
 
-// power is "Stop" or "Start".
-func (w *world) power(ctx context.Context, method string, hosts []int) error {
-	return w.tellCrowds(ctx, method, func(int) (any, any) { return hosts, new(struct{}) })
-}
-
-// tookBy returns the wall time by which n hosts had taken a step, or false if they have not.
-func (w *world) tookBy(ctx context.Context, s step, n int) (unixMs int64, ok bool) {
-	parts := make([][]int64, len(w.crowds))
-	if w.tellCrowds(ctx, "Times", func(i int) (any, any) { return s, &parts[i] }) != nil {
-		return 0, false
+// tookBy returns the wall time by which n hosts of these crowds had taken a step, or false if they have not.
+func tookBy(ctx context.Context, crowds []*process, s step, n int) (unixMs int64, ok bool) {
+	var times []int64
+	for _, p := range crowds {
+		var part []int64
+		if p.tell(ctx, "Times", s, &part) != nil {
+			return 0, false
+		}
+		times = append(times, part...)
 	}
-	times := slices.Concat(parts...)
 	if len(times) < n {
 		return 0, false
 	}
