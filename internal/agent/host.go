@@ -113,7 +113,7 @@ func (h Host) Run(ctx context.Context) error {
 		case <-timer.C:
 		}
 		wake := earliest(c.stepServices(), c.tendLink(), c.report())
-		timer.Reset(min(wake-clock.Boot(), fleet.ReportEvery))
+		timer.Reset(min(wake-clock.Boot(), 2*fleet.ReportEvery))
 	}
 }
 

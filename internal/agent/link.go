@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -20,7 +22,7 @@ import (
 
 const (
 	// A relay that leaves a report unanswered for this long is dead. With fleet.ReportEvery it is less than
-	// fleet.ReportLife, so the host is at the next relay before the leader misses it.
+	// fleet.ReportLife, so in a small herd the host is at the next relay before the leader misses it.
 	answerTimeout = 3 * time.Second
 	writeTimeout  = time.Second
 
@@ -35,8 +37,11 @@ const (
 	// The controllers get about a thousand calls a second from 120,000 hosts that can reach no relay.
 	rosterGapPerHost, maxRosterGap = 20 * time.Millisecond, 10 * time.Minute
 	// A relay that is slow may only be busy, and if its thousands of hosts all left, their handshakes would make the next
-	// one slower still. So each waits from one to this many times fleet.Hush longer, drawn afresh for each connection.
-	maxHushes = 4
+	// one slower still. So each waits out the hush, and then a share of this, drawn afresh for each connection.
+	maxHesitation = 7 * time.Second
+	// If one relay hangs up and the next refuses, they may all be restarting. A large herd gives them this part of its
+	// hesitation and then starts again with its own, which spreads the handshakes, and saves another to come home.
+	restartShare = 4
 	// Going home is never urgent, and when every relay has restarted, the whole fleet has it to do.
 	hesitationsInExile = 10
 	// overlap keeps the old relay's count of the host until the new one's has reached the leader.
@@ -53,10 +58,12 @@ type link struct {
 	onTrial  bool          // the host left a working relay for this one, and has not yet had a good answer
 	share    float64       // of the hesitation
 	herd     atomic.Uint32 // the most hosts that a relay has said it has
+	gap      *atomic.Int64 // between reports on this connection
 
-	dialling context.CancelFunc // nil unless it is
-	dialAt   time.Duration
-	rosterAt time.Duration // when the controllers may next be asked for other relays
+	dialling     context.CancelFunc // nil unless it is
+	dialAt       time.Duration
+	mayBeRestart bool          // the relay of a large herd has hung up, and no other has been tried
+	rosterAt     time.Duration // when the controllers may next be asked for other relays
 	// shunned are the relays that have failed, the latest last. They are tried after all others.
 	shunned                 []string
 	failures, moves, exiles int
@@ -77,6 +84,9 @@ func (c *control) tendLink() time.Duration {
 	// Among thousands, permits are late for all at once. Their moving would only make them later.
 	stranded := now > l.servedAt && now > max(l.since+strandedPatience, l.servedAt)+l.hesitation(l.share)
 	switch {
+	case l.conn == nil && l.mayBeRestart:
+		relays := c.relays()
+		c.dial(relays[:min(len(relays), 1)], false)
 	case l.conn == nil:
 		c.dial(c.relays(), false)
 	case stranded || l.moveAt != 0 && now >= l.moveAt:
@@ -141,6 +151,10 @@ func (c *control) putOffRoster() {
 func (c *control) dialled(conn *wire.Conn, err error, byChoice bool) {
 	l, now := &c.link, clock.Boot()
 	l.dialling = nil
+	if err != nil && l.mayBeRestart {
+		l.mayBeRestart, l.shunned, l.dialAt = false, nil, now+l.hesitation(l.share)/restartShare
+		return
+	}
 	if err != nil {
 		if l.failures == 1 && !byChoice {
 			c.Log.Warn("no relay can be reached; still trying", "error", err)
@@ -152,24 +166,27 @@ func (c *control) dialled(conn *wire.Conn, err error, byChoice bool) {
 	if old := l.conn; old != nil {
 		time.AfterFunc(overlap, func() { old.Close() })
 	}
-	l.conn, l.since, l.share, l.moveAt, l.onTrial = conn, now, rand.Float64(), 0, byChoice
+	l.conn, l.since, l.share, l.moveAt, l.onTrial, l.mayBeRestart = conn, now, rand.Float64(), 0, byChoice, false
 	l.homeAt = now + l.exile()
 	c.reports.sentAt, c.reports.mayRepeat = 0, false
 	for _, s := range c.services {
 		s.stir().Reconnected()
 	}
-	go c.listen(conn, l.share)
+	l.gap = new(atomic.Int64)
+	l.gap.Store(int64(fleet.ReportEvery))
+	go c.listen(conn, l.share, l.gap)
 }
 
 // listen relies on the relay's answering reports, but for a hush. The first is sent at once.
-func (c *control) listen(conn *wire.Conn, share float64) {
+func (c *control) listen(conn *wire.Conn, share float64, gap *atomic.Int64) {
 	defer conn.Close()
-	for nextReport, wasPlain := time.Duration(0), false; ; nextReport = fleet.ReportEvery {
+	for nextReport, wasPlain := time.Duration(0), false; ; {
 		m := new(api.RelayToHost)
 		_ = conn.SetReadDeadline(time.Now().Add(nextReport + answerTimeout + c.link.hesitation(share)))
 		err := conn.Receive(m, fleet.MaxRelayToHostBytes)
 		c.link.herd.Store(max(c.link.herd.Load(), m.Herd))
-		m.Herd = 0
+		nextReport, m.Herd = max(nextReport, fleet.ReportGap(m.Herd)), 0
+		gap.Store(int64(nextReport))
 
 		// One bare answer after another is no news, and is nearly all that a host ever hears.
 		plain := err == nil && proto.Size(m) == 0
@@ -188,7 +205,7 @@ func (c *control) received(conn *wire.Conn, m *api.RelayToHost, err error) {
 	if err == nil {
 		err = c.hear(m)
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
-		err = fmt.Errorf("it left a report unanswered for %v", answerTimeout)
+		err = fmt.Errorf("it left a report unanswered for over %v", answerTimeout)
 	}
 	if err != nil {
 		c.drop(err)
@@ -218,6 +235,8 @@ func (c *control) send(m *api.HostToRelay) {
 func (c *control) drop(cause error) {
 	l := &c.link
 	c.Log.Warn("lost the relay", "relay", l.conn.Peer().Name, "error", cause)
+	hungUp := errors.Is(cause, io.EOF) || errors.Is(cause, syscall.ECONNRESET) || errors.Is(cause, syscall.EPIPE)
+	l.mayBeRestart = hungUp && l.failures == 0 && l.hesitation(0) > 0
 	l.shun(l.conn.Peer().Name)
 	l.pause()
 	c.putOffRoster()
@@ -236,7 +255,8 @@ func (c *control) hangUp() {
 
 // hesitation is how much longer than the least this host puts up with a poor relay.
 func (l *link) hesitation(share float64) time.Duration {
-	return time.Duration((1 + share*(maxHushes-1)) * float64(fleet.Hush(l.herd.Load())))
+	herd := l.herd.Load()
+	return fleet.Hush(herd) + fleet.ForHerd(herd, time.Duration(share*float64(maxHesitation)))
 }
 
 // exile is how long the host stays with this relay before it looks for a better.

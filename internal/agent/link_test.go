@@ -8,10 +8,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity/identitytest"
 	"github.com/fleetwave/fleetwave/internal/switchover"
 )
@@ -64,6 +66,25 @@ func TestAHostComesHome(t *testing.T) {
 	abroad.send(&api.RelayToHost{Roster: f.Sign(&api.Roster{Version: 9, Servers: []*api.Node{home.node, abroad.node}})})
 	abroad.await(t, "it has left", func() bool { return abroad.conn == nil })
 	home.await(t, "it is at home", func() bool { return home.conn != nil })
+}
+
+func TestAHostRepeatsItselfOnlyToARelayThatTakesThat(t *testing.T) {
+	_, home, _ := twoRelays(t)
+	home.await(t, "a second report in full", func() bool { return home.report.Number == 2 })
+	home.send(&api.RelayToHost{TakesRepeats: true})
+	home.await(t, "a repeat", func() bool { return home.repeats > 0 })
+}
+
+func TestALargeHerdWaitsAMomentWhenItsRelaysAllSeemToRestart(t *testing.T) {
+	_, home, abroad := twoRelays(t)
+	home.send(&api.RelayToHost{Herd: 4000})
+	abroad.server.Close()
+	began := time.Now()
+	home.with(func() { home.conn.Close() })
+	home.await(t, "a second connection", func() bool { return home.dialled == 2 })
+	if took := time.Since(began); took < fleet.Hush(4000)/restartShare {
+		t.Errorf("the host was back after only %v", took)
+	}
 }
 
 func TestHostsSpreadOverTheirRegionsRelays(t *testing.T) {

@@ -6,12 +6,11 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/clock"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
-	// progressEvery is the gap between reports while a build is arriving.
-	progressEvery = time.Second
+	// While a build is arriving, a host reports this many times as often.
+	progressReports = 2
 	// maxFlows, for each service, is within what a relay accepts.
 	maxFlows = 8
 )
@@ -27,24 +26,24 @@ type reports struct {
 // report tells the relay at once of anything that a decision may wait for, and otherwise keeps the last report fresh.
 // It returns when the next is due.
 func (c *control) report() time.Duration {
-	var services []*api.ServiceReport
-	gap := fleet.ReportEvery
-	for _, s := range c.services {
-		if s.report != nil {
-			services = append(services, s.report)
-		}
-		if s.fetching {
-			gap = progressEvery
-		}
-	}
 	if c.link.conn == nil {
 		return never
+	}
+	var services []*api.ServiceReport
+	gap, fetching := time.Duration(c.link.gap.Load()), false
+	for _, s := range c.services {
+		if fetching = fetching || s.fetching; s.report != nil {
+			services = append(services, s.report)
+		}
+	}
+	if fetching {
+		gap /= progressReports
 	}
 
 	r, now := &c.reports, clock.Boot()
 	switch {
 	case r.sentAt != 0 && now < r.sentAt+gap && slices.EqualFunc(services, r.last, sameNews):
-	case r.mayRepeat && r.sentAt != 0 && gap == fleet.ReportEvery && slices.Equal(services, r.last):
+	case r.mayRepeat && r.sentAt != 0 && !fetching && slices.Equal(services, r.last):
 		r.sentAt = now
 		c.send(&api.HostToRelay{Repeat: true})
 	default:

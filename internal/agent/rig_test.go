@@ -232,7 +232,8 @@ func (r *rig) starts(name string) int {
 
 // A fakeRelay answers reports, and asks too if it has a way to.
 type fakeRelay struct {
-	node *api.Node
+	server *wire.Server
+	node   *api.Node
 
 	mu         sync.Mutex
 	conn       *wire.Conn
@@ -240,6 +241,7 @@ type fakeRelay struct {
 	greeting   *api.RelayToHost
 	report     *api.Report
 	proofs     []*api.Proof
+	repeats    int
 	asks       int
 	answer     func(*api.Ask) *api.Permit
 	mute       bool
@@ -250,7 +252,7 @@ func newFakeRelay(t *testing.T, f *identitytest.Fleet, name, region string) *fak
 	id := f.Identity(&api.Node{Name: name, Role: api.Role_ROLE_RELAY, Region: region})
 	server := must(wire.Listen("127.0.0.1:0", id))
 	t.Cleanup(func() { server.Close() })
-	relay := &fakeRelay{node: identitytest.At(id, server.Addr().String()), answer: grantBy(f)}
+	relay := &fakeRelay{server: server, node: identitytest.At(id, server.Addr().String()), answer: grantBy(f)}
 	hosts := server.Stream(wire.HostLink, api.Role_ROLE_HOST)
 	go func() {
 		for conn, err := hosts.AcceptConn(); err == nil; conn, err = hosts.AcceptConn() {
@@ -295,6 +297,8 @@ func (f *fakeRelay) serve(conn *wire.Conn) {
 			case m.Report != nil:
 				f.report = m.Report
 				_ = conn.Send(&api.RelayToHost{Leaderless: f.leaderless})
+			case m.Repeat:
+				f.repeats++
 			case m.Proof != nil:
 				f.proofs = append(f.proofs, m.Proof)
 			case m.Ask != nil:

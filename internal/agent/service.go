@@ -17,7 +17,7 @@ import (
 )
 
 // maxRest is the longest that a machine goes without a step. It should need none: it says when it does.
-const maxRest = 10 * time.Second
+const maxRest = 30 * time.Second
 
 // A service joins one switchover.Machine to the world.
 type service struct {

@@ -23,7 +23,9 @@ const (
 	minStatusGap     = 20 * time.Millisecond
 	// One host's going makes every service's counts stale. A step spends only so long on them, since permits wait meanwhile.
 	recountFor = 2 * time.Millisecond
-	absentGap  = 250 * time.Millisecond
+	// Every relay lays the swarm out again when the absent change.
+	absentGapPerHost = 40 * time.Microsecond
+	absentGap        = 250 * time.Millisecond
 	// Counts go to every relay, on the links that permits take, so they go less often still: 10 kB/s for each.
 	relayGapPerByte = 100 * time.Microsecond
 	maxRelayGap     = time.Second
@@ -83,7 +85,7 @@ func (b *bulletin) update(state *ledger.State, leader *rollout.Leader, goals []*
 		}
 	}
 
-	if time.Since(b.absentAt) >= absentGap {
+	if time.Since(b.absentAt) >= max(absentGap, absentGapPerHost*time.Duration(state.AllHosts().GetCardinality())) {
 		b.absentAt = time.Now()
 		if absent := leader.Absent(); absent != nil {
 			if encoded := fleet.EncodeHosts(absent); !bytes.Equal(encoded, b.absent.value) {

@@ -15,8 +15,8 @@ import (
 
 const (
 	// hostTimeout is how long a host may say nothing, or take nothing, before the relay hangs up. Its report has
-	// expired long before.
-	hostTimeout = 3 * fleet.ReportLife
+	// expired long before, however large the herd.
+	hostTimeout = 4 * fleet.ReportLife
 
 	// A host that says more than this is read more slowly, so that it cannot keep the relay from the others.
 	hostMessagesPerSecond = 200

@@ -26,7 +26,7 @@ const (
 	herdPatience = 3 * time.Second
 	// Permits that come late, one after another, mean that too many hosts are asking. Each such permit doubles a random
 	// pause before the next ask. The first costs nothing, because a failover causes one too. But in a large herd the wait
-	// for a permit measures a queue, and from the first on the next asks are spread over twice that.
+	// for a permit measures a queue, and from the first on the next asks are spread over as long again.
 	lateAfter            = fleet.PermitLife / 2
 	firstQuiet, maxQuiet = 500 * time.Millisecond, 8 * time.Second
 	// permitMargin is the least that must be left of a permit for it to be worth using.
@@ -110,7 +110,7 @@ func (p *permits) backOff(now time.Duration) {
 	case a == nil && now-p.lateAt > 2*maxQuiet, a != nil && now-a.at < lateAfter:
 		p.late, p.quietTill = 0, 0
 	case a != nil && a.at >= p.lateAt: // or else it was held up along with the last
-		spread := fleet.ForHerd(p.herd, min(2*(now-a.at), maxQuiet))
+		spread := fleet.ForHerd(p.herd, min(now-a.at, maxQuiet))
 		if p.late, p.lateAt = p.late+1, now; p.late > 1 {
 			spread += doubled(firstQuiet, p.late-2, maxQuiet)
 		}

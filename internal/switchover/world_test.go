@@ -132,6 +132,9 @@ func (w *world) do(words []string) {
 		p.Fault, p.Why, p.FaultNs = api.Program_FAULT_UNHEALTHY, "failed its checks", int64(w.now)
 	case "grant": // the last ask is answered: grant [replayed | other-epoch]
 		w.grant(w.lastAsk, args[0])
+	case "among": // HOSTS at its relay
+		herd, _ := strconv.Atoi(args[0])
+		w.m.Among(uint32(herd))
 	case "grant-after": // the last ask is answered, but the host is frozen for a while first
 		w.now += w.duration(args[0])
 		w.grant(w.lastAsk, "")

@@ -22,6 +22,7 @@ type Host struct {
 
 	unanswered bool // a report is
 	quietUntil time.Duration
+	herd       uint32 // the most that it has been told
 	sentRoster *api.Signed
 	asks       int // waiting, in a batch, or in permits
 	permits    []*api.Permit
@@ -199,7 +200,7 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 	m.Forewarnings = h.nextForewarnings(now)
 	m.Leaderless = h.unanswered && !r.hearsLeader(now)
 	m.Herd, h.unanswered, h.quietUntil = uint32(len(r.hosts)), false, 0
-	if fleet.Reassures(m) {
+	if h.herd = max(h.herd, m.Herd); fleet.Reassures(m) {
 		h.quietUntil = now + fleet.Hush(m.Herd)
 	}
 	return m

@@ -17,7 +17,9 @@ import (
 const (
 	batchGap   = 5 * time.Millisecond
 	summaryGap = 10 * time.Millisecond
-	casualGap  = 250 * time.Millisecond
+	// Each is longer by this in a large herd, where a batch or a summary stands for hundreds of hosts.
+	herdGap   = 25 * time.Millisecond
+	casualGap = 250 * time.Millisecond
 	// A large summary is followed by a longer gap, so that summaries take 10 Mbit/s at most.
 	gapPerByte = 800 * time.Nanosecond
 )
@@ -136,17 +138,17 @@ func (r *Relay) ToLeader(now time.Duration, l *Leader) *api.ToLeader {
 	if now < r.Due(l) {
 		return nil
 	}
-	m := &api.ToLeader{}
+	m, longer := &api.ToLeader{}, fleet.ForHerd(uint32(len(r.hosts)), herdGap)
 	if now >= r.batchDue(l) {
 		if l == r.newest() {
 			m.Asks = r.batchAsks(l)
 		}
-		m.Proofs, l.proofs, l.nextBatch = l.proofs, nil, now+batchGap
+		m.Proofs, l.proofs, l.nextBatch = l.proofs, nil, now+batchGap+longer
 	}
 	if now >= l.summaryDue() {
 		m.Summary = r.summarise(l)
 		l.summarisedAt = now
-		l.nextSummary = now + max(summaryGap, gapPerByte*time.Duration(proto.Size(m.Summary)))
+		l.nextSummary = now + longer + max(summaryGap, gapPerByte*time.Duration(proto.Size(m.Summary)))
 	}
 	return m
 }

@@ -80,7 +80,7 @@ func New(open Opener) *Relay {
 // Expire forgets the reports, asks and challenges that have run out.
 func (r *Relay) Expire(now time.Duration) {
 	for h := range r.eachHost {
-		if h.report != nil && now-h.reportedAt > fleet.ReportLife {
+		if h.report != nil && now-h.reportedAt > fleet.ReportFresh(h.herd) {
 			r.count(h, nil)
 		}
 	}

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/identity/identitytest"
+	"github.com/fleetwave/fleetwave/internal/wait/waittest"
 )
 
 // reissue gives an identity a certificate that was issued this long from now.
@@ -190,6 +192,43 @@ func TestSilentCallersCannotKeepOthersOut(t *testing.T) {
 		defer conn.Close()
 	}
 	b.pair()
+}
+
+func TestHostsThatWaitForATurnAreNotPutOutAndKeepNobodyWaiting(t *testing.T) {
+	const slots, hosts = 2, 8
+	b := newBench(t)
+	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	b.ok(err)
+	server := serve(tcp, b.relay, slots)
+	defer server.Close()
+	hostLink, other := server.Stream(HostLink), server.Stream(Swarm)
+	b.to.Address = tcp.Addr().String()
+	for range hostTurns {
+		server.turns <- struct{}{}
+	}
+
+	dialled := make(chan error, hosts)
+	for range hosts {
+		go func() {
+			conn, err := Dial(t.Context(), b.host, b.to, HostLink)
+			if dialled <- err; err == nil {
+				context.AfterFunc(t.Context(), func() { conn.Close() })
+			}
+		}()
+	}
+	waittest.Poller(time.Millisecond, HandshakeTimeout)(t, "every host to be queued", func() bool { return len(server.queue) == hosts })
+	conn, err := Dial(t.Context(), b.host, b.to, Swarm)
+	b.ok(err)
+	defer conn.Close()
+	_, err = other.AcceptConn()
+	b.ok(err)
+
+	<-server.turns
+	for range hosts {
+		b.ok(<-dialled)
+		_, err := hostLink.AcceptConn()
+		b.ok(err)
+	}
 }
 
 func echoCaller(w http.ResponseWriter, r *http.Request) {
