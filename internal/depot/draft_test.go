@@ -147,10 +147,12 @@ func TestDeltasAreInherited(t *testing.T) {
 	delta, err := seed.Piece(0, base, nil)
 	check(t, errors.Join(err, c.PutPiece(0, delta)))
 
-	c, err = host.Begin(build.Manifest, seal, base)
+	heir, err := host.Begin(build.Manifest, seal, base)
 	check(t, err)
-	if piece, err := c.Piece(0, base, nil); !slices.Equal(piece, delta) || len(piece) > chunk/10 {
-		t.Fatalf("the host got %d bytes, and passes on %d (%v)", len(delta), len(piece), err)
+	for _, c := range []*Copy{c, heir} {
+		if piece, err := c.Piece(0, base, nil); !slices.Equal(piece, delta) || len(piece) > chunk/10 {
+			t.Fatalf("the host got %d bytes, and passes on %d (%v)", len(delta), len(piece), err)
+		}
 	}
 }
 

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/artifact"
+	"github.com/fleetwave/fleetwave/internal/publish"
 )
 
 // lastDraft has a third of the build's chunks.
@@ -54,5 +56,25 @@ func TestAnAbandonedDraftLeavesTheDisk(t *testing.T) {
 	await(t, "the draft to go", func() bool {
 		left, _ := os.ReadDir(filepath.Join(east.cfg.DataDir, "builds"))
 		return len(left) == 0
+	})
+}
+
+func TestDraftsGoAheadOnlyOfASlowBuild(t *testing.T) {
+	const ms = time.Millisecond
+	if publish.WorthDrafting(1, 9, 100*ms) || publish.WorthDrafting(3, 9, 400*ms) || !publish.WorthDrafting(1, 9, 130*ms) {
+		t.Error("a draft is worth sending if the rest will take a second, and not otherwise")
+	}
+
+	r := newRig(t)
+	east, draft := r.store("east"), lastDraft(t, newBuild(t, random(30*artifact.MinChunkBytes)))
+	offer, stop := publish.Drafts(t.Context(), r, r.builder, "search")
+	defer stop()
+	time.Sleep(500 * ms) // The hashing of the first third.
+	offer(draft.source)
+	last, err := draft.source.ReadChunk(9, nil)
+	must(t, err)
+	await(t, "the draft to be uploaded", func() bool {
+		found, _ := os.ReadFile(east.path(draft))
+		return bytes.Contains(found, last)
 	})
 }
