@@ -77,6 +77,19 @@ func TestAPushIsNearItsFloorAndNeverUnderIt(t *testing.T) {
 	}
 }
 
+func TestDraftsHideMostOfASlowShippersReading(t *testing.T) {
+	r, _ := play(t, parse(t, smallFleet+`
+steps:
+  - ship: {service: search, content: {kind: fresh}}
+  - ship: {service: search, content: {kind: fresh}, shipper: {read_s: 2, dies_s: 1}}
+  - ship: {service: search, content: {kind: fresh}, shipper: {read_s: 1.5}}
+  - ship: {service: search, content: {kind: same}, shipper: {read_s: 1.5}}
+`), Resolution{})
+	if quick, slow := *r.Steps[0].Staged, *r.Steps[2].Staged; slow > quick+0.75 {
+		t.Errorf("1.5 s of reading turned %v s into %v", quick, slow)
+	}
+}
+
 func TestARelinkTravelsAsADelta(t *testing.T) {
 	relink := strings.Replace(oneShip, "kind: fresh", "kind: relink, percent: 1, spots: 5, every_bytes: 256", 1)
 	r, _ := play(t, parse(t, smallFleet+relink), Resolution{})

@@ -24,9 +24,15 @@ func (m *Machine) Write(bytes int) time.Duration {
 // Keep removes the other builds from the disk.
 func (m *Machine) Keep(keep func(*Build) bool) {
 	m.do(func() {
+		var dropped []*copyOf
+		for id, c := range m.copies {
+			if id == c.ID && !keep(c.Build) {
+				dropped = append(dropped, c)
+			}
+		}
 		for _, id := range slices.Sorted(maps.Keys(m.copies)) {
-			if !keep(m.fleet.builds[id]) {
-				c := m.copies[id]
+			// A draft is only a view of its build's copy, once there is one.
+			if c := m.copies[id]; !keep(m.fleet.builds[id]) || slices.Contains(dropped, c) {
 				c.names = slices.DeleteFunc(c.names, func(b *Build) bool { return b.ID == id })
 				delete(m.copies, id)
 				delete(m.bases, id)
