@@ -67,7 +67,7 @@ about three quarters busy, so the times are rough.
 | `openssl dgst -sha256`, then two `dd conv=fsync` at once to that disk | 14.9 + 24.8 = 39.7 | | |
 
 On links this fast a delta saves bytes and no time. In that run the first store had the build only after 36 s, so most
-of the time went before any delta mattered. That was not profiled.
+of the time went before any delta mattered. The stores were short of cores ([upload.md](upload.md)).
 
 Two hosts say little about memory, which grows with peers and cores. So the chunk size was forced to 1 MiB by hand, for
 a rack of 40 with 32 cores each. An agent peaked at 153 MB. With a soft limit on the heap it peaks at 95 MB, for the

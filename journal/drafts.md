@@ -38,6 +38,26 @@ with 1,536 pieces and one seed put "1/16 and 1/4" 1.5 s ahead, and ahead of the 
 
 A draft is sent only if the rest of the hashing is expected to take a second, so most programs never have one.
 
+## What it gained
+
+`staged_s`, with WAN copies in brackets. The simulated rows are one run each at 98c228a, with the flags above.
+
+| | Without drafts | With |
+|---|--:|--:|
+| Simulated, 51 racks of 8 | 23.97 (1.03) | 19.68 (1.05) |
+| The same with Corvane's faults | 23.90 (1.02) | 19.70 (1.04) |
+| Simulated, 300 racks of 8 | 24.62 (1.03) | 20.60 (1.06) |
+| **Real**, `scenarios/slow-shipper.yaml`: 48 hosts, three ships, a busy machine | 23.4, 24.1, 23.3 (1.11 to 1.13) | 20.8, 19.6, 19.4 (1.17 to 1.23) |
+| That file simulated | 22.8, 22.9, 23.1 (1.04 to 1.05) | 18.6, 18.8, 18.7 (1.10 to 1.13) |
+
+The real shipper's slow disk is a wait that the lab puts in. A change of name probably costs the WAN what is in flight at
+that moment, which is a larger share of 40 MB than of 10 GB. The simulator charges nothing for reading a draft again to
+upload it, since it was read seconds before.
+
+Against the real `fleetwave ship` of 3 GB on four shared cores, the time to the first store was 10 to 19 s without drafts
+and 9 to 17 s with. That shows nothing but how busy the machine was. When that shipper was killed in the middle of a draft,
+its 407 MB had left the hosts after 31 s, and the stores after 61 s.
+
 ## What the handover needed
 
 The build takes over the draft's folder by one rename, with its checksums, so nothing is read or written twice. Reading
@@ -49,3 +69,11 @@ the code showed four more things to be needed. Each has a test in `internal/depo
 - **The rename waits for a sync that is under way.** If that fails, only the draft would learn which chunks were lost.
 - **Registering a draft must not change the goal.** Registrations skip the service's queue, so an operator's rollback that
   was waiting for permits would have been rejected. The leader stages the draft, in a turn when it has nothing else to do.
+
+The simulator's first model of this let a draft keep the pieces of a build that was removed. The build then came back whole
+with no news of it, and two hosts never started it. The depot has no such path: there a view loses what its heir loses.
+
+## Left out
+
+Builders send no drafts, since several build at once and most of their builds are never rolled out. A rollout's figures of
+where its bytes came from leave out those that came under a draft.

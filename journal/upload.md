@@ -30,3 +30,21 @@ On the dashboard no train left for 15 s: each new commit pushed aside the build 
 | Newest first, but finish a build once a tenth of it is here | 9.8 | 14.0 | 8 |
 
 The first grows without bound while commits keep coming. Builds older than a ready one get no such favour.
+
+## Where a large upload's time goes
+
+In `large-delta.yaml` the first store had 10 GB only after 36 s, so I looked for a stall. There is none. With the benchmark
+above set to 2 GB, the upload ran at 1,047 MB/s on four cores, as it does with 200 MB. In the lab, with that scenario cut
+to 2 GB and one host, the first store took 10 s, and the four cores that all the nodes shared were full throughout. By
+`perf record -g`, one run, the first store spent:
+
+| CPU s/GB | A relink | Fresh bytes |
+|---|--:|--:|
+| Receiving: TLS, SHA-256, and writing to tmpfs | 0.8, 0.8, 1.7 | 0.7, 0.8, 1.6 |
+| Making deltas, or finding that there are none | 5.6 | 0.5 |
+| Indexing a build, as the next one's base | 0.8 | 1.5 |
+| All, with serving two peers | 10.2 | 8.2 |
+
+Two thirds of the writing is the kernel clearing fresh pages. So the upload is a third of what a store does
+with a relink, and a store that is short of cores takes it in slowly. On paper it needs twelve for the full rate.
+Nothing here was changed. What could be saved was the wait before the upload begins ([drafts](drafts.md)).

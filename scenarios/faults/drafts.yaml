@@ -28,6 +28,8 @@ steps:
   - ship: {service: search, content: {kind: fresh}, shipper: {read_s: 4}, expect: refused}
   - wait: {s: 15}
   - ship: {service: search, content: {kind: edit, percent: 2, spots: 5}, shipper: {read_s: 4}, expect: succeeded}
+  # Every host holds this build already.
+  - ship: {service: search, content: {kind: same}, shipper: {read_s: 4}, expect: succeeded}
 faults:
   - {when: {step: 1, after_s: 1.2}, do: kill, target: {leader: true}, for_s: 4}
   - {when: {step: 2, after_s: 1.6}, do: kill, target: {role: store, region: us-east}, for_s: 4}
