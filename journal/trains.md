@@ -12,6 +12,8 @@ run exists it agrees: `thin-store-link.yaml` has p50 9.8 and p99 14.0 in 8 rollo
 
 ## When to choose the next build
 
+The choice is now among builds that are still being stored, too. See [slowest-commit](slowest-commit.md).
+
 A rollout of `peak-commits.yaml` takes 16 s, and its delta is fetched in under a second. Three variants ship fresh bytes
 over slower links. The last column is the commit step of `corvane.yaml`, with about a hundredth of its racks.
 
