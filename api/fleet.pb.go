@@ -523,9 +523,11 @@ type Roster struct {
 	// No host has a higher number. It rises in steps, and tells a restored log which numbers may be in certificates.
 	HostNumberLimit uint32 `protobuf:"varint,5,opt,name=host_number_limit,json=hostNumberLimit,proto3" json:"host_number_limit,omitempty"`
 	// Absent until the first rotation.
-	Keys          *Keys `protobuf:"bytes,20,opt,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Keys *Keys `protobuf:"bytes,20,opt,name=keys,proto3" json:"keys,omitempty"`
+	// How often tokens have been revoked, so that a restore does not bring them back.
+	TokenRevocations uint32 `protobuf:"varint,21,opt,name=token_revocations,json=tokenRevocations,proto3" json:"token_revocations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -598,6 +600,13 @@ func (x *Roster) GetKeys() *Keys {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Roster) GetTokenRevocations() uint32 {
+	if x != nil {
+		return x.TokenRevocations
+	}
+	return 0
 }
 
 // Where the rotation of the fleet's keys stands. The keys that it was created with are generation 0.
@@ -2625,14 +2634,15 @@ const file_fleet_proto_rawDesc = "" +
 	"generation\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf5\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
 	"\aservers\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\aservers\x12!\n" +
 	"\frevoked_keys\x18\x03 \x03(\fR\vrevokedKeys\x12,\n" +
 	"\x06limits\x18\x04 \x01(\v2\x14.fleetwave.v1.LimitsR\x06limits\x12*\n" +
 	"\x11host_number_limit\x18\x05 \x01(\rR\x0fhostNumberLimit\x12&\n" +
-	"\x04keys\x18\x14 \x01(\v2\x12.fleetwave.v1.KeysR\x04keys\"\xc6\x01\n" +
+	"\x04keys\x18\x14 \x01(\v2\x12.fleetwave.v1.KeysR\x04keys\x12+\n" +
+	"\x11token_revocations\x18\x15 \x01(\rR\x10tokenRevocations\"\xc6\x01\n" +
 	"\x04Keys\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +

@@ -72,3 +72,4 @@ One line each: what was wrong, how it was found, and the fix.
 - A thief of the fleet's keys could make up an admin, give one order, and so be renewed through every later rotation (P11). Found by `chaos --minutes 2 --seed 301 --chores controllers,keys,theft,exclude`. An order no longer puts an unknown key into the log ([key-rotation](key-rotation.md)).
 - The first mend of that checked the key and not the role, so a thief who also had a viewer's key could make it an admin's until the retirement, and create a token that outlived it (P11). Found by hand, from the runbook. The log now decides both.
 - `keys retire`, repeated with its key after an unknown fate, was refused for ever, because the log had kept its answer of "too early". Found by `chaos --minutes 4 --seed 308 --chores revoke,overrule,exclude,theft,keys`. That is now checked before the log, and a kept refusal says that it is one.
+- A restore brought back tokens that had been revoked, or voided by `keys retire`, since the backup (P11). Found by hand, from the runbook. The roster now counts those revocations, and outlives the log.

@@ -50,7 +50,7 @@ func (s *State) changeController(by string, change *api.ChangeControllerRequest)
 }
 
 // recoverRoster takes up a roster that was issued by a part of the log that has been lost. Otherwise a restore would
-// forget the servers that joined after the backup, and bring revoked keys back to life.
+// forget the servers that joined after the backup, and bring revoked keys and tokens back to life.
 func (s *State) recoverRoster(newer *api.Roster) {
 	old := s.data.Roster
 	if newer.GetVersion() <= old.Version {
@@ -67,5 +67,10 @@ func (s *State) recoverRoster(newer *api.Roster) {
 	for _, n := range newer.Servers {
 		s.putNode(proto.CloneOf(n))
 	}
-	s.reissueRoster(func(r *api.Roster) { r.RevokedKeys, r.Limits, r.Keys = newer.RevokedKeys, newer.Limits, newer.Keys })
+	if newer.TokenRevocations > old.TokenRevocations {
+		s.data.Tokens = nil
+	}
+	s.reissueRoster(func(r *api.Roster) {
+		r.RevokedKeys, r.TokenRevocations, r.Limits, r.Keys = newer.RevokedKeys, newer.TokenRevocations, newer.Limits, newer.Keys
+	})
 }

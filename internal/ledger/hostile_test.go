@@ -122,6 +122,26 @@ func TestATokenForANameTakesOneKey(t *testing.T) {
 	}
 }
 
+func TestARestoreRevivesNoRevokedToken(t *testing.T) {
+	for _, revoked := range []bool{false, true} {
+		l := New(t, 3, nil)
+		token := &api.Token{Hash: []byte("stolen"), Role: api.Role_ROLE_ADMIN, TtlMs: 60_000}
+		l.Must(&api.Command{Kind: &api.Command_CreateToken{CreateToken: token}})
+		backup, _ := l.Snapshot()
+		l.Enrol(api.Role_ROLE_RELAY, &api.Node{Name: "later", Region: "a"})
+		if revoked {
+			l.Must(&api.Command{Kind: &api.Command_RevokeTokens{RevokeTokens: &api.RevokeTokensRequest{}}})
+		}
+		roster := l.Roster()
+
+		l.State, _ = ledger.Restore(backup)
+		l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{Amnesic: true, Roster: roster}}})
+		if _, err := l.Token(token.Hash); (err != nil) != revoked {
+			t.Errorf("revoked is %v, and the token gives %v", revoked, err)
+		}
+	}
+}
+
 func TestNoHostNumberIsGivenTwiceAcrossARestore(t *testing.T) {
 	for _, since := range []int{1, 300} {
 		l := New(t, 3, nil)

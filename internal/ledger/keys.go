@@ -53,7 +53,7 @@ func (s *State) retireKeys(by string, before uint32) error {
 		return err
 	}
 	keys.OldestTrusted = before
-	s.reissueRoster(func(r *api.Roster) { r.Keys = keys })
+	s.reissueRoster(func(r *api.Roster) { r.Keys, r.TokenRevocations = keys, r.TokenRevocations+1 })
 	s.data.Tokens = slices.DeleteFunc(s.data.Tokens, func(t *api.Token) bool {
 		return t.Created.FleetMs <= keys.Rotated.GetFleetMs()
 	})

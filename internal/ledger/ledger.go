@@ -162,6 +162,7 @@ func (s *State) carryOut(cmd *api.Command) Result {
 		err = s.createToken(cmd.By, kind.CreateToken)
 	case *api.Command_RevokeTokens:
 		s.data.Tokens = nil
+		s.reissueRoster(func(r *api.Roster) { r.TokenRevocations++ })
 		s.record(cmd.By, "revoked every token")
 	case *api.Command_SetLimits:
 		err = s.setLimits(cmd.By, kind.SetLimits)
