@@ -73,3 +73,4 @@ One line each: what was wrong, how it was found, and the fix.
 - The first mend of that checked the key and not the role, so a thief who also had a viewer's key could make it an admin's until the retirement, and create a token that outlived it (P11). Found by hand, from the runbook. The log now decides both.
 - `keys retire`, repeated with its key after an unknown fate, was refused for ever, because the log had kept its answer of "too early". Found by `chaos --minutes 4 --seed 308 --chores revoke,overrule,exclude,theft,keys`. That is now checked before the log, and a kept refusal says that it is one.
 - A restore brought back tokens that had been revoked, or voided by `keys retire`, since the backup (P11). Found by hand, from the runbook. The roster now counts those revocations, and outlives the log.
+- A write to a build during the reading before its start, to a part already read, went unseen, and the program started. That is inside P2's stated limit, so `check` excused it. Found in the history of `damage-before-a-wave.yaml`. A reading is now repeated if a file changed during it.

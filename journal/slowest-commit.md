@@ -54,6 +54,12 @@ damaged program started. With the comparison taken out, four did. **The checker 
 damage in the 3 s before a start, as P2 does. What holds the comparison is a test of the agent. The gain in time has
 not been seen for real: the lab's builds are read in less time than a permit takes.
 
+A later run did start one damaged program. Its reading ahead had found earlier damage, so it was read in the ordinary
+way, and bits flipped behind that reading, 21 ms before the start. That had always been possible. Now every reading ends
+by comparing the change times, and is repeated once if they differ. What is written after that, in the moments before
+the start, is still not seen. In one run since, no program was damaged before it started. The last comparison sent hosts
+back only twice, so most of the 25 were probably their own repairs during the reading.
+
 At first a third of the second waves gained nothing. A wave is drawn anew as it opens, and the draw depended on just who
 held the build by then. Now a host more or fewer changes about one of those drawn.
 

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -312,4 +313,18 @@ func TestWhatIsDoneToFilesAfterAVerificationShows(t *testing.T) {
 			t.Errorf("%s goes unnoticed", name)
 		}
 	}
+}
+
+func TestAWriteBehindTheReadingIsFound(t *testing.T) {
+	s := program(t, random(1, 4<<20))
+	var left atomic.Int64
+	c := mustFetch(t, open(t, t.TempDir(), Options{BeforeStep: func(step Step, path string) error {
+		if step == StepRead && strings.Contains(path, treeName) && left.Add(-1) == 0 {
+			flip(t, path, 0)
+		}
+		return nil
+	}}), s)
+	time.Sleep(20 * time.Millisecond) // for the file system's clock
+	left.Store(int64(s.Manifest.NumChunks()))
+	wantError(t, c.Verify(t.Context()), ErrMissing)
 }

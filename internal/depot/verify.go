@@ -16,6 +16,10 @@ import (
 // what it can, and drops damaged chunks so that they are fetched again; it then fails with ErrMissing.
 func (c *Copy) Verify(ctx context.Context) error {
 	err := c.verify(ctx)
+	if err == nil && !c.Untouched() {
+		// What was written may lie behind the reading. Only once, or whatever keeps touching a file could keep it from running.
+		err = c.verify(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("verifying build %.12s: %w", c.manifest.ID(), err)
 	}
@@ -81,9 +85,10 @@ type imprint struct {
 
 func (c *Copy) imprints() []imprint {
 	imprints := make([]imprint, len(c.manifest.Files))
-	for i := range imprints {
+	for i, f := range c.manifest.Files {
+		// A running program may make files of its own in a folder.
 		var stat unix.Stat_t
-		if unix.Lstat(c.path(i), &stat) == nil {
+		if f.Kind != artifact.Folder && unix.Lstat(c.path(i), &stat) == nil {
 			imprints[i] = imprint{stat.Ino, stat.Ctim}
 		}
 	}
