@@ -140,7 +140,12 @@ func (r *record) alone(h *instance, a activation) bool {
 		return false
 	}
 	serving := h.seenAt(a.forked).by
-	return serving == nil || serving.failed <= a.until || r.stopped(h.Name, serving.started, a.started)
+	if serving == nil || serving.failed <= a.started || r.stopped(h.Name, serving.started, a.started) {
+		return true
+	}
+	// The start had a permit. The switch needs none if the host has been left alone since.
+	last := h.seenAt(a.from).by
+	return serving.failed <= a.until && (last == nil || last.failed <= a.until) && r.mayBeCutOff(h, a.from-loneliness, a.until)
 }
 
 // knew reports whether the host must have known of a withdrawal: it had started another build since, beside the healthy
@@ -187,16 +192,16 @@ func (r *record) rollbacksAreFast() {
 		}
 		// The time counts from the verdict or the order.
 		from, until := o.ended-millis(o.Ending.GetEnded().GetFleetMs()-o.Ending.GetDecided().GetFleetMs()), r.lostAfter(o.undone())
-		if w := o.Withdrawal; w != nil {
-			from = o.withdrawn - millis(w.Committed.GetFleetMs()-w.Ordered.GetFleetMs())
+		if o.Withdrawal != nil {
+			from = o.withdrawalOrdered()
 		}
 		for _, again := range r.rolloutsOf(o.Service) {
 			if again.build() == o.build() && again.seen > o.seen {
 				until = min(until, again.ordered)
 			}
-			// The build had succeeded before, and is the goal once more when its successor is withdrawn.
-			if again.Previous.GetBuild() == o.build() && again.withdrawn != never && again.withdrawn > o.undone() {
-				until = min(until, again.withdrawn-millis(again.Withdrawal.Committed.GetFleetMs()-again.Withdrawal.Ordered.GetFleetMs())-hearing)
+			// The build had succeeded before. Unless it is barred, it is the goal once more when its successor is withdrawn.
+			if again.Previous.GetBuild() == o.build() && o.undone() < again.withdrawn && again.withdrawn < o.recalled {
+				until = min(until, again.withdrawalOrdered()-hearing)
 			}
 		}
 		for _, h := range r.hostsOf(o.Service) {

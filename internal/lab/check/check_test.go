@@ -45,14 +45,14 @@ func TestStories(t *testing.T) {
 	}
 	// A build that ran and timed out may be forgotten, once ten others have followed it. One that succeeded may not.
 	timedOut := func() *story { return trying("new").timesOut(15, "new").runs(16, "old", h1) }
-	followed := func(st *story, t float64) *story {
+	followed := func(st *story, t float64, drafts bool) *story {
 		for i := range keptSpare {
-			st.call(t, "RegisterBuild", ok, &api.RegisterBuildRequest{Service: "web", Build: fmt.Sprint(i)}, nil)
+			st.call(t, "RegisterBuild", ok, &api.RegisterBuildRequest{Service: "web", Build: fmt.Sprint(i), Draft: drafts}, nil)
 		}
 		return st
 	}
 	anew := func(st *story, t float64, fate history.Fate) *story {
-		return followed(st, t-1).call(t, "RegisterBuild", fate, &api.RegisterBuildRequest{Service: "web", Build: "new"}, nil)
+		return followed(st, t-1, false).call(t, "RegisterBuild", fate, &api.RegisterBuildRequest{Service: "web", Build: "new"}, nil)
 	}
 	read := func(st *story, t float64, ready *api.Stamp) *story {
 		return st.call(t, "GetBuild", ok, &api.GetBuildRequest{}, &api.Build{Id: "new", Ready: ready})
@@ -67,12 +67,22 @@ func TestStories(t *testing.T) {
 		st.call(16, "StartRollout", ok, &api.StartRolloutRequest{Key: "k", Build: "old"}, st.accepts(16, "again", "old"))
 		return st.runs(17, "old", h1).timesOut(20, "again").runs(left, "new", h1).withdraws(60, "new").runs(61, "old", h1, h2)
 	}
+	// But one that is rejected is barred, and the withdrawal leads to the build before it.
+	rejectedAndBack := func(left float64) *story {
+		st := shipped()
+		st.previous = st.rollouts["new"].Release
+		then(st, 20, "b").previous = st.rollouts["b"].Release
+		st.call(30, "StartRollout", ok, &api.StartRolloutRequest{Key: "k", Build: "new"}, st.accepts(30, "again", "new"))
+		return st.runs(31, "new", h1).rollsBack(35, "again", api.Cause_CAUSE_OPERATOR).
+			call(35, "Rollback", ok, &api.RollbackRequest{Key: "again", Service: "web"}, st.rollouts["again"]).
+			withdraws(40, "b").runs(41, "old", h2).runs(left, "old", h1)
+	}
 	// The host starts the good build with a permit, is cut off, and switches to it after it has been withdrawn.
-	switchesAlone := func() *story {
+	switchesAlone := func(cutOff, until float64) *story {
 		st := shipped()
 		st.previous = st.rollouts["new"].Release
 		return st.ship(16, "bad").runs(17, "bad", h1).timesOut(18, "bad").logs(19, history.Started, "new", h1).
-			fault(20, 30, isolate, host, h1).logs(21, history.Ready, "new", h1).withdraws(22, "new").runs(23, "old", h2).
+			fault(cutOff, until, isolate, host, h1).logs(21, history.Ready, "new", h1).withdraws(22, "new").runs(23, "old", h2).
 			answers(26, "bad", h1).answers(27, "new", h1).runs(31, "old", h1)
 	}
 	success := func(healthy uint32, missing ...*api.MissingHost) *api.Ending {
@@ -123,8 +133,12 @@ func TestStories(t *testing.T) {
 		"slow, but out of reach":             {trying("new").timesOut(20, "new").fault(19, 30, isolate, host, h1).runs(45, "old", h1), ""},
 		"back, and the goal again later":     {returns(21), ""},
 		"late, and the goal again later":     {returns(45), "P5.*due back"},
-		"a switch alone, from a sick build":  {switchesAlone().logs(20, history.Unhealthy, "bad", h1), ""},
-		"a switch alone, from a healthy one": {switchesAlone(), "P5.*switched.*withdrawn"},
+		"a switch alone, from a sick build":  {switchesAlone(20, 30).logs(20, history.Unhealthy, "bad", h1), ""},
+		"a switch alone, from a healthy one": {switchesAlone(20, 30), "P5.*switched.*withdrawn"},
+		"a switch long after being cut off":  {switchesAlone(6, 7).logs(25, history.Unhealthy, "bad", h1), "P5.*switched.*withdrawn"},
+		"a switch from a healthy successor":  {switchesAlone(20, 30).logs(20, history.Unhealthy, "bad", h1).runs(24, "old", h1).answers(26.5, "old", h1), "P5.*switched.*withdrawn"},
+		"back from a rejected one":           {rejectedAndBack(41), ""},
+		"late from a rejected one":           {rejectedAndBack(100), "P5.*due back"},
 		"a rejected build again":             {again(api.Cause_CAUSE_VERDICT), "P5.*accepted again"},
 		"a build that timed out":             {again(api.Cause_CAUSE_DEADLINE), ""},
 
@@ -141,6 +155,7 @@ func TestStories(t *testing.T) {
 		"a forgotten build made anew":    {read(anew(timedOut(), 20, ok), 21, nil), ""},
 		"unready before it is made anew": {read(anew(timedOut(), 21, ok), 20, nil), "P7.*not ready"},
 		"made anew with none between":    {read(timedOut().call(20, "RegisterBuild", ok, &api.RegisterBuildRequest{Build: "new"}, nil), 21, nil), "P7.*not ready"},
+		"made anew after mere drafts":    {read(followed(timedOut(), 19, true).call(20, "RegisterBuild", ok, &api.RegisterBuildRequest{Build: "new"}, nil), 21, nil), "P7.*not ready"},
 		"not made anew, but refused":     {read(anew(timedOut(), 20, refused), 21, nil), "P7.*not ready"},
 		"made anew, ready, and unready":  {read(read(anew(timedOut(), 20, ok), 22, stamp(22)), 60, nil), "P7.*not ready"},
 		"the goal made anew":             {read(anew(shipped(), 20, ok), 21, nil), "P7.*not ready"},

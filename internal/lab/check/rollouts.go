@@ -46,6 +46,10 @@ func (o *rollout) undone() moment {
 	return o.withdrawn
 }
 
+func (o *rollout) withdrawalOrdered() moment {
+	return o.withdrawn - millis(o.Withdrawal.GetCommitted().GetFleetMs()-o.Withdrawal.GetOrdered().GetFleetMs())
+}
+
 // rejected is when a verdict or an operator was first known to have barred the rollout's build.
 func (o *rollout) rejected() moment {
 	cause := o.Ending.GetCause()
