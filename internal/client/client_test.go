@@ -21,6 +21,7 @@ import (
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/identity/identitytest"
+	"github.com/fleetwave/fleetwave/internal/wait/waittest"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -355,6 +356,20 @@ func TestCertificatesRenewThemselvesWithTheSameKey(t *testing.T) {
 			t.Errorf("the renewal of a %v did not survive a restart: %v", role, err)
 		}
 	}
+}
+
+func TestARunningNodeRenewsWhenThatFallsDue(t *testing.T) {
+	t.Parallel()
+	s := newStage(t)
+	s.controller("near")
+	id := s.Identity(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY})
+	der, _ := s.IssueAt(id.Node(), time.Now().Add(identity.RenewBefore-identity.CertificateLife+2*time.Second))
+	if err := id.AdoptCredentials(&api.Credentials{Certificate: der}); err != nil {
+		t.Fatal(err)
+	}
+	expires := id.Expires()
+	go keepRenewed(t.Context(), id, 20*time.Millisecond)
+	waittest.Poller(time.Millisecond, time.Minute)(t, "a renewal", func() bool { return id.Expires().After(expires) })
 }
 
 func (s *stage) GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, error) {
