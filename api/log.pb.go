@@ -36,6 +36,8 @@ type Command struct {
 	Decided *Stamp `protobuf:"bytes,5,opt,name=decided,proto3" json:"decided,omitempty"`
 	// The goal whose permits the leader saw run out. A command that takes a release from a host needs it to be current.
 	DrainedEpoch uint64 `protobuf:"varint,6,opt,name=drained_epoch,json=drainedEpoch,proto3" json:"drained_epoch,omitempty"`
+	// Who ordered it, if the log did not know that key then. A rotation that gets into the log first refuses the command.
+	Stranger *Node `protobuf:"bytes,7,opt,name=stranger,proto3" json:"stranger,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -145,6 +147,13 @@ func (x *Command) GetDrainedEpoch() uint64 {
 		return x.DrainedEpoch
 	}
 	return 0
+}
+
+func (x *Command) GetStranger() *Node {
+	if x != nil {
+		return x.Stranger
+	}
+	return nil
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1824,14 +1833,15 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xbe\x0f\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xee\x0f\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12-\n" +
 	"\adecided\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x12#\n" +
-	"\rdrained_epoch\x18\x06 \x01(\x04R\fdrainedEpoch\x128\n" +
+	"\rdrained_epoch\x18\x06 \x01(\x04R\fdrainedEpoch\x12.\n" +
+	"\bstranger\x18\a \x01(\v2\x12.fleetwave.v1.NodeR\bstranger\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x120\n" +
@@ -2039,66 +2049,67 @@ var file_log_proto_goTypes = []any{
 var file_log_proto_depIdxs = []int32{
 	17, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
 	17, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	1,  // 2: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	2,  // 3: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	18, // 4: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	18, // 5: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	19, // 6: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
-	4,  // 7: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	20, // 8: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	21, // 9: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	22, // 10: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	23, // 11: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	24, // 12: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	25, // 13: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	25, // 14: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	25, // 15: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	26, // 16: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	5,  // 17: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	27, // 18: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	28, // 19: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	6,  // 20: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
-	6,  // 21: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	29, // 22: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	7,  // 23: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	8,  // 24: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	9,  // 25: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	10, // 26: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	30, // 27: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	31, // 28: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	18, // 29: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	32, // 30: fleetwave.v1.BeginTerm.roster:type_name -> fleetwave.v1.Roster
-	3,  // 31: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	18, // 32: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	33, // 33: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	17, // 34: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	17, // 35: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	16, // 36: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	34, // 37: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	17, // 38: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
-	18, // 39: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
-	4,  // 40: fleetwave.v1.Ledger.tokens:type_name -> fleetwave.v1.Token
-	32, // 41: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
-	12, // 42: fleetwave.v1.Ledger.services:type_name -> fleetwave.v1.ServiceRecord
-	15, // 43: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
-	35, // 44: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
-	24, // 45: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	36, // 46: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	37, // 47: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	38, // 48: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	39, // 49: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	14, // 50: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	40, // 51: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 52: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	39, // 53: fleetwave.v1.ServiceRecord.draft:type_name -> fleetwave.v1.Build
-	39, // 54: fleetwave.v1.ServiceRecord.staged_drafts:type_name -> fleetwave.v1.Build
-	13, // 55: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	34, // 56: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	18, // 2: fleetwave.v1.Command.stranger:type_name -> fleetwave.v1.Node
+	1,  // 3: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
+	2,  // 4: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
+	18, // 5: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	18, // 6: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	19, // 7: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	4,  // 8: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
+	20, // 9: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	21, // 10: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	22, // 11: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	23, // 12: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	24, // 13: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	25, // 14: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	25, // 15: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	25, // 16: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	26, // 17: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	5,  // 18: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	27, // 19: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	28, // 20: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	6,  // 21: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
+	6,  // 22: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	29, // 23: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	7,  // 24: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	8,  // 25: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	9,  // 26: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	10, // 27: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	30, // 28: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	31, // 29: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	18, // 30: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	32, // 31: fleetwave.v1.BeginTerm.roster:type_name -> fleetwave.v1.Roster
+	3,  // 32: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	18, // 33: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	33, // 34: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	17, // 35: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	17, // 36: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	16, // 37: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	34, // 38: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	17, // 39: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
+	18, // 40: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
+	4,  // 41: fleetwave.v1.Ledger.tokens:type_name -> fleetwave.v1.Token
+	32, // 42: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
+	12, // 43: fleetwave.v1.Ledger.services:type_name -> fleetwave.v1.ServiceRecord
+	15, // 44: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
+	35, // 45: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
+	24, // 46: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	36, // 47: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	37, // 48: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	38, // 49: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	39, // 50: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	14, // 51: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	40, // 52: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 53: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	39, // 54: fleetwave.v1.ServiceRecord.draft:type_name -> fleetwave.v1.Build
+	39, // 55: fleetwave.v1.ServiceRecord.staged_drafts:type_name -> fleetwave.v1.Build
+	13, // 56: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	34, // 57: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

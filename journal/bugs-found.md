@@ -74,3 +74,5 @@ One line each: what was wrong, how it was found, and the fix.
 - `keys retire`, repeated with its key after an unknown fate, was refused for ever, because the log had kept its answer of "too early". Found by `chaos --minutes 4 --seed 308 --chores revoke,overrule,exclude,theft,keys`. That is now checked before the log, and a kept refusal says that it is one.
 - A restore brought back tokens that had been revoked, or voided by `keys retire`, since the backup (P11). Found by hand, from the runbook. The roster now counts those revocations, and outlives the log.
 - A write to a build during the reading before its start, to a part already read, went unseen, and the program started. That is inside P2's stated limit, so `check` excused it. Found in the history of `damage-before-a-wave.yaml`. A reading is now repeated if a file changed during it.
+- A thief who kept ordering tokens through a rotation got some into the log just behind it, where the retirement did not void them (P11). The key was checked only before the log. Found by reading, and shown 3 times of 3 by `TestAThiefsOrderCannotSlipInBehindARotation`. The log now checks it again.
+- A thief could get a made-up admin into the log with an order to rotate that was then refused. Nothing of that was in the audit, which the runbook says to read, and the key was renewed through every rotation (P11). Found by reading, and shown by `TestAThiefsKeyGetsIntoTheLogOnlyOnRecord`. It is now on record.

@@ -73,7 +73,7 @@ func (membership) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Creden
 	if enrolled.Err != nil {
 		return nil, enrolled.Err
 	}
-	return t.credentials(enrolled.Node)
+	return t.credentials(t.Identity.Authority(), enrolled.Node)
 }
 
 // keepEnrolling puts all the enrolments that are waiting into one entry.
@@ -119,6 +119,8 @@ func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Creden
 	if who == nil {
 		return nil, refusal(&ledger.Rejection{Kind: ledger.Denied, Message: "only a node that has enrolled can renew"})
 	}
+	// Taken first, or a stranger who asks during the first rotation could be given a certificate under the new keys.
+	authority := t.Identity.Authority()
 	n, err := read(ctx, func(t *term) (*api.Node, uint64, error) {
 		switch n := t.state.Node(who.Name); {
 		case n == nil && who.Role == api.Role_ROLE_ADMIN && t.state.Roster().Keys == nil:
@@ -139,7 +141,7 @@ func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Creden
 	if err != nil {
 		return nil, err
 	}
-	return t.credentials(n)
+	return t.credentials(authority, n)
 }
 
 func (t *term) move(ctx context.Context, n *api.Node) error {
@@ -160,8 +162,8 @@ func (t *term) move(ctx context.Context, n *api.Node) error {
 	return err
 }
 
-func (t *term) credentials(n *api.Node) (*api.Credentials, error) {
-	credentials, err := t.Identity.Authority().Credentials(n, t.Identity.SignedRoster())
+func (t *term) credentials(authority *identity.Authority, n *api.Node) (*api.Credentials, error) {
+	credentials, err := authority.Credentials(n, t.Identity.SignedRoster())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}

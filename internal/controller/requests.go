@@ -68,6 +68,7 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 	who := caller(ctx)
 	err := t.awaitSecured(ctx, func() bool {
 		backed = time.Since(t.backedAt) < justBacked
+		cmd.Stranger = t.state.Stranger(who)
 		introduce, denied = t.state.Recognise(who, cmd)
 		return true
 	})
@@ -75,7 +76,7 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 		err = t.raft.Confirm(ctx)
 	}
 	if err = cmp.Or(err, denied); err == nil && introduce {
-		err = t.submit(&api.Command{Kind: &api.Command_Introduce{Introduce: who}}).err
+		err = t.submit(&api.Command{Stranger: who, Kind: &api.Command_Introduce{Introduce: who}}).err
 	}
 	if cmd.By == "" {
 		cmd.By = who.GetName()

@@ -144,7 +144,10 @@ func (s *State) Apply(index uint64, cmd *api.Command) Result {
 }
 
 func (s *State) carryOut(cmd *api.Command) Result {
-	var err error
+	_, err := s.Recognise(cmd.Stranger, cmd)
+	if err != nil {
+		return Result{Err: err}
+	}
 	switch kind := cmd.Kind.(type) {
 	case *api.Command_BeginTerm:
 		s.beginTerm(kind.BeginTerm)

@@ -164,27 +164,38 @@ func checkNode(n *api.Node) error {
 	return nil
 }
 
+// Stranger returns who, or nil if the log has its key under that name and role.
+func (s *State) Stranger(who *api.Node) *api.Node {
+	if n := s.byName[who.GetName()]; bytes.Equal(n.GetPublicKey(), who.GetPublicKey()) && n.GetRole() == who.GetRole() {
+		return nil
+	}
+	return who
+}
+
 // Recognise says whether the log takes an order from a certificate's holder, and must first be introduced to its key.
 //
 // Only a key in the log can be revoked or renewed, and so outlast a rotation. Whoever has stolen the fleet's keys can make
 // any certificate, so giving an order does not get a key into the log. The exceptions are the first admin, who never
 // enrols, and an admin whom a restore has forgotten, who would otherwise be locked out by its own rotation.
 func (s *State) Recognise(who *api.Node, cmd *api.Command) (introduce bool, err error) {
-	n := s.byName[who.GetName()]
 	switch {
-	case who == nil || bytes.Equal(n.GetPublicKey(), who.PublicKey) && n.GetRole() == who.Role:
+	case s.Stranger(who) == nil:
 		return false, nil
 	case who.Generation < s.data.Roster.Keys.GetGeneration():
 		return false, reject(Denied, "the fleet's keys have been rotated, and it does not know this key as that of %s %s: enrol again",
 			fleet.RoleName(who.Role), who.Name)
 	}
-	return n == nil && (who.Name == firstAdmin || cmd.GetRotateKeys() != nil), nil
+	return s.byName[who.Name] == nil && (who.Name == firstAdmin || cmd.GetRotateKeys() != nil), nil
 }
 
-// introduce records a node whose certificate was issued when the fleet was created.
+// introduce records a node that has a certificate without having enrolled.
 func (s *State) introduce(n *api.Node) {
-	if s.byName[n.GetName()] == nil && n.GetRole() != api.Role_ROLE_HOST {
-		s.putNode(proto.CloneOf(n))
+	if s.byName[n.GetName()] != nil || n.GetRole() == api.Role_ROLE_HOST {
+		return
+	}
+	s.putNode(proto.CloneOf(n))
+	if n.GetRole() == api.Role_ROLE_ADMIN && n.Name != firstAdmin {
+		s.record(n.Name, "enrolled as admin without a token, by ordering a rotation")
 	}
 }
 
