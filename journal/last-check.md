@@ -62,3 +62,53 @@ to the time for repairs. It should end at the old program's signal plus the drai
 
 The other 21 scenarios, the attacks and the planted bugs at 6230f12; the speed figures for overlapping builds since the fix to the
 swarm; fleets over 200 hosts; separate machines.
+
+## The fleet's upkeep, under faults
+
+Made from the documents and the public API, by someone who wrote none of the product. Every promise in the documents was listed, and
+those about upkeep had never met faults or load. `chaos --chores` ([LAB.md](../docs/LAB.md#chores)) was written for them. Two labs
+shared five cores, so no time here is a result.
+
+    fleetwave-lab chaos --minutes N --seed S --chores LIST [--controllers 5] [--drafts] --out DIR
+
+| Commit | Seeds and chores (* five controllers, + drafts) | Failed |
+|---|---|---|
+| 02380f0, with the chores | 301 controllers, keys, theft, exclude; 302 restore, refound, overrule, revoke, upgrade; 303 restore, refound, controllers; 304 revoke, renew, overrule, exclude, theft | 301, 303, 304 |
+| up to 66f5cab | 304 again; 305 upgrade; 306 controllers; 307 restore, refound, keys; 308 revoke, overrule, exclude, theft, keys; 311 restore | 304, 306, 308 |
+| e8b8851 to c45041c | 304 and 308 after their fixes; 310* revoke, overrule, refound, exclude; 312+ and 317 all; 313 upgrade; 314 controllers, refound; 315 revoke, exclude; 316* keys, controllers | none |
+| 630e5fb | 318+ restore, keys, theft, revoke; 319* all | none |
+| 69e1586 | 320 restore, keys, controllers, theft; 321+ refound, overrule, revoke, exclude, renew | 321 |
+
+These 23 runs of 2 to 5 minutes had 1,443 rollouts and 1,824 faults. 39 controllers were added and 31 removed. There were 17 restores
+from a backup and 15 from a log, 26 rotations and retirements, 39 attempts to overrule, 40 revocations, 24 exclusions and 580
+restarts. None of 1.7 million requests failed without an excuse. Seeds 305 and 313 upgraded a fleet from 16c5fa0, by up to 30 commits.
+
+`wan-cap` and `rollback-goes-first` are new, and passed at 110f589 and c45041c. A link capped at 20 Mbit/s carried at most 20.8.
+
+Found, and fixed ([bugs-found.md](bugs-found.md)):
+
+- 301 and 303, P11. An admin that a thief made up with the old keys was renewed under the new ones, and so outlived their retirement.
+- By hand, P11. After that fix, a thief with a viewer's key could still make an admin's token that outlived it.
+- 308, P8. `keys retire`, repeated with its key after an unknown fate, was refused for ever.
+- By hand, P11. A restore revived tokens that `keys retire` had voided.
+
+Found, and open when this was written:
+
+- 321, P5. A partition kept a region from the leader's, but not from a third whose relays heard it. Two hosts spent 20 s on their own
+  deaf relays, found a working one, and left it for home after a second. They served a rolled-back build until the partition
+  ended, 26 s after a rollback with a limit of 15 s. No chore caused it.
+
+The lab's own faults:
+
+- 304, twice. `renew` expected a running node to renew within three minutes of its clock's leap, which no document promises. It
+  now restarts a node until it has.
+- 306. Two false alarms in the checker's older rules for P5. The record passes with the rules mended, and four stories hold them.
+- Two runs that enrolled a node from outside its machine were stopped, and are not counted. Nor is an upgrade from 8adcfa9, which
+  refuses a field that the lab now sends.
+
+`overrule`, `refound` and `restore` wait until no server lacks data. After a controller's log is corrupted that can be most of a
+run, as in 317, so read the summary's count of chores.
+
+Not checked under faults: retiring a host or a store; overruling with an old disk; restoring from a log that lags; a node that enrols
+between a backup and its restore; that a refused order of upkeep never runs; going back to an older version; a stolen relay's
+revocation; the cap on a host; that a rollback downloads nothing; that a dead shipper's drafts go; `doctor`, metrics and webhooks.
