@@ -293,7 +293,8 @@ func (s *State) Answered(cmd *api.Command) (Result, bool) {
 	case !ok:
 		return Result{}, false
 	case r.Rejection != "":
-		return Result{Err: reject(RejectionKind(r.RejectionKind), "%s (this key's first answer: a new try needs a new key)", r.Rejection)}, true
+		err := reject(RejectionKind(r.RejectionKind), "%s (this key's first answer: a new try needs a new key)", r.Rejection)
+		return Result{Err: err}, true
 	}
 	return Result{Rollout: r.Rollout}, true
 }

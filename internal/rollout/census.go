@@ -156,6 +156,12 @@ func (c *census) present() *roaring.Bitmap {
 	return c.once
 }
 
+// heardTwice is the hosts that several relays hear.
+func (c *census) heardTwice() *roaring.Bitmap {
+	c.present()
+	return c.twice
+}
+
 // hosts returns the hosts of which a fact holds. The caller must not change the set.
 //
 // A host that has just changed relay is in two relays' sums, and one of them is stale. It is healthy only if both say so.
@@ -169,8 +175,8 @@ func (c *census) hosts(service string, kind api.Fact_Kind, subject string) *roar
 		sets[i] = view.says(service, f)
 	}
 	set := roaring.FastOr(sets...)
-	if c.present(); kind == api.Fact_KIND_HEALTHY && set.Intersects(c.twice) {
-		doubtful := roaring.And(set, c.twice)
+	if kind == api.Fact_KIND_HEALTHY && set.Intersects(c.heardTwice()) {
+		doubtful := roaring.And(set, c.heardTwice())
 		for i, view := range c.relays {
 			set.AndNot(roaring.AndNot(roaring.And(doubtful, view.present), sets[i]))
 		}

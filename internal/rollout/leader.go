@@ -199,7 +199,7 @@ func (l *Leader) decide(svc *ledger.Service, lane *lane) decision {
 	}
 	r := svc.Running()
 	if r == nil {
-		return l.orChores(svc, l.depart(svc, lane))
+		return l.orIdleWork(svc, l.depart(svc, lane))
 	}
 	if lane.progress == nil || lane.progress.rollout != r.Id {
 		lane.progress = newProgress(r)
@@ -208,11 +208,11 @@ func (l *Leader) decide(svc *ledger.Service, lane *lane) decision {
 	if next.command == nil {
 		next.command = l.stageNext(svc, r, lane)
 	}
-	return l.orChores(svc, next)
+	return l.orIdleWork(svc, next)
 }
 
-// orChores fills an idle turn with news of which stores hold what, or else with the service's draft.
-func (l *Leader) orChores(svc *ledger.Service, d decision) decision {
+// orIdleWork fills an idle turn with news of which stores hold what, or else with the service's draft.
+func (l *Leader) orIdleWork(svc *ledger.Service, d decision) decision {
 	if d.command == nil {
 		d.command = cmp.Or(l.stores.news(svc), l.tendDraft(svc))
 	}

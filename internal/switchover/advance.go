@@ -101,7 +101,7 @@ func (m *Machine) start() {
 		return
 	}
 
-	m.forget(c)
+	m.forgetCheck(c)
 	m.lastProgram = max(m.lastProgram+1, uint64(m.now))
 	m.order("start "+name(r)+": "+m.reason(), &api.KeeperOrder{Order: &api.KeeperOrder_Start{Start: &api.StartProgram{
 		Program: m.lastProgram, Release: r, ByNs: int64(ends), StartTimeoutMs: m.startTimeout(r).Milliseconds(),

@@ -36,7 +36,7 @@ func (m *Machine) check(build string) *check {
 	return nil
 }
 
-func (m *Machine) forget(c *check) {
+func (m *Machine) forgetCheck(c *check) {
 	m.checks = slices.DeleteFunc(m.checks, func(d *check) bool { return d == c })
 }
 
@@ -114,6 +114,6 @@ func (m *Machine) Rechecked(build string, untouched bool) {
 	if c := m.check(build); c != nil && untouched {
 		c.running = false
 	} else {
-		m.forget(c)
+		m.forgetCheck(c)
 	}
 }

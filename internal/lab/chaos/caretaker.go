@@ -182,6 +182,11 @@ func (c *caretaker) strike(spec scenario.Fault, nodes ...*testbed.Node) (undo fu
 	return active.Undo, nil
 }
 
+// outage draws a way for a node to be out of action.
+func (c *caretaker) outage() scenario.Fault {
+	return scenario.Fault{Do: pick(c.rng, []string{scenario.Kill, scenario.Pause})}
+}
+
 // steal has a thief give orders at every controller for the rest of the run, and try to renew its certificate.
 func (c *caretaker) steal(ctx context.Context, name string, id *identity.Identity) {
 	rng := c.bed.Scenario.Rand(name)

@@ -56,7 +56,7 @@ func (c *caretaker) rotateKeys(ctx context.Context) error {
 	c.steal(ctx, thieves[1], forged[1])
 	away := func() error { return nil }
 	if c.rng.IntN(3) == 0 {
-		if away, err = c.strike(scenario.Fault{Do: pick(c.rng, []string{scenario.Kill, scenario.Pause})}, pick(c.rng, c.bed.Nodes(host))); err != nil {
+		if away, err = c.strike(c.outage(), pick(c.rng, c.bed.Nodes(host))); err != nil {
 			return err
 		}
 	}
@@ -73,8 +73,8 @@ func (c *caretaker) rotateKeys(ctx context.Context) error {
 	})
 }
 
-// renew lets three months pass on every clock. Every node must renew by itself, and then live with a certificate from the
-// future when the clocks are put back. A node has months in which to try, so a restart stands for its next attempt.
+// renew lets three months pass on every clock. Every node must renew as it starts, and then live with a certificate from
+// the future when the clocks are put back. A running node looks too seldom for a short run: package client tests that.
 func (c *caretaker) renew(ctx context.Context) error {
 	late := c.bed.Nodes()
 	putBack, err := c.strike(scenario.Fault{Do: scenario.ClockSkew, S: scenario.Seconds(renewalDue.Seconds())}, late...)
@@ -149,7 +149,7 @@ func (c *caretaker) revokeNode(ctx context.Context) error {
 func (c *caretaker) exclude(ctx context.Context) (err error) {
 	n, revive := pick(c.rng, c.bed.Nodes(host)), func() error { return nil }
 	if dead := pick(c.rng, []*testbed.Node{n, n, pick(c.rng, c.bed.Nodes(host)), nil}); dead != nil {
-		if revive, err = c.strike(scenario.Fault{Do: pick(c.rng, []string{scenario.Kill, scenario.Pause})}, dead); err != nil {
+		if revive, err = c.strike(c.outage(), dead); err != nil {
 			return err
 		}
 	}

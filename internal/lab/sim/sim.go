@@ -7,9 +7,9 @@
 // Each region has a clock of its own, and in a large run so has each rack and each relay. They run side by side, so a
 // process may touch only what is on its own clock, and must send to anything else.
 //
-// Between two windows of time the director runs alone:
-// it plays the steps, strikes the faults, elects the leader and makes the connections. Only it may touch two clocks,
-// so what it changes, any process may read. A run depends on the scenario and the Resolution, and on nothing else.
+// Between two windows of time the director runs alone: it plays the steps, strikes the faults, elects the leader and
+// makes the connections. Only it may touch two clocks, so what it changes, any process may read. A run depends on the
+// scenario and the Resolution, and on nothing else.
 package sim
 
 import (
