@@ -11,8 +11,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/sim"
 )
 
-// simGCPercent trades memory for time: nearly all that a run allocates is events, which die at once.
-const simGCPercent = 200
+// simGCPercent trades time for memory: 120,000 hosts keep over 10 GB alive.
+const simGCPercent = 120
 
 func simCommand() *cobra.Command {
 	var out string
@@ -30,7 +30,7 @@ func simCommand() *cobra.Command {
 	c.Flags().IntVar(&res.DeltaPieces, "delta-pieces", 0,
 		"the same, for a build that differs little from the last (default: as --pieces, or up to 192 in a large run)")
 	c.Flags().IntVar(&res.RackHosts, "rack-hosts", 0,
-		"simulate at most `N` hosts of each rack, which flatters (default: all, up to 160,000 in the fleet)")
+		"simulate at most `N` hosts of each rack, which can flatter (default: all, up to 160,000 in the fleet)")
 	c.MarkFlagRequired("out")
 	c.RunE = func(_ *cobra.Command, args []string) error {
 		s, err := scenario.Load(args[0])

@@ -19,7 +19,7 @@ type Resolution struct {
 	Pieces int
 	// DeltaPieces is the same for a build that differs little from the last. Its time goes on disks, and not on hops.
 	DeltaPieces int
-	// RackHosts is the most hosts that a rack keeps. That flatters, so it is a default only where memory demands it.
+	// RackHosts is the most hosts that a rack keeps. That can flatter, so it is a default only where memory demands it.
 	RackHosts int
 }
 
@@ -127,7 +127,7 @@ func (r Resolution) notes(s *scenario.Scenario) (notes []string) {
 		notes = append(notes, fmt.Sprintf("messages to and from a rack are up to %v late", r.Lag))
 	}
 	if kept, all := len(r.fold(s).Fleet.Hosts()), len(s.Fleet.Hosts()); kept < all {
-		notes = append(notes, fmt.Sprintf("each rack is represented by %d of its hosts, which flatters: "+
+		notes = append(notes, fmt.Sprintf("each rack is represented by %d of its hosts, which can flatter: "+
 			"%d of %d are simulated, and counts of hosts are of those", r.RackHosts, kept, all))
 	}
 	return notes
