@@ -96,13 +96,15 @@ Found, and open when this was written:
 
 - 321, P5. A partition kept a region from the leader's, but not from a third whose relays heard it. Two hosts spent 20 s on their own
   deaf relays, found a working one, and left it for home after a second. They served a rolled-back build until the partition
-  ended, 26 s after a rollback with a limit of 15 s. No chore caused it.
+  ended, 26 s after a rollback with a limit of 15 s. A relay had enrolled again meanwhile, and by a reading of the code it is a
+  new roster that sends a host home.
 
 The lab's own faults:
 
 - 304, twice. `renew` expected a running node to renew within three minutes of its clock's leap, which no document promises. It
   now restarts a node until it has.
 - 306. Two false alarms in the checker's older rules for P5. The record passes with the rules mended, and four stories hold them.
+  Its review found the mend too wide, and narrowed it. 17 records pass with the narrower rules, and 321 still fails.
 - Two runs that enrolled a node from outside its machine were stopped, and are not counted. Nor is an upgrade from 8adcfa9, which
   refuses a field that the lab now sends.
 
