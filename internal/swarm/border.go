@@ -13,8 +13,9 @@ const (
 	// Gateways do not wait for their store until they have 1/openingShare of a build. Connections start slowly, and they
 	// have more.
 	openingShare = 100
-	// laggard is how far behind ours a rack must be for us to spare it what we can get elsewhere.
-	laggard = 100 * time.Millisecond
+	// A rack that is more than laggard behind ours gets a respite of respiteFactor times the excess.
+	laggard       = 100 * time.Millisecond
+	respiteFactor = 3
 )
 
 // A border is the edge of the rack or of the region, as one download sees it. For each lane, those who may import
@@ -146,6 +147,16 @@ func (s *source) ease() int {
 		return s.holds
 	}
 	return s.progress
+}
+
+// respite is how long to wait for a piece to turn up elsewhere before asking the source for it. A rack that falls behind
+// never catches up, since its links are full anyway, and one that is ahead has the time.
+func (n *Node) respite(d *download, s *source) time.Duration {
+	if s.peer.tier != sameRegion || s.peer.isStore() || n.isStore() || s.standing == 0 {
+		return 0
+	}
+	excess := n.pace.timeFor(d, d.progress-s.progress) - laggard
+	return max(0, min(respiteFactor*excess, 4*n.pace.usual[sameRegion], n.pace.timeFor(d, d.lacks)/2))
 }
 
 // sightings say when each piece was first seen, in milliseconds from the download's start, plus one.

@@ -230,8 +230,8 @@ func joinRegions(regions []*region) {
 	}
 }
 
-// attachStore gives the store every gateway of its own region, and for each lane one gateway elsewhere. With more, the
-// far regions would crowd the store's own out of its link; they can feed each other.
+// attachStore gives the store every gateway of its own region, and for each lane two in one other region. With more,
+// the far regions would crowd the store's own out of its link; they can feed each other.
 func attachStore(store *api.Node, regions []*region) {
 	var others []*region
 	for _, r := range regions {
@@ -249,8 +249,10 @@ func attachStore(store *api.Node, regions []*region) {
 		return
 	}
 	for lane, r := range seat(others, func(r *region) uint64 { return hashName(r.name) ^ hashName(store.Name) }) {
-		g := r.crews[lane%len(r.crews)][lane]
-		g.neighbours = append(g.neighbours, store)
+		for i := range 2 {
+			g := r.crews[(lane+i)%len(r.crews)][lane]
+			g.neighbours = append(g.neighbours, store)
+		}
 	}
 }
 

@@ -47,7 +47,7 @@ func TestLinksAreMutualAndEveryHostIsFewHopsFromAStore(t *testing.T) {
 			}
 		}
 	}
-	if len(queue) > (maxCrews+1)*lanes {
+	if len(queue) > (maxCrews+2)*lanes {
 		t.Errorf("%d hosts are linked to one store", len(queue))
 	}
 	for ; len(queue) > 0; queue = queue[1:] {

@@ -23,7 +23,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 		}
 	}
 
-	spare := tier == sameRegion && !from.peer.isStore() && n.pace.timeFor(d, d.progress-from.ease()) > laggard
+	respite := n.respite(d, from)
 	thrifty := tier == far && n.pace.canWaitForDoubtful(d)
 	// A host asks a store only for what no other host can give it. That is left for the next build, and for other services.
 	spareStore := from.peer.isStore() && !n.isStore()
@@ -51,7 +51,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 			case !s.trusted || s == from:
 			case s.peer.tier < tier:
 				offer &^= has | s.claimed.word(w)
-			case !s.peer.isStore() && (spareStore || spare && s.ease() > from.ease()):
+			case !s.peer.isStore() && spareStore:
 				offer &^= has
 			default:
 				common[3] |= common[2] & has
@@ -62,7 +62,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 		}
 		score := 0
 		if line != nil {
-			offer, score = n.myTurn(now, d, from.peer, Span{w, offer})
+			offer, score = n.myTurn(now, d, from.peer, Span{w, offer}, respite)
 		}
 		if offer == 0 {
 			continue
@@ -90,7 +90,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 }
 
 // myTurn narrows an offer from beyond a border to the pieces that this node may import, and has the best seat for.
-func (n *Node) myTurn(now Time, d *download, from *Peer, offer Span) (mine uint64, score int) {
+func (n *Node) myTurn(now Time, d *download, from *Peer, offer Span, respite time.Duration) (mine uint64, score int) {
 	beyond := from.tier
 	line, moment, bestSeat := &d.borders[beyond], n.pace.moment(d, beyond), uint8(math.MaxUint8)
 	short := n.isStore() || line.backlog < n.pace.lead(d, beyond)/2
@@ -99,9 +99,9 @@ func (n *Node) myTurn(now Time, d *download, from *Peer, offer Span) (mine uint6
 		if due == 0 || line.seat[lane] > bestSeat || line.turn[lane] > 0 && !short {
 			continue
 		}
-		if turn := min(line.turn[lane], lanes); turn > 0 {
+		if wait := time.Duration(min(line.turn[lane], lanes))*moment + respite; wait > 0 {
 			for piece := range (Span{offer.Word, due}).pieces() {
-				if d.waited(now, from, piece) < time.Duration(turn)*moment {
+				if d.waited(now, from, piece) < wait {
 					due &^= spanOf(piece).Bits
 				}
 			}

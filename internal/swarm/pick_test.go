@@ -84,3 +84,58 @@ func TestALargeBuildDoesNotStarveASmallOne(t *testing.T) {
 		t.Errorf("the small build took %v, and half the link carries it in %v", took, fair)
 	}
 }
+
+// fetching returns a node that is its rack's only door and has the first half of a build of 1024 pieces, at 100 a second.
+func fetching(quiet ...string) *Node {
+	n, seats := NewNode(&api.Node{Name: "self", Region: "here", Rack: "a"}), slices.Repeat([]string{"self"}, lanes)
+	n.SetNeighbourhood(0, &api.Neighbourhood{Service: "search", Doors: seats, Quiet: quiet})
+	n.Want(0, "search", []*api.Stage{{Build: someBuild}})
+	n.Described(0, someBuild, 1024, 1<<16)
+	n.Opened(0, someBuild, "", slices.Repeat([]bool{true}, 512))
+	n.pace.rate = 100 << 16
+	return n
+}
+
+// offer has the peer tell of the first pieces, and of the last.
+func offer(n *Node, p *Peer, first int) {
+	for word, all := range allPieces(first) {
+		n.Receive(0, p, Note{Kind: Have, Slot: 1, Span: Span{uint32(word), all}})
+	}
+	n.Receive(0, p, Note{Kind: Have, Slot: 1, Span: spanOf(1023)})
+}
+
+func TestAQuietNeighbourIsAskedOnlyIfItMayBeHoldingThingsUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		ours, theirs int
+		asked        bool
+	}{
+		"level with us": {512, 512, false},
+		"far behind":    {512, 64, true},
+		"near the end":  {1020, 1020, true},
+	} {
+		n := fetching("mate")
+		n.Opened(0, someBuild, "", slices.Repeat([]bool{true}, c.ours))
+		mate := n.Connected(0, &api.Node{Name: "mate", Region: "here", Rack: "a"})
+		offer(n, mate, c.theirs)
+		n.Step(time.Millisecond)
+		if _, _, asked := mate.Expected(); asked != c.asked {
+			t.Errorf("%s, it is asked: %v", name, asked)
+		}
+	}
+}
+
+func TestARackThatLagsIsAskedLaterButIsAsked(t *testing.T) {
+	for progress, atOnce := range map[uint64]bool{512: true, 400: false} {
+		n := fetching()
+		door := n.Connected(0, &api.Node{Name: "door", Region: "here", Rack: "b"})
+		n.Receive(0, door, Note{Kind: Watch, Slot: 1, Span: Span{Bits: isDoor | isReady}, Subject: &Subject{Build: someBuild}})
+		n.Receive(0, door, Note{Kind: Progress, Slot: 1, Span: Span{Bits: progress}})
+		offer(n, door, 0)
+		for _, now := range []Time{time.Millisecond, 2 * time.Second} {
+			n.Step(now)
+			if _, _, asked := door.Expected(); asked != (atOnce || now > time.Second) {
+				t.Errorf("a rack that has %d pieces to our 512 is asked after %v: %v", progress, now, asked)
+			}
+		}
+	}
+}
