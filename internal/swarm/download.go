@@ -296,7 +296,7 @@ func (n *Node) tellHunger(now Time, d *download, s *source) {
 		hunger = 0
 	}
 	if hunger != s.hunger {
-		by := n.pace.sometime(now)
+		by := n.pace.sometime(now, s.peer)
 		if hunger&^s.hunger != 0 {
 			by = now
 		}

@@ -172,25 +172,26 @@ func (c *pace) moment(d *download, beyond tier) time.Duration {
 	return c.unhurried(d, c.usual[beyond]+slack)
 }
 
-// beat is such that news does not wait as long as pieces take.
-func (c *pace) beat() time.Duration {
-	return min(time.Duration(1)<<bits.Len64(uint64(c.usual[sameRack]/4)), slowestBeat)
+// beat is such that news waits only a part of what pieces take, or of the round trip to a distant peer.
+func (c *pace) beat(roundTrip time.Duration) time.Duration {
+	return min(time.Duration(1)<<bits.Len64(uint64(max(c.usual[sameRack], roundTrip)/4)), slowestBeat)
 }
 
 // announceBy is when news is to leave for a peer that waits for it, and last had some at the given time.
-func (c *pace) announceBy(now, last Time) Time {
-	if now-last > calmBeats*c.beat() {
+func (c *pace) announceBy(now, last Time, to *Peer) Time {
+	beat := c.beat(to.roundTrip)
+	if now-last > calmBeats*beat {
 		return now
 	}
-	return onBeat(now, c.beat(), 1)
+	return onBeat(now, beat, 1)
 }
 
 // sometime is when news that nobody waits for is to leave.
-func (c *pace) sometime(now Time) Time { return onBeat(now, c.beat(), calmBeats) }
+func (c *pace) sometime(now Time, to *Peer) Time { return onBeat(now, c.beat(to.roundTrip), calmBeats) }
 
 // reviews is the moment of the count-th review from now.
 func (c *pace) reviews(now Time, count int) Time {
-	return onBeat(now, max(c.beat(), quickestReview), count)
+	return onBeat(now, max(c.beat(0), quickestReview), count)
 }
 
 func onBeat(now Time, beat time.Duration, count int) Time { return now - now%beat + Time(count)*beat }

@@ -118,7 +118,7 @@ func (n *Node) Receive(now Time, p *Peer, note Note) error {
 		if w := p.watcher(note.Slot); w != nil {
 			w.hunger = uint8(note.Bits)
 			if w.hunger != 0 && len(p.outbox) > 0 {
-				p.flushAt = min(p.flushAt, n.pace.announceBy(now, now))
+				p.flushAt = min(p.flushAt, n.pace.announceBy(now, now, p))
 			}
 		}
 	case AskManifest, Ask, AskPlain:
@@ -197,9 +197,9 @@ func (p *Peer) owe(note Note) error {
 // the news waits for other notes to travel with: a little if the watcher is waiting for it, and otherwise longer.
 func (n *Node) announce(now Time, b *build, kind Kind, span Span) {
 	for _, w := range b.watchers {
-		by := n.pace.sometime(now)
+		by := n.pace.sometime(now, w.peer)
 		if span.Bits&(uint64(w.hunger)*laneBits(0)) != 0 && b.isNewsTo(w.peer, span) || b.lacks == 0 {
-			by = n.pace.announceBy(now, w.peer.flushedAt)
+			by = n.pace.announceBy(now, w.peer.flushedAt, w.peer)
 		}
 		w.peer.send(by, Note{Kind: kind, Slot: w.slot, Span: span})
 	}
