@@ -11,8 +11,8 @@ const (
 	barred      = 0xff
 	hoardWeight = 4
 	// Gateways do not wait for their store until they have 1/openingShare of a build. Connections start slowly, and they
-	// have more.
-	openingShare = 100
+	// have more. And what they bring in, the store need not send them.
+	openingShare = 4
 	// A rack that is more than laggard behind ours gets a respite of respiteFactor times the excess.
 	laggard       = 100 * time.Millisecond
 	respiteFactor = 3
@@ -200,7 +200,7 @@ func (n *Node) claim(now Time, d *download, beyond tier, span Span) {
 	// The others take this node's lanes only when they run short, so a claim to those can mostly wait.
 	by, b := now, &d.borders[beyond]
 	if !n.isStore() && b.turn[bits.TrailingZeros64(span.Bits)%lanes] == 0 && n.pace.timeFor(d, d.lacks) > regionLead &&
-		!d.isOpening() {
+		(beyond != far || !d.isOpening()) {
 		by = n.pace.reviews(now, 2)
 	}
 	d.borders[beyond].backlog += bits.OnesCount64(span.Bits)
