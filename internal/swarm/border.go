@@ -197,17 +197,21 @@ func (d *download) waited(now Time, from *Peer, piece int) time.Duration {
 
 // claim tells the other importers on this side of the border that the pieces are on their way.
 func (n *Node) claim(now Time, d *download, beyond tier, span Span) {
-	// The others take this node's lanes only when they run short, so a claim to those can mostly wait.
+	// The others take this node's lanes only when they run short, so a claim to those can mostly wait. A store takes any.
 	by, b := now, &d.borders[beyond]
-	if !n.isStore() && b.turn[bits.TrailingZeros64(span.Bits)%lanes] == 0 && n.pace.timeFor(d, d.lacks) > regionLead &&
-		(beyond != far || !d.isOpening()) {
+	if !n.isStore() && b.turn[bits.TrailingZeros64(span.Bits)%lanes] == 0 && n.pace.timeFor(d, d.lacks) > regionLead {
 		by = n.pace.reviews(now, 2)
 	}
 	d.borders[beyond].backlog += bits.OnesCount64(span.Bits)
 	for _, w := range d.watchers {
 		if t := w.peer.tier; t == sameRack && w.standing&isDoor != 0 ||
 			t == sameRegion && beyond == far && w.standing&isGateway != 0 {
-			w.peer.send(by, Note{Kind: Claim, Slot: w.slot, Span: span})
+			note := Note{Kind: Claim, Slot: w.slot, Span: span}
+			if w.peer.isStore() {
+				w.peer.send(now, note)
+			} else {
+				w.peer.send(by, note)
+			}
 		}
 	}
 }

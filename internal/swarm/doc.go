@@ -4,8 +4,8 @@
 //
 // Inside a rack, hosts tell each other what they have and pull the rarest piece. Across a boundary, a piece is to pass
 // once. So pieces are dealt into eight lanes, and a Layout names for each lane the door through which it enters a
-// rack and the gateway through which it enters a region. A region's store comes before its gateways, and it has
-// several crews of those, which divide each lane.
+// rack and the gateway through which it enters a region. A region has several crews of gateways, which divide each
+// lane among them. Its store, if it has one, mostly comes before them.
 //
 // Those names only say who goes first. Whoever imports a piece tells the others, who hold off; if nobody has, the next
 // in line may after a moment. So no two views of the fleet need agree, and a dead or slow owner costs that moment.

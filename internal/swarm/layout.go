@@ -21,7 +21,7 @@ const (
 	// maxStrideGrowth bounds the groups whose rings are all in one order. Beyond it their paths would be long.
 	maxStrideGrowth = 5
 	// A region has two crews of gateways, and maxCrews from manyRacks racks. More would each get too thin a share of a
-	// store's link, or of the WAN, and take longer over their first pieces than they saved.
+	// slow store or WAN, and take longer over their first pieces than they saved.
 	maxCrews  = 4
 	manyRacks = maxCrews * lanes
 	// farNeighbours bounds the regions that one gateway talks to.
@@ -196,6 +196,7 @@ func seatCrews(racks []*rack, count int) []crew {
 			if len(free) == 0 {
 				return nil
 			}
+			// Of the racks with fewest seats, the one that has this crew's last comes last.
 			load := func(k *rack) int {
 				if lane > 0 && crews[i][lane-1].rack == k {
 					return 2*seats[k] + 1

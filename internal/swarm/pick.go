@@ -51,7 +51,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 			case !s.trusted || s == from:
 			case s.peer.tier < tier:
 				offer &^= has | s.claimed.word(w)
-			case !s.peer.isStore() && spareStore:
+			case spareStore && !s.peer.isStore():
 				offer &^= has
 			default:
 				common[3] |= common[2] & has
