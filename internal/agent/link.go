@@ -55,7 +55,7 @@ type link struct {
 	servedAt time.Duration // when the host was last seen not to be stranded
 	moveAt   time.Duration // when to give up on a relay that is leaderless; zero if it is not
 	homeAt   time.Duration // when to look for a better one
-	onTrial  bool          // the host left a working relay for this one, and has not yet had a good answer
+	trials   int           // as given to dial, until the host has had a good answer
 	share    float64       // of the hesitation
 	herd     atomic.Uint32 // the most hosts that a relay has said it has
 	gap      *atomic.Int64 // between reports on this connection
@@ -86,20 +86,29 @@ func (c *control) tendLink() time.Duration {
 	switch {
 	case l.conn == nil && l.mayBeRestart:
 		relays := c.relays()
-		c.dial(relays[:min(len(relays), 1)], false)
+		c.dial(relays[:min(len(relays), 1)], 0)
 	case l.conn == nil:
-		c.dial(c.relays(), false)
+		c.dial(c.relays(), 0)
+	case l.trials > 0 && l.moveAt != 0:
+		l.shun(l.conn.Peer().Name)
+		c.dial(c.relaysBeforeMine(), l.trials-1)
 	case stranded || l.moveAt != 0 && now >= l.moveAt:
+		// What keeps one relay from the leader is likely to keep its whole region.
+		for _, r := range c.relays() {
+			if r.Region == l.conn.Peer().Region {
+				l.shun(r.Name)
+			}
+		}
 		l.moves++
 		l.shun(l.conn.Peer().Name)
-		c.dial(c.relaysBeforeMine(), false)
+		c.dial(c.relaysBeforeMine(), 0)
 	case now >= l.homeAt:
 		l.homeAt, l.shunned = now+l.exile(), nil
 		if better := c.relaysBeforeMine(); len(better) == 0 {
 			l.exiles = 0
 		} else {
 			l.exiles++
-			c.dial(better, true)
+			c.dial(better, len(better))
 		}
 	}
 	if l.dialling != nil {
@@ -120,12 +129,13 @@ func (c *control) relaysBeforeMine() []*api.Node {
 	return relays
 }
 
-// dial keeps the present connection, if there is one, until another has been made.
-func (c *control) dial(relays []*api.Node, byChoice bool) {
+// dial keeps the present connection, if there is one, until another has been made. With trials, the host has left a working
+// relay by choice, and puts up with no leaderless one until it has tried that many.
+func (c *control) dial(relays []*api.Node, trials int) {
 	l := &c.link
 	ctx, cancel := context.WithCancel(c.ctx)
 	l.dialling = cancel
-	askForRoster := !byChoice && (len(relays) == 0 || l.failures > 0) && clock.Boot() >= l.rosterAt
+	askForRoster := trials == 0 && (len(relays) == 0 || l.failures > 0) && clock.Boot() >= l.rosterAt
 	if askForRoster {
 		c.putOffRoster()
 	}
@@ -135,7 +145,7 @@ func (c *control) dial(relays []*api.Node, byChoice bool) {
 		if err != nil && askForRoster {
 			err = errors.Join(err, refreshRoster(ctx, c.Identity))
 		}
-		if !c.post(func() { c.dialled(conn, err, byChoice) }) && conn != nil {
+		if !c.post(func() { c.dialled(conn, err, trials) }) && conn != nil {
 			conn.Close()
 		}
 	}()
@@ -148,7 +158,7 @@ func (c *control) putOffRoster() {
 	c.link.rosterAt = clock.Boot() + rand.N(time.Second+spread)
 }
 
-func (c *control) dialled(conn *wire.Conn, err error, byChoice bool) {
+func (c *control) dialled(conn *wire.Conn, err error, trials int) {
 	l, now := &c.link, clock.Boot()
 	l.dialling = nil
 	if err != nil && l.mayBeRestart {
@@ -156,7 +166,7 @@ func (c *control) dialled(conn *wire.Conn, err error, byChoice bool) {
 		return
 	}
 	if err != nil {
-		if l.failures == 1 && !byChoice {
+		if l.failures == 1 && trials == 0 {
 			c.Log.Warn("no relay can be reached; still trying", "error", err)
 		}
 		l.pause()
@@ -166,7 +176,7 @@ func (c *control) dialled(conn *wire.Conn, err error, byChoice bool) {
 	if old := l.conn; old != nil {
 		time.AfterFunc(overlap, func() { old.Close() })
 	}
-	l.conn, l.since, l.share, l.moveAt, l.onTrial, l.mayBeRestart = conn, now, rand.Float64(), 0, byChoice, false
+	l.conn, l.since, l.share, l.moveAt, l.trials, l.mayBeRestart = conn, now, rand.Float64(), 0, trials, false
 	l.homeAt = now + l.exile()
 	c.reports.sentAt, c.reports.mayRepeat = 0, false
 	for _, s := range c.services {
@@ -213,12 +223,12 @@ func (c *control) received(conn *wire.Conn, m *api.RelayToHost, err error) {
 	}
 	c.reports.mayRepeat = c.reports.mayRepeat || m.TakesRepeats
 	switch {
-	case m.Leaderless && l.onTrial:
+	case m.Leaderless && l.trials > 0:
 		l.moveAt = now
 	case m.Leaderless && l.moveAt == 0:
 		l.moveAt = now + jittered(firstPatience, l.moves, maxPatience) + l.hesitation(l.share)
 	case fleet.Reassures(m):
-		l.moveAt, l.onTrial, l.failures, l.moves = 0, false, 0, 0
+		l.moveAt, l.trials, l.failures, l.moves = 0, 0, 0, 0
 	}
 }
 

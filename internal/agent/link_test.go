@@ -58,6 +58,18 @@ func TestAHostLeavesALeaderlessRelay(t *testing.T) {
 	home.await(t, "the old connection is closed", func() bool { return home.conn == nil })
 }
 
+func TestAHostLeavesALeaderlessRelayForAnotherRegion(t *testing.T) {
+	f, home, abroad := twoRelays(t)
+	sibling := newFakeRelay(t, f, "sibling", "east")
+	host := &api.Node{Name: "h1", Region: "east"}
+	if preferredRelays(host, []*api.Node{sibling.node, home.node}, nil)[0] != home.node {
+		t.Fatal("the host would go to the sibling by choice: give that another name")
+	}
+	f.SetServers(abroad.node, home.node, sibling.node)
+	home.with(func() { home.leaderless = true })
+	abroad.await(t, "a report abroad", func() bool { return abroad.report != nil })
+}
+
 func TestAHostComesHome(t *testing.T) {
 	f, home, abroad := twoRelays(t)
 	home.with(func() { home.conn.Close() })
