@@ -2868,7 +2868,8 @@ type ServiceStatus struct {
 	At           *Stamp                 `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	StableBuild  string                 `protobuf:"bytes,4,opt,name=stable_build,json=stableBuild,proto3" json:"stable_build,omitempty"`
 	StableCommit string                 `protobuf:"bytes,5,opt,name=stable_commit,json=stableCommit,proto3" json:"stable_commit,omitempty"`
-	// The running rollout, or else the last one. Its counted_hosts are left out.
+	// The running rollout, or else the last one. Its counted_hosts are left out, and all but 20 of the hosts that its ending
+	// names as missing: GetRollout has them all.
 	Rollout *Rollout `protobuf:"bytes,6,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	// What the service waits for, in words, and the fleet time at which that ends at the latest.
 	WaitingFor          string `protobuf:"bytes,7,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`

@@ -103,6 +103,18 @@ func TestStragglersHoldUpNoWaveAndAreNamed(t *testing.T) {
 	}
 }
 
+func TestAStatusNamesOnlyAFewOfTheMissing(t *testing.T) {
+	r := newRig(t, 5000, &api.Policy{WavesPercent: []float64{100}})
+	for _, h := range r.hosts[:25] {
+		h.dead = true
+	}
+	ending := r.ending(r.ship("v1"))
+	wantSuccess(t, ending)
+	if shown := r.leader.Status(r.Svc()).Rollout.Ending.Missing; len(shown) != 20 || len(ending.Missing) != 25 {
+		t.Errorf("the status names %d and the ending %d", len(shown), len(ending.Missing))
+	}
+}
+
 func TestOneHostTooManyRunsOutOfTimeAcrossFailovers(t *testing.T) {
 	r := newRig(t, 400, threeWaves())
 	r.hosts[1].dead, r.hosts[2].dead, r.hosts[3].dead = true, true, true

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -10,6 +11,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/ledger"
 )
+
+// maxMissingInStatus keeps a status small. Every watcher gets one every second, and a success can name 600 hosts.
+const maxMissingInStatus = 20
 
 // A StatusMark is equal for two moments between which a service's status cannot have changed.
 type StatusMark struct {
@@ -41,6 +45,9 @@ func (l *Leader) Status(svc *ledger.Service) *api.ServiceStatus {
 	}
 	if status.Rollout != nil {
 		status.Rollout.CountedHosts = nil
+	}
+	if ending := status.Rollout.GetEnding(); len(ending.GetMissing()) > maxMissingInStatus {
+		ending.Missing = slices.Clone(ending.Missing[:maxMissingInStatus])
 	}
 	for _, c := range svc.Queue() {
 		if !c.Dropped {

@@ -118,8 +118,9 @@ func (s *Service) Saw(r *api.Rollout) (isNew bool) {
 	if known.GetEnding() == nil && r.Ending != nil {
 		known.EndSeen = clock.Boot()
 	}
-	// A stale answer must not take an ending or a withdrawal back.
-	if (known.GetEnding() == nil || r.Ending != nil) && (known.GetWithdrawal() == nil || r.Withdrawal != nil) {
+	// A stale answer must not take an ending or a withdrawal back, nor a status the names that it leaves out.
+	if (known.GetEnding() == nil || r.Ending != nil) && (known.GetWithdrawal() == nil || r.Withdrawal != nil) &&
+		len(r.Ending.GetMissing()) >= len(known.GetEnding().GetMissing()) {
 		known.Rollout = r
 	}
 	return isNew

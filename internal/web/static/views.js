@@ -40,10 +40,12 @@ export function servicePage({status, rollout, detail, now, mayOrder}) {
       : h('a', {href: link(status.service)}, 'Back to what is happening now'));
   const story = rollout && [timelineCard(rollout, detail.build, now)];
   const notes = h('div.notes', live && waiting(status, now), rollout && verdict(rollout));
+  // A status names only a few of the missing.
+  const inFull = detail.history.find(r => r.id === rollout?.id && r.ending) ?? rollout;
   if (!live) return [top, notes, h('div.columns', h('div', commitsCard(status, rollout, detail), missingCard(rollout)),
     h('div', story, historyCard(detail.history, rollout)))];
   return [top, notes, progressCard(status), h('div.columns',
-    h('div', mapCard(status), troubledCard(status, detail.troubled), rollout && missingCard(rollout),
+    h('div', mapCard(status), troubledCard(status, detail.troubled), rollout && missingCard(inFull),
       commitsCard(status, rollout, detail)),
     h('div', story, bytesCard(status), historyCard(detail.history, rollout)))];
 }
@@ -160,7 +162,7 @@ function commitsCard(status, rollout, {commits}) {
 function missingCard(r) {
   const missing = r.ending?.missing ?? [];
   return missing.length > 0 && card('Missing at the ending',
-    `${number(missing.length)} of ${count(r.hostCount, 'host')}; each is brought to the goal when it returns`,
+    `${number(r.hostCount - r.ending.healthyCount)} of ${count(r.hostCount, 'host')}; each is brought to the goal when it returns`,
     table(['Host', 'Reason'], missing.slice(0, maxMissingShown).map(m => [search(m.name), m.reason])));
 }
 
