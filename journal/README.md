@@ -42,6 +42,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 |---|---|
 | [swarm-contest](swarm-contest.md) | Four ways to choose peers, and where the winner stands. |
 | [swarm-pacing](swarm-pacing.md) | Windows, brakes, CPU and the operator's caps. |
+| [swarm-depth](swarm-depth.md) | Where the swarm lost time as regions grew, and crews of gateways. |
 | [deltas](deltas.md) | Sending about 1% of a relinked program, chunk by chunk. |
 | [depot](depot.md) | What is read before a start, and why nothing on disk says what is held. |
 | [one-port](one-port.md) | What is worth buffering under TLS, and how a crowd is let in. |
