@@ -77,3 +77,4 @@ One line each: what was wrong, how it was found, and the fix.
 - A thief who kept ordering tokens through a rotation got some into the log just behind it, where the retirement did not void them (P11). The key was checked only before the log. Found by reading, and shown 3 times of 3 by `TestAThiefsOrderCannotSlipInBehindARotation`. The log now checks it again.
 - A thief could get a made-up admin into the log with an order to rotate that was then refused. Nothing of that was in the audit, which the runbook says to read, and the key was renewed through every rotation (P11). Found by reading, and shown by `TestAThiefsKeyGetsIntoTheLogOnlyOnRecord`. It is now on record.
 - With one region cut off from the leader's alone, its hosts waited longer and longer at each of their own relays, and kept going back to them from one that worked (P5). Found by `chaos --minutes 3.5 --seed 321 --chores refound,overrule,revoke,exclude,renew --drafts`. In `deaf-region.yaml` a rollback took 55 s and the next rollout failed. A host now leaves such a relay for another region, and gives those at home no time when it tries them again: 11.5 s.
+- At 120,000 hosts, late permits made hosts ask again and change relay, and the leader fell behind its relays, until a sound build was rolled back at its deadline. Found by `swell --hosts 120000`. The waits now grow with a relay's hosts, and the leader skips overtaken summaries ([swell](swell.md)).
