@@ -87,6 +87,6 @@ TLS resumption was not tried. A restarted relay has lost its ticket keys, and it
 host takes up to 19 s to leave a frozen relay. Under 100 hosts to a relay nothing waits longer than before, which also
 means that no scenario of real hosts tries these waits. Only `swell` and unit tests do.
 
-**Still open.** An idle host costs 23 µs of a core each second, where it cost 80, and a last wave still fills the machine
+**Still open.** An idle host costs 23 µs of a core each second, where it cost 80 on another machine, and a last wave still fills the machine
 for five seconds. While hosts enrol, the roster is issued again for every 4,096 or fewer, and checking those is a quarter
 of the hosts' CPU in that phase.
