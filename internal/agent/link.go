@@ -93,9 +93,9 @@ func (c *control) tendLink() time.Duration {
 		l.shun(l.conn.Peer().Name)
 		c.dial(c.relaysBeforeMine(), l.trials-1)
 	case stranded || l.moveAt != 0 && now >= l.moveAt:
-		// What keeps one relay from the leader is likely to keep its whole region.
+		// What keeps one relay from the leader is likely to keep its whole region. One that is only slow says nothing of it.
 		for _, r := range c.relays() {
-			if r.Region == l.conn.Peer().Region {
+			if l.moveAt != 0 && r.Region == l.conn.Peer().Region {
 				l.shun(r.Name)
 			}
 		}
@@ -106,6 +106,9 @@ func (c *control) tendLink() time.Duration {
 		l.homeAt, l.shunned = now+l.exile(), nil
 		if better := c.relaysBeforeMine(); len(better) == 0 {
 			l.exiles = 0
+		} else if l.moveAt != 0 {
+			l.exiles++
+			c.dial(better, 1) // With no working relay to come back to, there may be no leader to find.
 		} else {
 			l.exiles++
 			c.dial(better, len(better))
@@ -169,6 +172,7 @@ func (c *control) dialled(conn *wire.Conn, err error, trials int) {
 		if l.failures == 1 && trials == 0 {
 			c.Log.Warn("no relay can be reached; still trying", "error", err)
 		}
+		l.trials = min(l.trials, trials)
 		l.pause()
 		return
 	}
