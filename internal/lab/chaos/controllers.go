@@ -249,12 +249,12 @@ func (c *caretaker) destroy(nodes []*testbed.Node) (restart func() error, err er
 
 // startAgain restores at one controller, starts the others if they are down, and gives each its vote back.
 func (c *caretaker) startAgain(ctx context.Context, what string, at *testbed.Node, startOthers func() error, flags ...string) error {
-	reason := c.name("restoring-")
+	reason, inDoubt := c.name("restoring-"), false
 	err := c.step(what, []string{at.Name}, func() error {
 		return testbed.Retry(ctx, recoveryTimeout, "a restore at "+at.Name, func() error {
-			_, _, err := c.once(ctx, append([]string{"restore", at.Name, "--reason", reason, "--accept-data-loss"}, flags...)...)
+			_, code, err := c.once(ctx, append([]string{"restore", at.Name, "--reason", reason, "--accept-data-loss"}, flags...)...)
 			// A restore has no key. One that was in doubt shows by there being a majority again.
-			if err != nil {
+			if inDoubt = inDoubt || code != exitRefused; err != nil && inDoubt {
 				if _, _, unanswered := c.once(ctx, "history"); unanswered == nil {
 					return nil
 				}

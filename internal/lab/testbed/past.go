@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/wait"
@@ -112,7 +114,19 @@ func (s snapshot) copyFrom(dir string, last snapshot) (later []func() error, err
 
 // Wipe empties the node's disk. It is for the after function of Kill.
 func (n *Node) Wipe() error {
-	return errors.Join(machine.RemoveAll(n.DataDir), os.MkdirAll(n.DataDir, 0o755))
+	return errors.Join(machine.RemoveAll(n.DataDir), os.MkdirAll(n.DataDir, 0o755), n.syncDisk())
+}
+
+// syncDisk keeps a later power loss from undoing what the lab has done to the disk.
+func (n *Node) syncDisk() error {
+	if n.Disk == nil {
+		return nil
+	}
+	dir, err := os.Open(n.DataDir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(dir.Fd())), dir.Close())
 }
 
 // Rewind puts the node's disk back as it was at least age ago, or empties it if the node is not that old. It returns
@@ -131,5 +145,5 @@ func (n *Node) Rewind(age time.Duration) (time.Duration, error) {
 	for _, finish := range later {
 		err = errors.Join(err, finish())
 	}
-	return now - then.at, err
+	return now - then.at, errors.Join(err, n.syncDisk())
 }
