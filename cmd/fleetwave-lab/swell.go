@@ -29,6 +29,7 @@ func swellCommand() *cobra.Command {
 	flags.IntVar(&config.Watchers, "watchers", 2000, "how many people watch")
 	flags.DurationVar(&config.RoundTrip, "round-trip", 80*time.Millisecond, "the delay between regions")
 	flags.DurationVar(&config.Bake, "bake", 2*time.Second, "the bake after each of the three waves")
+	flags.BoolVar(&config.Plain, "plain", false, "let hosts and relays take the controllers' cores, and stall for their garbage")
 	flags.StringSliceVar(&config.Phases, "phases", nil, "run only these of "+strings.Join(swell.AllPhases, ","))
 	flags.StringVar(&config.Fleetwave, "fleetwave", filepath.Join(filepath.Dir(self), "fleetwave"), "the `BINARY` to test")
 	flags.StringVar(&config.Logs, "out", filepath.Join("out", "swell"), "the `DIR` for result.json and the logs")

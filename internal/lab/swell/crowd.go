@@ -40,7 +40,9 @@ func BeCrowd() {
 	if os.Getenv(crowdEnv) == "" {
 		return
 	}
-	useHugePages()
+	if os.Getenv("GOGC") == "off" {
+		useHugePages()
+	}
 	serveProfiles()
 	server := rpc.NewServer()
 	if err := server.Register(&Crowd{hosts: map[int]*host{}}); err != nil {

@@ -34,6 +34,8 @@ type Config struct {
 	// Relays is zero for the usual number. Fewer give a small fleet's relays the load of a large one's.
 	Relays          int
 	RoundTrip, Bake time.Duration
+	// Plain makes up for nothing of sharing one machine: all processes have one priority, and hosts stall for garbage.
+	Plain bool
 	// Phases are those of AllPhases to run once the fleet is up. None means all.
 	Phases []string
 	// Fleetwave is the product's binary, Dir an empty folder for keys and data, and Logs a folder for logs.
@@ -109,9 +111,11 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 		if len(cfg.Phases) > 0 && slices.Contains(AllPhases, phase.name) && !slices.Contains(cfg.Phases, phase.name) {
 			continue
 		}
-		err := w.tellCrowds(ctx, "Collect", struct{}{})
-		if err != nil {
-			return result, err
+		var err error
+		if !cfg.Plain {
+			if err = w.tellCrowds(ctx, "Collect", struct{}{}); err != nil {
+				return result, err
+			}
 		}
 		p, began := &Phase{Name: phase.name}, time.Now()
 		p.Load = w.measure(ctx, &t.watchers, func() { err = phase.run(ctx, p) })

@@ -320,6 +320,12 @@ func (t *trial) succeed(ctx context.Context, service string, meanwhile func(*api
 	if err == nil && r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
 		err = fmt.Errorf("a sound build of %s was rolled back: %s", service, r.Ending.Reason)
 	}
+	if err == nil && service == mainService {
+		at, ok := tookBy(ctx, t.crowds, step{r.Release.Build, switched}, int(r.Ending.HealthyCount))
+		if !ok || at > r.Ending.Decided.WallUnixMs {
+			err = fmt.Errorf("rollout %s counted %d healthy hosts, but fewer had switched by then", r.Id, r.Ending.HealthyCount)
+		}
+	}
 	return r, err
 }
 

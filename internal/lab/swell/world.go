@@ -196,12 +196,16 @@ func (w *world) startServers(ctx context.Context, role api.Role, n int, list *[]
 	}
 	for i := range n {
 		kind := fleet.RoleName(role)
-		p, address, err := w.server(kind, fmt.Sprint(kind, i), min(serverCores, max(2, runtime.NumCPU()/n)), role == api.Role_ROLE_STORE)
+		cores := serverCores
+		if !w.Plain {
+			cores = min(cores, max(2, runtime.NumCPU()/n))
+		}
+		p, address, err := w.server(kind, fmt.Sprint(kind, i), cores, role == api.Role_ROLE_STORE)
 		if err != nil {
 			return err
 		}
 		p.argv = append(p.argv, "--name", p.name, "--region", regionName(i%regions), "--advertise", address, "--token", token)
-		if role == api.Role_ROLE_RELAY {
+		if role == api.Role_ROLE_RELAY && !w.Plain {
 			p.argv = slices.Concat(takeTurns, p.argv)
 		}
 		*list = append(*list, p)
@@ -249,6 +253,10 @@ func (w *world) startCrowds() error {
 		p.env = []string{
 			crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), "GOGC=off", "GODEBUG=madvdontneed=0",
 			fmt.Sprint("GOMEMLIMIT=", crowdBaseBytes+bytesPerHost*hosts), fmt.Sprint("GOMAXPROCS=", max(3, runtime.NumCPU()/crowds)),
+		}
+		if w.Plain {
+			p.argv, p.env = []string{self}, append(p.env,
+				"GOGC=400", "GOMEMLIMIT=3500MiB", fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/crowds)))
 		}
 		var ends pipes
 		err := p.start(func(cmd *exec.Cmd) {
