@@ -31,3 +31,10 @@ life is counted from the host's ask.
 - With 16 others, invent more facts than the leader takes in one tally. Tallies are capped, the goal's subjects first.
 
 `FuzzFromHost` and a property test (`TestSummariesAddUpToTheLiveReports`) found nothing more.
+
+**When a relay hears no leader.** A host cannot tell an election from a cut link, so it waits, moves on, and waits twice as long
+there. That is right for an election, and wrong when its region is cut off from the leader's alone: with three relays at home it
+spent 4, 8 and 16 s on them, and did so again each time that it tried to come home. In `deaf-region.yaml` the last host
+rolled back after 55 s. Now its first move is to another region, and on a later try of home it leaves a leaderless relay at once:
+11.5 s, about half of it the relay's noticing (one real run of each). The price is that a long outage of the controllers sends hosts
+abroad for nothing. Letting a relay reach the leader through another region's would spare them that, and was not built.
