@@ -307,10 +307,16 @@ func (l *Leader) MayShow(svc *ledger.Service) bool {
 	return l.begun && (svc.ChangedIndex <= l.secured || svc.ChangedIndex == svc.EndedIndex && l.Inevitable(svc.Latest()))
 }
 
-// Inevitable reports whether a rollout has been rolled back and is out of time. If that entry were lost, any later
-// leader would repeat it, so it can be shown without having been secured. Time that was charged to the rollout on the
-// word of a wall clock does not count here, since the next leader's may say otherwise.
+// Inevitable reports whether a rollout's ending can be shown without having been secured: if that entry were lost, any
+// later leader would repeat the rollback. It might do so in other words, so this leader must speak first. A term that has
+// lost entries is silent for its first PermitDrain, and began after the last entry that this one committed.
 func (l *Leader) Inevitable(r *api.Rollout) bool {
+	return l.beyondRecall(r) && l.time()-fleet.Millis(l.state.Now().FleetMs) < fleet.PermitLife
+}
+
+// beyondRecall reports whether nothing can be secured, and a rollout has been rolled back and is out of time. Time that was
+// charged to it on the word of a wall clock does not count here, since the next leader's may say otherwise.
+func (l *Leader) beyondRecall(r *api.Rollout) bool {
 	return l.stuck() && r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK &&
 		l.time() >= ledger.GiveUpAt(r)+fleet.Millis(r.LostMs)
 }
@@ -324,6 +330,9 @@ func (l *Leader) tickEvery() time.Duration {
 		}
 		if (svc.Running() != nil || len(svc.Queue()) > 0) && !l.stores.anyLinked() && !l.stuck() {
 			return unwitnessedTick
+		}
+		if svc.EndedIndex > l.secured && l.beyondRecall(svc.Latest()) {
+			every = min(every, fleet.PermitLife/4)
 		}
 	}
 	return every

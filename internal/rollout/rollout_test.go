@@ -278,3 +278,26 @@ func TestAFastWallClockMakesNoRollbackInevitable(t *testing.T) {
 	}
 	r.runUntil("the ending shown", func() bool { return r.leader.MayShow(r.Svc()) })
 }
+
+func TestALeaderThatWasFrozenShowsNothingUnsecuredUntilAMajorityBacksItAgain(t *testing.T) {
+	r := newRig(t, 20, threeWaves())
+	v1 := r.ship("v1")
+	r.runFor(4 * time.Second)
+	r.unsecurable = true
+	r.Must(&api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: v1.Id, Cause: api.Cause_CAUSE_VERDICT, Reason: "bad"}}})
+
+	r.Time += time.Hour
+	if effects := r.leader.Step(r.Stamp()); len(effects.Goals) > 0 || r.leader.MayShow(r.Svc()) {
+		t.Fatal("it is shown, though another leader may have ended the rollout otherwise meanwhile")
+	} else {
+		for _, p := range effects.Proposals {
+			r.Apply(r.Index()+1, p.Command)
+			r.leader.Settled(p, true)
+		}
+	}
+	for end := r.Time + time.Minute; r.Time < end; {
+		if r.step(); !r.leader.MayShow(r.Svc()) {
+			t.Fatalf("with a majority, it is not shown %v before the end", end-r.Time)
+		}
+	}
+}
