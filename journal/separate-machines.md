@@ -35,18 +35,30 @@ only with its old key or a token of its own, and only 10,000 tokens may be in fo
   and the first test run reported three. It claims none now.
 - The verdict's time was counted back from when the driver heard the ending. In the second fault run a split kept that
   news from it, and `rollback_s` came out as 0 with 26 hosts exposed. It is now also counted forward from the rollout's
-  start. That has not been run on separate machines.
+  start. Three later runs split the driver off at that moment, and gave 2.3 to 2.5 s.
 
 ## What was seen
 
-No promise broke, and no bug in the product was found. Two things cost time, and are not mended:
+No promise broke, and no bug in the product was found. Two things cost time on one core:
 
-- After a power cut a host verifies all the builds that it keeps at once. In the one log that I followed, with 16 hosts on
-  one core, its three builds were all done after 9.2 s, and only then did it start the one that it needed.
+- After a power cut a host verified all the builds that it keeps at once. In the one log that I followed, with 16 hosts on
+  one core, its three builds were all done after 9.2 s, and only then did it start the one that it needed. It now
+  hashes that one first (e9ba0c0).
 - On a full core, 102 starts were given up because the permit ran out first, and were tried again.
+
+The shares' counters show each host's bytes second by second, which told where the time goes. At e3781b5, single hosts in
+every far rack fell behind, and ended 5 s late. With crews of gateways (c2079cc) one host was left, the same in all three
+builds, 3 to 5 s late. At 10fd5f8 it was gone. [swarm-depth](swarm-depth.md) has those changes, which were made in the
+simulator. The machines confirmed the gain, from 1.22 to 1.11.
 
 ## What was not measured
 
-Only 16 machines. 48 more were refused twice, and 16 more once. The plan and its addresses are tested for 1,000 machines,
-but no share has had more than 15 others to talk to. The simulator expects time over floor to grow by 14.6% from 16 to 252.
-I have not found why it grows.
+No more than 32 machines. I asked for more about every ten minutes for two hours, and got 8, 8 and 16.
+
+To give a share more others to talk to, I put several on each machine, on different ports. 64 racks of 4 hosts on 16
+machines needed no change in the lab, and took 1.13 x the floor. 252 racks of one host worked too (7cd2212), and their
+records merged and passed the checker. With 40 MB they took 2.3 and 2.1 x the floor, on machines that were up to 91% busy.
+The simulator gives 2.0 for that shape with 200 MB, so it is not only the CPU. I have not found the cause.
+
+A first try of those 252 racks, with 200 MB, gave no result: the driver's machine was lost after about a minute, with its
+record. I do not know why. The others were using about 1.2 GB of their memory, and so was its replacement after the second try.
