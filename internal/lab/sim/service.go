@@ -28,6 +28,8 @@ type service struct {
 	*scenario.Service
 	w     *world
 	hosts []*host
+	// offGoal is the index of the host that was last found not to be on its goal.
+	offGoal int
 
 	first   *build
 	payload *payload // the latest

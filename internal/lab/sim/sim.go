@@ -115,11 +115,16 @@ func (w *world) converge() {
 func (w *world) onGoal() bool {
 	for _, svc := range w.services {
 		record, err := w.state.Service(svc.Name)
-		if err != nil || record.Stable() == nil || record.Running() != nil || slices.ContainsFunc(svc.hosts, func(h *host) bool {
-			p := h.keepers[svc.Name].serving()
-			return !p.GetHealthy() || p.Release.Id != record.Stable().Id
-		}) {
+		if err != nil || record.Stable() == nil || record.Running() != nil {
 			return false
+		}
+		// The search begins where it last ended, since this is asked after every window and that host is likely still off.
+		for range svc.hosts {
+			p := svc.hosts[svc.offGoal].keepers[svc.Name].serving()
+			if !p.GetHealthy() || p.Release.Id != record.Stable().Id {
+				return false
+			}
+			svc.offGoal = (svc.offGoal + 1) % len(svc.hosts)
 		}
 	}
 	return true
