@@ -1,14 +1,15 @@
 # The simulator
 
-120,000 hosts and 10 GB are a billion transfers of a piece, and each costs 20 to 60 µs in the swarm's own code and the model.
-The problem was to do less than that without flattering. [SCALE.md](../docs/SCALE.md) has the results and the
-simplifications. **Every figure here is simulated**, and is one run.
-
-## What was kept, and what was given up
+120,000 hosts and 10 GB are a billion transfers of a piece, and each cost 23 µs or more in the swarm's own code and the model.
+The problem was to do less than that without flattering. [SCALE.md](../docs/SCALE.md) has the results, the check of today's
+reduction, and the simplifications. **Every figure here is simulated**, and is one run. Costs are from a busy machine.
 
 A model of flows would be fast, but it would not run the code that picks pieces, and that is the code in doubt. Fewer racks
-would model away depth. So every rack stays, with 8 of its hosts: those are all doors, and have the links to other racks
-that a rack of 40 has. Pieces are six times as large, and regions run side by side, 40 ms at a time.
+would model away depth. That leaves fewer hosts in a rack, larger pieces, and more cores.
+
+## First: small racks and coarse pieces
+
+Each rack kept 8 of its hosts, pieces were six times as large, and regions ran side by side, 40 ms at a time.
 
     scripts/shrink.sh 60 pushes > s.yaml        # 51 racks; "10 cold" has 300
     bin/fleetwave-lab sim s.yaml --out out --rack-hosts 8 --pieces 1536
@@ -17,14 +18,48 @@ that a rack of 40 has. Pieces are six times as large, and regions run side by si
 |--:|--:|--:|--:|--:|--:|--:|
 | 51 | 40 | 9,537 (exact) | 24.98 | 1.04 | 24.28 | 1.02 |
 | 51 | 8 | 9,537 | 23.48 | 1.05 | 23.91 | 1.03 |
-| 51 | 8 | 1,536 (the default) | 25.93 | 1.10 | 24.97 | 1.04 |
+| 51 | 8 | 1,536 | 25.93 | 1.10 | 24.97 | 1.04 |
 | 300 | 8 | 9,537 | 24.08 | 1.04 | | |
 | 300 | 8 | 1,536 | 26.68 | 1.13 | | |
 
-At 00e70f3. Small racks alone do flatter, by up to 1.5 s. Coarse pieces cost about 2.5 s at both sizes, since every hop takes
-longer. Together they err on the slow side. 768 pieces and 4 hosts gave 29.8 s and 1.29 copies on 30 racks, which says more
-about the pieces than the fleet. A service that ships only deltas gets 192 pieces: ten commits on 30 racks of 8 had a p99 of
-314.60 s with those, and 314.64 s with 9,537.
+At 00e70f3. Two errors happened to cancel. On `machines-252.yaml`, whose pieces were real, they did not, and it flattered by 13%.
+
+**Why small racks flattered.** I guessed that it was the extra hops in a rack of over ten, which is not fully joined. But
+the cost came with the first hosts that are not doors:
+
+| `machines-64.yaml --rack-hosts` | 8 | 10 | 12 | 16 (all) |
+|---|--:|--:|--:|--:|
+| staged_s at 02380f0 | 90.6 | 95.8 | 97.5 | 100.2 |
+| At c2079cc, with [crews of gateways](swarm-depth.md) | 87.7 | 87.2 | 87.1 | 87.9 |
+
+So they hid a real fault of the swarm, one that needs such hosts. With that mended they agree here, and on 252 racks
+(89.3 both). But they could hide the next, so every host is now kept, up to the 160,000 that memory allows.
+
+## Now: a clock for each rack
+
+The largest region has a fifth of the hosts, so five cores helped. Racks are 120 µs apart, too near to run side by side
+exactly. So they run 8 ms at a time, and what one sends another waits for the end of that round. A request waits 50 ms in a
+queue anyway. Events are ordered by time, sender and number, so a run is the same on any number of cores. With that, and
+with messages that are used again and not allocated, a transfer costs about 14 µs at 2,000 hosts and at 24,000.
+
+| 51 racks of 40, at c2079cc | Cold staged_s | Faulted | Core-seconds |
+|---|--:|--:|--:|
+| Exact | 19.01 | 19.96 | 630 |
+| `--lag 8ms` | 19.31 | 20.57 | 696 |
+| `--pieces 4791` | 19.32 | 22.52 | 322 |
+| Both (kept) | 19.48 | 21.83 | 311 |
+| The same with 4 ms | 19.35 | 22.97 | 406 |
+
+Pieces of twice the size cost little, where six times cost 2.5 s: a host's queue is 14 pieces or 50 ms, and up to twice, the
+50 ms rule. The faulted figure is the last healthy host's, and moves by a second or two with any change. Real pieces would take
+about 800 core-minutes for Corvane, too near the half hour. Far fewer save little, since TCP's windows cut them up again:
+256 cost a third as much as 4,791. Deltas need few: 30 commits had a p99 of 311.7 s with 192, 312.1 with 64, and 330.3 with 32.
+
+**Tried and removed.** Waking each host only every 8 ms cost 3 s on a push, and saved next to nothing. Reading a round's
+segments ahead, to overlap the cache misses, saved 2%. Huge pages saved nothing at 24,000 hosts.
+
+**A race of my own.** A store's second hop is on a rack's clock, and from there I woke its socket. The figures looked
+right. A test that compares one core with four found it.
 
 ## Wrong turns
 
@@ -54,5 +89,4 @@ had come to distrust, only because it was busy. On 100 racks of 8:
 The last condition keeps a peer that claims to have everything from holding a region up. At 3,000 racks the change gave
 1.09. Coarse pieces had exaggerated the fault: with real ones, 300 racks were at 1.04 before it. The four benchmarks did not move.
 
-**The cold push cannot meet 1.35 x** if the shipper must read 10 GB at 2,000 MB/s first. A program that was just built may
-well be in memory, and that would take 3 s off. The scenario gives a disk rate and says nothing of memory, so the 5 s stay.
+**The cold push could not meet 1.35 x** while the shipper had to read 10 GB at 2,000 MB/s first. That led to [drafts](drafts.md).
