@@ -88,6 +88,14 @@ func (r *record) excluded(host string, from, until moment) (maybe, surely bool) 
 	return maybe, surely
 }
 
+// storeShutOut reports whether a store was revoked after some moment, and its copies did not count yet again at a reading.
+func (r *record) storeShutOut(after moment, read *call) bool {
+	return slices.ContainsFunc(r.chores, func(c chore) bool {
+		return c.What == history.Revoke && r.nodes[c.Nodes[0]].Role == scenario.Store && after < c.done &&
+			c.began <= read.returned && read.invoked <= r.next(history.Enrol, c.Nodes[0], c.done).done+settling
+	})
+}
+
 // P11: once a key is revoked, or the keys that a certificate was forged with are retired, it gives no order.
 func (r *record) thievesAreShutOut() {
 	for _, c := range r.calls {

@@ -21,6 +21,10 @@ func TestStoriesOfChores(t *testing.T) {
 	late := func(down ...string) *story {
 		return s().replaces(10).ship(30, "new").fault(40, 50, kill, controller, down...).timesOut(95, "new")
 	}
+	unready := func(revoked, read float64) *story {
+		return shipped().chore(revoked, revoked+1, history.Revoke, "store-0").chore(30, 31, history.Enrol, "store-0").
+			call(read, "GetBuild", history.OK, &api.GetBuildRequest{}, &api.Build{Id: "new"})
+	}
 	judgeAll(t, map[string]telling{
 		"an excluded host is not waited for": {counting(1).chore(7, 8, history.Exclude, h2), ""},
 		"nor one that is excluded meanwhile": {counting(1).chore(12, 13, history.Exclude, h2), ""},
@@ -32,6 +36,11 @@ func TestStoriesOfChores(t *testing.T) {
 		"late without the new majority":   {late("controller-2", "controller-3"), ""},
 		"late without the old majority":   {late("controller-2", "controller-1"), "P1"},
 		"a write by a removed controller": {s().replaces(10).fault(20, 30, kill, controller, "controller-2", "controller-3").put(25, "a", ok), "P8.*no majority"},
+
+		"unready while a store is revoked": {unready(20, 22), ""},
+		"started while it is":              {unready(9, 22), "P7.*not ready"},
+		"unready before it is":             {unready(20, 18), "P7.*not ready"},
+		"unready long after it is back":    {unready(20, 90), "P7.*not ready"},
 
 		"a thief before the revocation": {s().steals(10).chore(11, 12, history.Revoke, thief), ""},
 		"a thief after it":              {s().steals(13).chore(11, 12, history.Revoke, thief), "P11"},

@@ -148,7 +148,7 @@ func (r *record) readyMeansTwoRegions() {
 			if !ok || b.Id != o.build() || b.Ready != nil || r.storesDamaged(c.returned) {
 				continue
 			}
-			if started := r.lastStart(o, c.invoked); started > 0 && !r.madeAnew(o, started, c) {
+			if started := r.lastStart(o, c.invoked); started > 0 && !r.madeAnew(o, started, c) && !r.storeShutOut(started, c) {
 				r.broken("P7", "build %s was started at %v, but was not ready at %v", short(b.Id), started, c.invoked)
 				break
 			}
