@@ -85,6 +85,15 @@ func TestStories(t *testing.T) {
 			fault(cutOff, until, isolate, host, h1).logs(21, history.Ready, "new", h1).withdraws(22, "new").runs(23, "old", h2).
 			answers(26, "bad", h1).answers(27, "new", h1).runs(31, "old", h1)
 	}
+	unlisted := func(later int) *story {
+		st, page := s().merges(10, "a"), &api.ListCommitsResponse{}
+		for i := range later {
+			page.Commits = append(page.Commits, &api.Commit{Id: fmt.Sprint("c", i)})
+			st.merges(11, page.Commits[i].Id)
+		}
+		last := page.Commits[later-1].Id
+		return st.train(12, last).heals(20, last).call(30, "ListCommits", ok, &api.ListCommitsRequest{Service: "web"}, page)
+	}
 	success := func(healthy uint32, missing ...*api.MissingHost) *api.Ending {
 		return &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, HealthyCount: healthy, Missing: missing}
 	}
@@ -171,10 +180,12 @@ func TestStories(t *testing.T) {
 		"a refused write that is in": {s().put(10, "a", refused).get(11, "a"), "P8.*was refused.*\nP10"},
 		"a cut-off host stays down":  {s().fault(10, 90, isolate, host, h1).fault(11, 12, kill, host, h1).fails(11).runs(91, "old", h1), "P8.*cut off"},
 
-		"a commit in a later train": {s().merges(10, "a").merges(11, "b").train(20, "b").heals(90, "b"), ""},
-		"a late commit":             {s().merges(10, "a").train(60, "a"), "P9.*due by 50"},
-		"late because of a fault":   {s().merges(10, "a").noMajority(20, 30).train(60, "a"), ""},
-		"a commit that is lost":     {s().merges(10, "a").heals(11, "old"), "P9.*never"},
+		"a commit in a later train":          {s().merges(10, "a").merges(11, "b").train(20, "b").heals(90, "b"), ""},
+		"a late commit":                      {s().merges(10, "a").train(60, "a"), "P9.*due by 50"},
+		"late because of a fault":            {s().merges(10, "a").noMajority(20, 30).train(60, "a"), ""},
+		"a commit long shipped and unlisted": {unlisted(keptCommits), ""},
+		"one that is unlisted too soon":      {unlisted(keptCommits - 1), "P9.*not among"},
+		"a commit that is lost":              {s().merges(10, "a").heals(11, "old"), "P9.*never"},
 
 		"a write in doubt that lands": {s().put(10, "a", unknown).put(11, "b", ok).get(12, "b").get(13, "a"), ""},
 		"a stale read":                {s().put(10, "a", ok).put(11, "b", ok).get(12, "a"), "P10.*no order"},

@@ -15,6 +15,8 @@ const (
 	noticing = 2 * second
 	// A service keeps the builds of its last keptGood successes, and the last keptSpare that were registered.
 	keptGood, keptSpare = 5, 10
+	// It lists a commit that has shipped until this many have followed it.
+	keptCommits = 2000
 )
 
 // P6: the figures of a success add up, and every host that it does not name was healthy on the build through the bake.
@@ -261,7 +263,12 @@ func (r *record) commitsArrive() {
 			}
 		}
 	}
+	toCome := map[string]int{} // the known commits after the one at hand, by service
+	for _, m := range r.merges {
+		toCome[m.Service] += count(known[m.Commit])
+	}
 	for i, m := range r.merges {
+		toCome[m.Service] -= count(known[m.Commit])
 		arrived, rejected := never, false
 		for _, o := range r.rolloutsOf(m.Service) {
 			if r.place(o.Release.GetCommit()) >= i && o.succeeded() {
@@ -270,7 +277,7 @@ func (r *record) commitsArrive() {
 				rejected = true
 			}
 		}
-		if !known[m.Commit] && arrived < listed[m.Service] {
+		if !known[m.Commit] && arrived < listed[m.Service] && toCome[m.Service] < keptCommits {
 			r.broken("P9", "commit %d of step %d is not among the commits of %s", m.Position, m.Step, m.Service)
 		}
 		if !m.Sound || m.Step == 0 || rejected && arrived == never {
