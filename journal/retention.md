@@ -29,3 +29,6 @@ A builder's disk rises and falls, between 2 and 25 MB. The run does not fill the
 `TestNothingGrowsWithoutBound` does, with 6,000. The result names only 7 culprits. The lab asks at the end, when the
 first 3,000 commits have been forgotten, and here a fix follows its fault within two seconds, so that a train usually
 passes over a crashing commit or takes the fix before the search is done.
+
+At `52c7279` three runs side by side, on a busy machine, shipped every commit in 296 rollouts each. Their 99th percentiles were
+12.5, 12.5 and 13.6 s, and their controllers ended at 97 MB or less.
