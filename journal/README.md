@@ -83,5 +83,5 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [simulator](simulator.md) | 120,000 hosts in virtual time: what is left out, and the check that this does not flatter. |
 | [baseline](baseline.md) | The first whole version, against which later ones are timed. |
 | [rivals](rivals.md) | Tuning libtorrent, so that the comparison is fair. |
-| [last-check](last-check.md) | A check from outside after the last fixes: what it found, and what is still open. |
+| [last-check](last-check.md) | Checks from outside, the last one after the last fix: what they found, and what was not checked. |
 | [bugs-found](bugs-found.md) | Each bug that a fault test or a check found, and its fix. |
