@@ -46,6 +46,8 @@ The 42 are all of `scenarios/faults`, and `smoke`, `split-rollback`, `every-faul
 by hand, and is not counted. At c97c5eb four chaos runs had chores, three had drafts and two had five controllers, and none of 1.2
 million requests to the programs failed without an excuse.
 
+Each of the 42 was then run twice more at 44a9345, whose product is that of c97c5eb, and all 84 runs passed.
+
 ### What failed
 
 - **The product, P1.** `explore` seeds 3020, 3995 and 5719. A leader was frozen with a rollback that it had not secured, and the entry
@@ -70,7 +72,7 @@ All that it did find is within what [GUARANTEES.md](../docs/GUARANTEES.md) and [
 
 ## Not checked
 
-- Each scenario ran once at c97c5eb, and most only twice in all (`half-a-percent` once). The other files in `scenarios/` were not run in this round.
+- The other files in `scenarios/`, which [PERFORMANCE.md](../docs/PERFORMANCE.md) and [SCALE.md](../docs/SCALE.md) measure.
 - Fleets over 200 hosts, separate machines, and any speed. The attacks run with no faults beside them.
 - That a rollback downloads nothing; that a dead shipper's drafts are removed; that a status is as old as it says.
 - Under faults: retiring a host or a store; overruling with an old disk; restoring from a log that lags; a node that enrols between a
