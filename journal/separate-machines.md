@@ -53,8 +53,11 @@ simulator. The machines confirmed the gain, from 1.22 to 1.11.
 
 ## What was not measured
 
-No more than 64 machines. I asked for more about every ten minutes for two hours, and got 8, 8 and 16. Later 64 were to be
-had, for one run without faults, which took 1.13 x the floor. Two requests for 252 were refused.
+A whole run on more than 64 machines. I asked for more about every ten minutes for two hours, and got 8, 8 and 16. Later 64 were to be
+had, for one run without faults, which took 1.13 x the floor. Two requests for 252 were refused. A third was granted, but
+the machines took ten minutes to start, which left time for one ship of the two: 1.20 x the floor, at 67b400f. I stopped
+the driver after it, so the result is `ok=false` and P10 is unchecked. The WAN carried 1.18 copies, against 1.11 on 64
+machines. I have not looked into why.
 
 To give a share more others to talk to, I put several on each machine, on different ports. 64 racks of 4 hosts on 16
 machines needed no change in the lab, and took 1.13 x the floor. 252 racks of one host worked too (7cd2212), and their
