@@ -27,7 +27,7 @@ var (
 	damages  = []string{scenario.Wipe, scenario.OldDisk, scenario.Corrupt}
 	// upsets can make a sound program fail, and hinders can keep a node from its work.
 	upsets  = append([]string{scenario.Pause, scenario.SlowDisk, scenario.DiskFull, scenario.Corrupt}, restarts...)
-	hinders = append([]string{scenario.Slow, scenario.Isolate}, upsets...)
+	hinders = append([]string{scenario.Slow, scenario.Delay, scenario.Isolate}, upsets...)
 )
 
 func (f *fault) is(kinds []string) bool { return slices.Contains(kinds, f.Spec.Do) }
@@ -209,7 +209,7 @@ func (r *record) inTouch(h *instance, t moment) bool {
 
 // mayBeCutOff reports whether anything in a range of time could have made a host think that it was alone.
 func (r *record) mayBeCutOff(h *instance, from, until moment) bool {
-	return r.struck(h.Name, from, until, scenario.Isolate, scenario.Slow) ||
+	return r.struck(h.Name, from, until, scenario.Isolate, scenario.Slow, scenario.Delay) ||
 		r.roleStruck(scenario.Controller, from, until, hinders...) || r.roleStruck(scenario.Relay, from, until, hinders...) ||
 		r.ever(from, until, func(t moment) bool {
 			k := r.tickAt(t)

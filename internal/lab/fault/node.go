@@ -33,6 +33,8 @@ func (in *Injector) strikeNode(a *Active, n *testbed.Node) error {
 		return a.keep(network.Isolate(n.Name))
 	case scenario.Slow:
 		return a.keep(network.Slow(n.Name, spec.Mbit))
+	case scenario.Delay:
+		return a.keep(network.Delay(n.Name, time.Duration(spec.RTTMs*float64(time.Millisecond))))
 	case scenario.PowerLoss:
 		return in.cutPower(a, n)
 	case scenario.Wipe:

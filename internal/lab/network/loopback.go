@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
@@ -50,7 +51,8 @@ func (l *loopback) Shaped() bool           { return false }
 func (l *loopback) SetSpeed(float64) error { return nil }
 func (l *loopback) Close()                 { l.claim.Close() }
 
-func (l *loopback) Slow(string, float64) (func() error, error)       { return nil, ErrUnshaped }
-func (l *loopback) Isolate(string) (func() error, error)             { return nil, ErrUnshaped }
-func (l *loopback) Partition([][]string, bool) (func() error, error) { return nil, ErrUnshaped }
-func (l *loopback) Traffic() (Traffic, error)                        { return Traffic{}, ErrUnshaped }
+func (l *loopback) Slow(string, float64) (func() error, error)        { return nil, ErrUnshaped }
+func (l *loopback) Delay(string, time.Duration) (func() error, error) { return nil, ErrUnshaped }
+func (l *loopback) Isolate(string) (func() error, error)              { return nil, ErrUnshaped }
+func (l *loopback) Partition([][]string, bool) (func() error, error)  { return nil, ErrUnshaped }
+func (l *loopback) Traffic() (Traffic, error)                         { return Traffic{}, ErrUnshaped }

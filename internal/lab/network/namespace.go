@@ -15,6 +15,8 @@ import (
 
 const (
 	mtu = 9000
+	// maxFrame is a whole packet with its Ethernet header.
+	maxFrame = mtu + 14
 
 	// A link queues for this long before it drops, and may send this much ahead of its rate. The burst lets the kernel
 	// keep the rate with late timers, and pass a whole 64 KiB segment at 100 Mbit/s.
@@ -120,6 +122,20 @@ func (ns *namespace) end(name string) (end, error) {
 	return end{ns, link}, ns.LinkSetUp(link)
 }
 
+func (ns *namespace) bridge(name string) (end, error) {
+	link := &netlink.Bridge{LinkAttrs: netlink.NewLinkAttrs()}
+	link.Name, link.MTU = name, mtu
+	if err := ns.LinkAdd(link); err != nil {
+		return end{}, fmt.Errorf("making a bridge: %w", err)
+	}
+	bridge, err := ns.end(name)
+	if err != nil {
+		return end{}, err
+	}
+	// The bridge shares the router's namespace. If it answered for the router's address, packets would skip the uplink.
+	return bridge, ns.LinkSetARPOff(bridge)
+}
+
 // cable joins a new port of a bridge to a new interface, here or in another namespace.
 func (ns *namespace) cable(bridge end, portName string, to *namespace, name string) (port, far end, err error) {
 	veth := netlink.NewVeth(netlink.NewLinkAttrs())
@@ -169,10 +185,9 @@ func (e end) limit(mbit float64) error {
 		e.ns.QdiscDel(tbf)
 		return nil
 	}
-	const frame = mtu + 14
 	tbf.Rate = uint64(rate)
-	tbf.Limit = uint32(max(rate*queueTime.Seconds(), minQueuePackets*frame))
-	tbf.Buffer = netlink.Xmittime(tbf.Rate, uint32(max(rate*burstTime.Seconds(), minBurstPackets*frame)))
+	tbf.Limit = uint32(max(rate*queueTime.Seconds(), minQueuePackets*maxFrame))
+	tbf.Buffer = netlink.Xmittime(tbf.Rate, uint32(max(rate*burstTime.Seconds(), minBurstPackets*maxFrame)))
 	if err := e.ns.QdiscReplace(tbf); err != nil {
 		return fmt.Errorf("limiting a link to %g Mbit/s with tbf: %w", mbit, err)
 	}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -29,6 +30,8 @@ type Network interface {
 	SetSpeed(factor float64) error
 	// Slow limits a node's own link, both ways.
 	Slow(node string, mbit float64) (undo func() error, err error)
+	// Delay adds to the round trip between a node and everything else, and loses nothing. Delays add up.
+	Delay(node string, roundTrip time.Duration) (undo func() error, err error)
 	// Isolate loses all that a node sends and is sent.
 	Isolate(node string) (undo func() error, err error)
 	// Partition loses what the sides send each other or, one way, what each sends to the sides after it.

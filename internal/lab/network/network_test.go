@@ -114,6 +114,13 @@ func TestShapedNetwork(t *testing.T) {
 	atLeast("0.5 MB to a slow host", 0, 1, 5e5, 480*time.Millisecond)
 	must(t, undo())
 
+	// Connecting takes one round trip and the answer to the close another, whichever end is delayed.
+	undo, err = n.Delay("b-r0-h0", 700*time.Millisecond)
+	must(t, err)
+	atLeast("two round trips to a delayed host", 0, 2, 1, 1520*time.Millisecond)
+	atLeast("two round trips from a delayed host", 2, 1, 5e4, 1520*time.Millisecond)
+	must(t, undo())
+
 	for name, cut := range map[string]func() (func() error, error){
 		"isolate":   func() (func() error, error) { return n.Isolate("b-r0-h0") },
 		"partition": func() (func() error, error) { return n.Partition([][]string{{"b"}, {"a"}}, true) },

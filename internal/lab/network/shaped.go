@@ -63,6 +63,9 @@ type port struct {
 	segment    *segment
 	slowedTo   []float64
 	isolations int
+	// bridge is the one that the port is on unless it is isolated: that of its line, or without one its segment's.
+	bridge end
+	line   *delayLine
 }
 
 // Shaped builds the network, with every link at speed times its rate. The calling process must be root, in an empty
@@ -181,9 +184,9 @@ func (n *shaped) plug(node scenario.Node, ns *namespace, device string) (ip neti
 	if ip.As4()[3] > maxPerByte+1 {
 		return ip, fmt.Errorf("a real run has room for %d nodes in a rack", maxPerByte)
 	}
-	p.segment.last = ip
+	p.segment.last, p.bridge = ip, p.segment.bridge
 	name := fmt.Sprintf("port%d-%d", ip.As4()[2], ip.As4()[3])
-	if p.onBridge, p.far, err = r.router.cable(p.segment.bridge, name, ns, device); err != nil {
+	if p.onBridge, p.far, err = r.router.cable(p.bridge, name, ns, device); err != nil {
 		return ip, err
 	}
 	n.ports[node.Name] = p
@@ -202,16 +205,7 @@ func (n *shaped) segment(r *region, name string, model segment) (s *segment, err
 	s = &model
 	s.gateway = netip.AddrFrom4([4]byte{r.prefix[0], r.prefix[1], byte(number), 1})
 	s.last = s.gateway
-	bridge := &netlink.Bridge{LinkAttrs: netlink.NewLinkAttrs()}
-	bridge.Name, bridge.MTU = fmt.Sprintf("bridge%d", number), mtu
-	if err := r.router.LinkAdd(bridge); err != nil {
-		return nil, fmt.Errorf("making a bridge: %w", err)
-	}
-	if s.bridge, err = r.router.end(bridge.Name); err != nil {
-		return nil, err
-	}
-	// The bridge shares the router's namespace. If it answered for the router's address, packets would skip the uplink.
-	if err := r.router.LinkSetARPOff(s.bridge); err != nil {
+	if s.bridge, err = r.router.bridge(fmt.Sprintf("bridge%d", number)); err != nil {
 		return nil, err
 	}
 	up, down := fmt.Sprintf("up%d", number), fmt.Sprintf("down%d", number)
@@ -283,13 +277,19 @@ func (n *shaped) Slow(node string, mbit float64) (func() error, error) {
 func (n *shaped) Isolate(node string) (func() error, error) {
 	return n.change(node, func(p *port) error {
 		p.isolations++
-		return p.onBridge.ns.LinkSetNoMaster(p.onBridge)
+		return p.connect()
 	}, func(p *port) error {
-		if p.isolations--; p.isolations > 0 {
-			return nil
-		}
-		return p.onBridge.ns.LinkSetMaster(p.onBridge, p.segment.bridge)
+		p.isolations--
+		return p.connect()
 	})
+}
+
+// connect puts the port on its bridge, or takes it off while it is isolated.
+func (p *port) connect() error {
+	if p.isolations > 0 {
+		return p.onBridge.ns.LinkSetNoMaster(p.onBridge)
+	}
+	return p.onBridge.ns.LinkSetMaster(p.onBridge, p.bridge)
 }
 
 func (n *shaped) Partition(sides [][]string, oneWay bool) (func() error, error) {
@@ -350,6 +350,11 @@ func (n *shaped) Close() {
 	for _, r := range n.regions {
 		for _, t := range r.tunnels {
 			t.file.Close()
+		}
+	}
+	for _, p := range n.ports {
+		if p.line != nil {
+			p.line.close()
 		}
 	}
 	for _, ns := range n.namespaces {

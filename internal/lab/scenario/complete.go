@@ -17,6 +17,7 @@ const (
 	maxServers = 1000
 	maxCommits = 1_000_000
 	maxSpots   = 100_000
+	maxRTTMs   = 60_000
 	maxNumber  = 1e9
 )
 
@@ -136,7 +137,7 @@ func (c *completion) fleet() {
 		for _, other := range f.Regions[:i] {
 			link := f.Link(r.Name, other.Name)
 			c.positive("mbit of the wan link to "+other.Name, link.Mbit)
-			c.within("rtt_ms of the wan link to "+other.Name, link.RTTMs, 60_000)
+			c.within("rtt_ms of the wan link to "+other.Name, link.RTTMs, maxRTTMs)
 			c.within("loss_percent of the wan link to "+other.Name, link.LossPercent, 100)
 		}
 	}
@@ -324,14 +325,16 @@ func (c *completion) when(f *Fault) {
 
 func (c *completion) fault(f *Fault) {
 	t := &f.Target
-	c.oneOf("do", f.Do, Kill, Pause, PowerLoss, Wipe, OldDisk, Isolate, Partition, Slow, SlowDisk, DiskFull, Corrupt,
-		Lie, ClockSkew, Join)
+	c.oneOf("do", f.Do, Kill, Pause, PowerLoss, Wipe, OldDisk, Isolate, Partition, Slow, Delay, SlowDisk, DiskFull,
+		Corrupt, Lie, ClockSkew, Join)
 	c.time("for_s", f.For)
 	switch f.Do {
 	case OldDisk:
 		c.positive("age_s", float64(f.Age))
 	case Slow:
 		c.positive("mbit", f.Mbit)
+	case Delay:
+		c.need(f.RTTMs > 0 && f.RTTMs <= maxRTTMs, "rtt_ms must be above 0, and %d at most", maxRTTMs)
 	case SlowDisk:
 		c.positive("mb_s", f.MBPerS)
 	case ClockSkew:

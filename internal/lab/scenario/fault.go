@@ -17,6 +17,7 @@ const (
 	Isolate   = "isolate"
 	Partition = "partition"
 	Slow      = "slow"
+	Delay     = "delay"
 	SlowDisk  = "slow_disk"
 	DiskFull  = "disk_full"
 	Corrupt   = "corrupt"
@@ -50,6 +51,7 @@ type Fault struct {
 	Sides  [][]string `json:"sides,omitempty"`
 	OneWay bool       `json:"one_way,omitempty"`
 	Mbit   float64    `json:"mbit,omitempty"`
+	RTTMs  float64    `json:"rtt_ms,omitempty"`
 	MBPerS float64    `json:"mb_s,omitempty"`
 	S      Seconds    `json:"s,omitempty"`
 	Count  int        `json:"count,omitempty"`

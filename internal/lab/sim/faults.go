@@ -19,6 +19,8 @@ func checkFaults(s *scenario.Scenario) error {
 		switch {
 		case f.Do == scenario.ClockSkew:
 			lacks = "wall clocks"
+		case f.Do == scenario.Delay:
+			lacks = "round trips but those between regions"
 		case f.Do == scenario.OldDisk || f.Do == scenario.DiskFull || f.Do == scenario.Corrupt:
 			lacks = "files"
 		case f.Do == scenario.Wipe && role == scenario.Controller:
