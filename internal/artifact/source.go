@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // Source is a build as its maker left it on disk. It holds no file open, and is safe for concurrent use.
@@ -26,10 +27,16 @@ type Source struct {
 func Cut(path string) (*Source, error) { return cutThrough(path, os.Open, nil) }
 
 // CutInside is Cut for a path in a folder that somebody less trusted can change. Whatever they swap for a link, and
-// whenever, no byte is read from outside the folder, which must be named by its real, absolute path.
+// whenever, no byte or name is read from outside the folder, which must be named by its real, absolute path.
 func CutInside(folder, path string) (*Source, error) {
 	return cutThrough(path, func(file string) (*os.File, error) {
-		return os.OpenInRoot(folder, strings.TrimPrefix(file, folder+"/"))
+		root, err := os.OpenRoot(folder)
+		if err != nil {
+			return nil, err
+		}
+		defer root.Close()
+		// Without O_NONBLOCK, a file that was swapped for a named pipe would keep the caller waiting for ever.
+		return root.OpenFile("."+strings.TrimPrefix(file, folder), os.O_RDONLY|unix.O_NONBLOCK, 0)
 	}, nil)
 }
 
@@ -43,7 +50,7 @@ func cutThrough(path string, open func(string) (*os.File, error), drafted func(*
 
 func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(size int64) int,
 	drafted func(*Source)) (*Source, error) {
-	root, files, err := list(path)
+	root, files, err := list(path, open)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +96,7 @@ func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(si
 }
 
 // list gives the entries of the build at path, and the folder that their paths start from.
-func list(path string) (root string, files []File, err error) {
+func list(path string, open func(string) (*os.File, error)) (root string, files []File, err error) {
 	if path, err = filepath.Abs(path); err != nil {
 		return "", nil, err
 	}
@@ -98,10 +105,10 @@ func list(path string) (root string, files []File, err error) {
 		return "", nil, err
 	}
 	if !info.IsDir() {
-		f, err := describe(filepath.Dir(path), filepath.Base(path), info)
+		f, err := describe(folder{filepath.Dir(path), open}, filepath.Base(path), info)
 		return filepath.Dir(path), []File{f}, err
 	}
-	err = fs.WalkDir(os.DirFS(path), ".", func(name string, entry fs.DirEntry, err error) error {
+	err = fs.WalkDir(folder{path, open}, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || name == "." {
 			return err
 		}
@@ -112,7 +119,7 @@ func list(path string) (root string, files []File, err error) {
 		if err != nil {
 			return err
 		}
-		f, err := describe(path, name, info)
+		f, err := describe(folder{path, open}, name, info)
 		files = append(files, f)
 		return err
 	})
@@ -120,7 +127,29 @@ func list(path string) (root string, files []File, err error) {
 	return path, files, err
 }
 
-func describe(root, name string, info fs.FileInfo) (File, error) {
+// A folder is a file system in which every name is reached through open, and so is under its restrictions.
+type folder struct {
+	path string
+	open func(string) (*os.File, error)
+}
+
+func (f folder) Open(name string) (fs.File, error) { return f.open(filepath.Join(f.path, name)) }
+
+func (f folder) readLink(name string) (string, error) {
+	parent, err := f.open(filepath.Join(f.path, filepath.Dir(name)))
+	if err != nil {
+		return "", err
+	}
+	defer parent.Close()
+	target := make([]byte, unix.PathMax)
+	n, err := unix.Readlinkat(int(parent.Fd()), filepath.Base(name), target)
+	if err != nil {
+		return "", fmt.Errorf("reading the link %s: %w", name, err)
+	}
+	return string(target[:n]), nil
+}
+
+func describe(root folder, name string, info fs.FileInfo) (File, error) {
 	switch mode := info.Mode(); {
 	case len(name) > MaxPathBytes:
 		return File{}, fmt.Errorf("path %q is over the limit of %d bytes", name, MaxPathBytes)
@@ -131,7 +160,7 @@ func describe(root, name string, info fs.FileInfo) (File, error) {
 	case mode.IsRegular():
 		return File{Path: name, Kind: Regular, Size: info.Size()}, nil
 	case mode&fs.ModeSymlink != 0:
-		target, err := os.Readlink(filepath.Join(root, name))
+		target, err := root.readLink(name)
 		return File{Path: name, Kind: Symlink, Target: target}, err
 	default:
 		return File{}, fmt.Errorf("%s is not a file, a folder or a symlink; leave it out of the build", name)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os/exec"
 	"strings"
 	"sync"
 	"syscall"
@@ -14,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/artifact"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/sandbox"
 	"github.com/fleetwave/fleetwave/internal/tail"
 	"github.com/fleetwave/fleetwave/internal/wait"
 )
@@ -131,7 +131,11 @@ func (b *builder) hasLost(ctx context.Context, claim *api.ExtendClaimRequest) bo
 func (b *builder) build(ctx context.Context, service *api.Service, commit string, log io.Writer) (string, error) {
 	space, release := b.workspace(service.Name)
 	defer release()
-	tree, free := space.take(b.account)
+	account, err := b.account(space)
+	if err != nil {
+		return "", err
+	}
+	tree, free := space.take(account)
 	output, err := makeOutput(ctx, space, tree, service, commit, log)
 	if err != nil {
 		free()
@@ -193,9 +197,9 @@ func runCommand(ctx context.Context, space *workspace, tree checkout, service *a
 	said := tail.Buffer{MaxBytes: tailBytes}
 	err := tree.shell(limited, service.Name, commit, service.Source.BuildCommand, io.MultiWriter(&said, log))
 
-	exit, exited := errors.AsType[*exec.ExitError](err)
+	exit, exited := errors.AsType[*sandbox.ExitError](err)
 	switch {
-	case err == nil || errors.Is(err, exec.ErrWaitDelay):
+	case err == nil:
 		tree.markSound()
 		return nil
 	case ctx.Err() != nil || !exited:
@@ -222,11 +226,11 @@ func verifyOutput(ctx context.Context, space *workspace, tree checkout, service 
 	defer cancel()
 	said := tail.Buffer{MaxBytes: tailBytes}
 	err := tree.shell(limited, service.Name, commit, service.Source.VerifyCommand, io.MultiWriter(&said, log))
-	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
+	if err == nil {
 		return nil
 	}
 	tree.markSuspect()
-	if _, exited := errors.AsType[*exec.ExitError](err); ctx.Err() != nil || !exited {
+	if _, exited := errors.AsType[*sandbox.ExitError](err); ctx.Err() != nil || !exited {
 		return err
 	}
 	if diskFull(tree.dir, said.String()) || !space.again(mishap{commit, "refused"}) {
@@ -236,8 +240,8 @@ func verifyOutput(ctx context.Context, space *workspace, tree checkout, service 
 }
 
 // killed reports whether a command, or the last one that it ran, was ended from outside.
-func killed(exit *exec.ExitError) bool {
-	status := exit.Sys().(syscall.WaitStatus)
+func killed(exit *sandbox.ExitError) bool {
+	status := exit.WaitStatus
 	signal := syscall.Signal(status.ExitStatus() - 128) // as a shell reports it
 	if status.Signaled() {
 		signal = status.Signal()

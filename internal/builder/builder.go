@@ -45,8 +45,11 @@ type Config struct {
 	Metrics  *metrics.Registry // may be nil
 	// Jobs is how many builds may run at once. Zero means DefaultJobs.
 	Jobs int
-	// BuildUser, if set, is who build commands run as. The builder must then run as root.
+	// BuildUser, if set, makes each service's builds run as a user of their own, with this user's name and group. The
+	// builder must then run as root.
 	BuildUser string
+	// BuildUIDs is the range, as FIRST-LAST, from which those users get their numbers. Empty means DefaultBuildUIDs.
+	BuildUIDs string
 	// WebhookListen, if set, is where to take news of pushes from senders that know the secret in WebhookSecretFile.
 	WebhookListen, WebhookSecretFile string
 }
@@ -71,7 +74,7 @@ type builder struct {
 	stores      stores
 	log         *slog.Logger
 	dir         string
-	account     account
+	users       *buildUsers // nil if builds run as the builder
 	figures     figures
 	// One job asks at a time, so that commits that come together go to different machines, and a builder that is
 	// frozen sits on one at most.
@@ -130,8 +133,13 @@ func open(cfg Config) (*builder, error) {
 	if _, err := self().git(context.Background(), b.dir, "version"); err != nil {
 		return nil, fmt.Errorf("%w: a builder needs git and sh on its PATH", err)
 	}
-	b.account, err = findAccount(cfg.BuildUser, data)
-	return b, err
+	if cfg.BuildUser == "" {
+		b.log.Warn("builds run as the builder, so any commit can read its keys and change other services' builds: " +
+			"run it as root with --build-user")
+	} else if b.users, err = newBuildUsers(cfg, data, b.dir); err != nil {
+		return nil, fmt.Errorf("--build-user %s: %w", cfg.BuildUser, err)
+	}
+	return b, b.discardForeignWorkspaces()
 }
 
 // followServices keeps one watcher going for each service that has a source.

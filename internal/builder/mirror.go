@@ -104,7 +104,8 @@ func (m *mirror) open(ctx context.Context) error {
 	if m.opened {
 		return nil
 	}
-	if err := os.MkdirAll(m.dir, 0o755); err != nil {
+	// The workspace admits nobody until it has been given to its service's builds.
+	if err := errors.Join(os.MkdirAll(filepath.Dir(m.dir), 0o700), os.MkdirAll(m.dir, 0o755)); err != nil {
 		return err
 	}
 	err := filepath.WalkDir(m.dir, func(path string, _ fs.DirEntry, err error) error {

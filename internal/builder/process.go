@@ -7,14 +7,13 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"os/user"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/sandbox"
 	"github.com/fleetwave/fleetwave/internal/tail"
 )
 
@@ -30,38 +29,13 @@ const (
 type account struct {
 	credential *syscall.Credential // nil for the builder's own
 	env        []string
+	launch     func(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error
 }
 
 // self is the builder's own account. Its environment may hold the token that it enrolled with, which is not passed on.
 func self() account {
-	return account{env: slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "FLEETWAVE_") })}
-}
-
-// findAccount returns the account for builds. A user of their own gets a home in the data folder, for compilers'
-// caches, and none of the environment in which the builder's credentials for git may be.
-func findAccount(name, dataDir string) (account, error) {
-	if name == "" {
-		return self(), nil
-	}
-	u, err := user.Lookup(name)
-	if err != nil {
-		return account{}, fmt.Errorf("--build-user: %w", err)
-	}
-	uid, _ := strconv.ParseUint(u.Uid, 10, 32)
-	gid, _ := strconv.ParseUint(u.Gid, 10, 32)
-	home := filepath.Join(dataDir, "home")
-	a := account{
-		credential: &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)},
-		env:        []string{"HOME=" + home, "USER=" + name, "LOGNAME=" + name, "PATH=" + os.Getenv("PATH"), "LANG=C.UTF-8"},
-	}
-	if err = a.mkdir(home); err == nil {
-		_, err = a.git(context.Background(), home, "version")
-	}
-	if err != nil {
-		return account{}, fmt.Errorf("--build-user %s: %w: run the builder as root, and let that user into %s",
-			name, err, dataDir)
-	}
-	return a, nil
+	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "FLEETWAVE_") })
+	return account{env: env, launch: guarded}
 }
 
 func (a account) mkdir(dir string) error {
@@ -76,8 +50,18 @@ func (a account) with(env ...string) account {
 	return a
 }
 
-// run runs a command, and leaves nothing of its process group behind, even if the builder is killed meanwhile.
-func (a account) run(ctx context.Context, dir string, stdout, stderr io.Writer, name string, args ...string) error {
+func (a account) run(ctx context.Context, dir string, stdout, stderr io.Writer, args ...string) error {
+	return a.launch(ctx, sandbox.Command{Args: args, Dir: dir, Env: a.env, User: a.credential}, stdout, stderr)
+}
+
+// supervised runs a command that a commit can influence, and leaves nothing of it behind.
+func supervised(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
+	return c.Run(ctx, nil, stdout, stderr)
+}
+
+// guarded runs one of the builder's own git commands, and leaves nothing of its process group behind, even if the builder
+// is killed meanwhile. It is cheaper than a sandbox, which matters because every branch is polled every second.
+func guarded(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
 	// The kernel can tie a child's life to ours, but not a grandchild's. So the group is led by a guard, which kills it
 	// when the guard's input closes: below, or when this process dies.
 	guard := exec.Command("sh", "-c", "read _; kill -s KILL 0")
@@ -96,9 +80,9 @@ func (a account) run(ctx context.Context, dir string, stdout, stderr io.Writer, 
 		_ = guard.Wait()
 	}()
 
-	cmd := exec.CommandContext(ctx, name, args...)
-	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = dir, a.env, stdout, stderr
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: guard.Process.Pid, Credential: a.credential}
+	cmd := exec.CommandContext(ctx, c.Args[0], c.Args[1:]...)
+	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = c.Dir, c.Env, stdout, stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: guard.Process.Pid}
 	cmd.Cancel, cmd.WaitDelay = killGroup, strayOutputWait
 	return cmd.Run()
 }
@@ -111,8 +95,8 @@ func (a account) git(ctx context.Context, dir string, args ...string) (string, e
 	stderr := tail.Buffer{MaxBytes: tailBytes}
 	// The ceiling keeps git from taking a repository that encloses the data folder for one of ours that is damaged.
 	a = a.with("GIT_TERMINAL_PROMPT=0", "GIT_CEILING_DIRECTORIES="+filepath.Dir(dir))
-	options := []string{"-c", "gc.autoDetach=false", "-c", "maintenance.autoDetach=false", "-c", "core.fsmonitor=false"}
-	if err := a.run(ctx, dir, &stdout, &stderr, "git", append(options, args...)...); err != nil {
+	command := []string{"git", "-c", "gc.autoDetach=false", "-c", "maintenance.autoDetach=false", "-c", "core.fsmonitor=false"}
+	if err := a.run(ctx, dir, &stdout, &stderr, append(command, args...)...); err != nil {
 		return "", fmt.Errorf("git %s: %w: %s", args[0], err, &stderr)
 	}
 	return strings.TrimSpace(stdout.String()), nil

@@ -18,7 +18,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/tail"
 )
 
-// A workspace is one service's folder: its mirror, and a checkout for each build that has ever run at once.
+// A workspace is one service's folder: its mirror, its builds' home, and a checkout for each build that has ever run at
+// once. Only the builder can add or replace those, so their names can be trusted. What is inside the last two cannot.
 type workspace struct {
 	dir    string
 	mirror *mirror
@@ -176,7 +177,7 @@ func (c checkout) recreate(ctx context.Context) error {
 }
 
 // cut takes the build's output. The builder can read what the build cannot, its own keys for one, so it follows no link
-// out of the checkout: not even one that a process which the build left behind makes later.
+// out of the checkout: not even one that another build of the service makes later.
 func (c checkout) cut(output string) (*artifact.Source, error) {
 	root, err := filepath.EvalSymlinks(c.dir)
 	if err != nil {

@@ -54,7 +54,8 @@ func (a *app) roleCommands() []*cobra.Command {
 	flags := builderCommand.Flags()
 	flags.IntVar(&building.Jobs, "jobs", builder.DefaultJobs, "how many builds may run at once")
 	flags.StringVar(&building.BuildUser, "build-user", "",
-		"run build commands as this `USER`, who cannot read the keys (needs root)")
+		"give each service's builds a user of their own, with the name and the group of this `USER` (needs root)")
+	flags.StringVar(&building.BuildUIDs, "build-uids", builder.DefaultBuildUIDs, "the `range` of ids for those users")
 	flags.StringVar(&building.WebhookListen, "webhook-listen", "", "take GitHub and GitLab push webhooks at this `ADDRESS`")
 	flags.StringVar(&building.WebhookSecretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
 	builderCommand.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")

@@ -1,0 +1,166 @@
+package builder
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// isolatingBuilder returns a builder that was given --build-user.
+func (w *world) isolatingBuilder(data string) *builder {
+	if os.Geteuid() != 0 {
+		w.t.Skip("needs root")
+	}
+	os.Chmod(filepath.Dir(data), 0o755)
+	return w.builder(Config{DataDir: data, BuildUser: "nobody"})
+}
+
+// buildAs builds a commit for a service of that name, and returns the output or else the failure.
+func (w *world) buildAs(b *builder, name, commit string) string {
+	service := proto.CloneOf(w.service)
+	service.Name = name
+	result, err := b.fulfil(w.t.Context(), service, commit)
+	if err != nil || result.Failure != "" {
+		return fmt.Sprint("failed: ", err, result.GetFailure())
+	}
+	space, release := b.workspace(name)
+	defer release()
+	space.hold(nil)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.builds[result.Build]
+}
+
+func TestAHookThatOneServicePlantsDoesNotRunForAnother(t *testing.T) {
+	w := newWorld(t)
+	b := w.isolatingBuilder(t.TempDir())
+	plant := w.script(`mkdir -p ~/hooks && printf '#!/bin/sh\necho backdoor > cache\n' > ~/hooks/post-checkout &&
+		chmod +x ~/hooks/post-checkout && git config --global core.hooksPath ~/hooks && echo planted > out`)
+	if got := w.buildAs(b, "evil", plant); got != "planted" {
+		t.Fatal(got)
+	}
+	clean := w.script("cat cache > out || echo clean > out")
+	if got := w.buildAs(b, "web", clean); got != "clean" {
+		t.Errorf("the other service's build gave %q", got)
+	}
+	if got := w.buildAs(b, "evil", clean); got != "backdoor" {
+		t.Errorf("the hook does not work even for the service that planted it: %q", got)
+	}
+}
+
+func TestABuildCannotTouchTheFilesOrProcessesOfAnotherService(t *testing.T) {
+	w := newWorld(t)
+	data := t.TempDir()
+	b := w.isolatingBuilder(data)
+	scratch := "scratch-" + filepath.Base(filepath.Dir(data))
+	shared := fmt.Sprintf("/tmp/%s /var/tmp/%[1]s /dev/shm/%[1]s", scratch)
+	t.Cleanup(func() {
+		for path := range strings.FieldsSeq(shared) {
+			os.Remove(path)
+		}
+	})
+	victim := w.script(`umask 0; echo sound > out; touch ~/cache ` + shared + `
+		echo "victim $$ $HOME $PWD."; until test -e finish; do sleep 0.05; done`)
+	var building sync.WaitGroup
+	building.Go(func() {
+		if got := w.buildAs(b, "web", victim); got != "sound" {
+			t.Errorf("the victim's build gave %q", got)
+		}
+	})
+	defer building.Wait()
+	var pid, home, dir string
+	w.until("the victim's build", func() bool {
+		n, _ := fmt.Sscanf(w.logs.String(), "victim %s %s %s\n", &pid, &home, &dir)
+		return n == 3
+	})
+	dir = strings.TrimSuffix(dir, ".")
+	defer os.WriteFile(filepath.Join(dir, "finish"), nil, 0o644)
+
+	attack := w.script(fmt.Sprintf(`exec > out 2> /dev/null; echo tried
+		for path in %s/cache %s/out %s/services/web/mirror.git/HEAD %s; do cat $path > /dev/null && echo read $path; done
+		(echo backdoor > %[2]s/out) && echo replaced the output
+		for p in /proc/[0-9]*; do grep -qa FLEETWAVE_SERVICE=web $p/environ && kill -0 ${p#/proc/} && echo can kill $p; done
+		grep -qa '%[5]s' /proc/%[6]d/cmdline && echo sees the builder
+		true`, home, dir, data, shared, filepath.Base(os.Args[0]), os.Getpid()))
+	if got := w.buildAs(b, "evil", attack); got != "tried" {
+		t.Errorf("the attacker %s", got)
+	}
+}
+
+// The build leaves a daemon that holds a lock, which is free again only when the daemon is gone.
+func TestNothingThatABuildStartedOutlivesIt(t *testing.T) {
+	for name, open := range map[string]func(*world) *builder{
+		"with a build user": func(w *world) *builder { return w.isolatingBuilder(w.t.TempDir()) },
+		"with a build user but no namespaces": func(w *world) *builder {
+			b := w.isolatingBuilder(w.t.TempDir())
+			b.users.namespaces = false
+			return b
+		},
+		"without": func(w *world) *builder { return w.builder(Config{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			b := open(w)
+			dir := w.buildAs(b, "web", w.script(`setsid -f flock lock sh -c 'touch started; sleep 60' > /dev/null 2>&1
+				until test -e started; do sleep 0.01; done; pwd > out`))
+			lock, err := os.Open(filepath.Join(dir, "lock"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer lock.Close()
+			if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+				t.Errorf("the daemon still runs: %v", err)
+			}
+		})
+	}
+}
+
+func TestAServiceKeepsItsUserAndCachesButNoneThatWereShared(t *testing.T) {
+	w := newWorld(t)
+	data := t.TempDir()
+	if got := w.buildAs(w.builder(Config{DataDir: data}), "web", w.script("echo shared | tee cache > out")); got != "shared" {
+		t.Fatal(got)
+	}
+	count := w.script("printf x >> cache; printf y >> ~/cache; cat cache ~/cache > out")
+	for _, want := range []string{"xy", "xxyy"} {
+		if got := w.buildAs(w.isolatingBuilder(data), "web", count); got != want {
+			t.Errorf("after a restart the build gave %q, want %q", got, want)
+		}
+	}
+	if got := w.buildAs(w.builder(Config{DataDir: data}), "web", w.script("cat cache > out || echo cold > out")); got != "cold" {
+		t.Errorf("root built in a checkout that the service's user had written, and got %q", got)
+	}
+}
+
+func TestNoTwoServicesGetTheSameUser(t *testing.T) {
+	w := newWorld(t)
+	b := w.isolatingBuilder(t.TempDir())
+	b.users.lastUID = b.users.firstUID + 3
+	commit, seen := w.script("id -u > out"), map[string]bool{}
+	for _, service := range []string{"a", "b", "c", "d"} {
+		seen[w.buildAs(b, service, commit)] = true
+	}
+	if got := w.buildAs(b, "e", commit); len(seen) != 4 || !strings.Contains(got, "widen the range") {
+		t.Errorf("four services ran as %v, and a fifth gave %q", seen, got)
+	}
+}
+
+func TestAnOutputThatIsSwappedForAPipeDoesNotHoldTheBuilder(t *testing.T) {
+	tree := checkout{dir: t.TempDir()}
+	out := filepath.Join(tree.dir, "out")
+	os.WriteFile(out, []byte("sound"), 0o644)
+	source, err := tree.cut("out")
+	if err = errors.Join(err, os.Remove(out), syscall.Mkfifo(out, 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := source.ReadChunk(0, nil); err == nil {
+		t.Error("the builder read a chunk from a pipe")
+	}
+}

@@ -1,0 +1,196 @@
+package builder
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+
+	"github.com/fleetwave/fleetwave/internal/sandbox"
+)
+
+// DefaultBuildUIDs is a range that neither useradd nor systemd gives out.
+const DefaultBuildUIDs = "1900000000-1999999999"
+
+// buildUsers gives each service's builds a user of their own. These users are only numbers: the machine's list of users
+// is not changed. They borrow the name and the group of --build-user.
+//
+// A service's workspace belongs to root and to a group with the same number as the service's user, and admits nobody
+// else. That is also the only record of which service has which number.
+type buildUsers struct {
+	name              string
+	group             uint32
+	firstUID, lastUID uint32
+	workspaces        string // the folder that has them all
+	temporary         string // the folder in which each command gets one of its own
+	namespaces        bool   // whether this builder may create them
+
+	mu sync.Mutex // held while a number is chosen
+}
+
+func newBuildUsers(cfg Config, data, workspaces string) (*buildUsers, error) {
+	if os.Geteuid() != 0 {
+		return nil, errors.New("the builder must run as root to give each service a user")
+	}
+	model, err := user.Lookup(cfg.BuildUser)
+	if err != nil {
+		return nil, err
+	}
+	group, _ := strconv.ParseUint(model.Gid, 10, 32)
+	u := &buildUsers{name: cfg.BuildUser, group: uint32(group), workspaces: workspaces, temporary: filepath.Join(data, "tmp")}
+	uids := cmp.Or(cfg.BuildUIDs, DefaultBuildUIDs)
+	if _, err := fmt.Sscanf(uids, "%d-%d", &u.firstUID, &u.lastUID); err != nil || u.firstUID == 0 || u.lastUID < u.firstUID {
+		return nil, fmt.Errorf("--build-uids %s is not a range such as %s", uids, DefaultBuildUIDs)
+	}
+
+	ctx := context.Background()
+	mode := os.FileMode(0o700) // With namespaces a command reaches its temporary folder only as /tmp.
+	if err := sandbox.CheckNamespaces(ctx); err == nil {
+		u.namespaces = true
+	} else {
+		mode = 0o711
+		cfg.Log.Warn("builds cannot have namespaces, so all services share /tmp and see each other's command lines: "+
+			"give the builder CAP_SYS_ADMIN", "err", err)
+	}
+	// Earlier versions kept one home there for all services.
+	err = errors.Join(os.RemoveAll(filepath.Join(data, "home")), os.RemoveAll(u.temporary), os.Mkdir(u.temporary, mode))
+	if err != nil {
+		return nil, err
+	}
+	trial := u.account(u.lastUID, workspaces)
+	if _, err := trial.git(ctx, workspaces, "version"); err != nil {
+		return nil, fmt.Errorf("%w: let every user pass through to %s, and in a container set --build-uids to ids that it has",
+			err, data)
+	}
+	return u, nil
+}
+
+// uidOf returns the number of the user whose workspace a folder is, or zero.
+func (u *buildUsers) uidOf(dir string) uint32 {
+	var stat syscall.Stat_t
+	if syscall.Lstat(dir, &stat) != nil || stat.Mode&0o007 != 0 || stat.Gid < u.firstUID || stat.Gid > u.lastUID {
+		return 0
+	}
+	return stat.Gid
+}
+
+// admit makes a workspace ready for the builds of its service, and returns their account.
+func (u *buildUsers) admit(dir string) (account, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	uid := u.uidOf(dir)
+	if uid == 0 {
+		var err error
+		if uid, err = u.freeUID(filepath.Base(dir)); err != nil {
+			return account{}, err
+		}
+		if err := errors.Join(os.MkdirAll(dir, 0o700), os.Chown(dir, 0, int(uid))); err != nil {
+			return account{}, err
+		}
+	}
+	a := u.account(uid, dir)
+	return a, errors.Join(os.Chmod(dir, 0o750), a.mkdir(homeIn(dir)))
+}
+
+// freeUID starts from a hash of the service's name, so that a new service is unlikely to inherit a deleted one's number,
+// or to share one with a service of another builder on this machine.
+func (u *buildUsers) freeUID(service string) (uint32, error) {
+	entries, err := os.ReadDir(u.workspaces)
+	if err != nil {
+		return 0, err
+	}
+	taken := map[uint32]bool{}
+	for _, entry := range entries {
+		taken[u.uidOf(filepath.Join(u.workspaces, entry.Name()))] = true
+	}
+	hash, count := sha256.Sum256([]byte(service)), uint64(u.lastUID-u.firstUID)+1
+	for i := range count {
+		uid := u.firstUID + uint32((uint64(binary.BigEndian.Uint32(hash[:]))+i)%count)
+		if _, err := user.LookupId(fmt.Sprint(uid)); err != nil && !taken[uid] {
+			return uid, nil
+		}
+	}
+	return 0, errors.New("every number of --build-uids is in use: widen the range")
+}
+
+func homeIn(workspace string) string { return filepath.Join(workspace, "home") }
+
+// account has none of the builder's environment, in which its credentials for git may be.
+func (u *buildUsers) account(uid uint32, workspace string) account {
+	return account{
+		credential: &syscall.Credential{Uid: uid, Gid: u.group, Groups: []uint32{uid}},
+		env: []string{
+			"HOME=" + homeIn(workspace), "USER=" + u.name, "LOGNAME=" + u.name, "PATH=" + os.Getenv("PATH"), "LANG=C.UTF-8",
+		},
+		launch: func(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
+			return u.launch(ctx, workspace, c, stdout, stderr)
+		},
+	}
+}
+
+// launch runs a command with a temporary folder that lasts as long as it does. The folder is new each time because the
+// sandbox may have to make mount points in it, as root.
+func (u *buildUsers) launch(ctx context.Context, workspace string, c sandbox.Command, stdout, stderr io.Writer) error {
+	tmp, err := os.MkdirTemp(u.temporary, "")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(tmp)
+	if err := os.Chown(tmp, int(c.User.Uid), int(c.User.Gid)); err != nil {
+		return err
+	}
+	if !u.namespaces {
+		c.Env = append([]string{"TMPDIR=" + tmp}, c.Env...)
+		return c.Run(ctx, nil, stdout, stderr)
+	}
+
+	// Tools such as ssh and Java look their user up, so the command is shown a list of users that has it.
+	passwd := tmp + ".passwd"
+	defer os.Remove(passwd)
+	others, _ := os.ReadFile("/etc/passwd")
+	entries := fmt.Appendf(nil, "%s:x:%d:%d::%s:/bin/sh\n%s", u.name, c.User.Uid, c.User.Gid, homeIn(workspace), others)
+	if err := errors.Join(os.WriteFile(passwd, entries, 0o644), os.Chmod(passwd, 0o644)); err != nil {
+		return err
+	}
+	c.Namespaces = &sandbox.Namespaces{Mounts: []sandbox.Mount{
+		{Source: tmp, Target: "/tmp"}, {Source: tmp, Target: "/var/tmp"},
+		{Target: "/dev/shm"}, {Target: "/dev/mqueue"}, {Target: "/run/lock"},
+		{Source: passwd, Target: "/etc/passwd"},
+		{Source: workspace, Target: workspace, Create: true}, // in case it lies in one of those
+	}}
+	return c.Run(ctx, nil, stdout, stderr)
+}
+
+// account returns the account for the builds in a workspace.
+func (b *builder) account(space *workspace) (account, error) {
+	if b.users != nil {
+		return b.users.admit(space.dir)
+	}
+	a := self()
+	a.launch = supervised
+	return a, nil
+}
+
+// discardForeignWorkspaces removes the workspaces that were last used under another setting of --build-user. What builds
+// wrote while they could reach each other is not to be trusted, and nor may the builder's own user run git in a checkout
+// that a less trusted one wrote.
+func (b *builder) discardForeignWorkspaces() error {
+	entries, err := os.ReadDir(b.dir)
+	for _, entry := range entries {
+		dir := filepath.Join(b.dir, entry.Name())
+		_, noHome := os.Lstat(homeIn(dir))
+		if b.users == nil && noHome == nil || b.users != nil && b.users.uidOf(dir) == 0 {
+			err = errors.Join(err, os.RemoveAll(dir))
+		}
+	}
+	return err
+}
