@@ -417,7 +417,9 @@ func TestABuildUserCannotReadTheBuildersSecrets(t *testing.T) {
 // The test's own binary stands in for a builder, which is killed while its command's grandchild holds a pipe open.
 func TestABuildDiesWithItsBuilder(t *testing.T) {
 	if os.Getenv("BE_A_BUILDER") != "" {
-		self().run(t.Context(), ".", os.Stdout, os.Stdout, "sh", "-c", "(echo started; sleep 600) & wait")
+		a, _ := new(builder).account(nil)
+		go self().run(t.Context(), ".", os.Stdout, os.Stdout, "sh", "-c", "(echo 1; sleep 600) & wait")
+		a.run(t.Context(), ".", os.Stdout, os.Stdout, "sh", "-c", "setsid sh -c 'echo 2; sleep 600' & wait")
 		return
 	}
 	r, w, _ := os.Pipe()
@@ -428,7 +430,7 @@ func TestABuildDiesWithItsBuilder(t *testing.T) {
 	}
 	w.Close()
 	r.SetReadDeadline(time.Now().Add(time.Minute))
-	r.Read(make([]byte, 1))
+	io.ReadFull(r, make([]byte, len("1\n2\n")))
 	builder.Process.Kill()
 	builder.Wait()
 	if _, err := io.ReadAll(r); err != nil {
