@@ -85,3 +85,4 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [rivals](rivals.md) | Tuning libtorrent, so that the comparison is fair. |
 | [last-check](last-check.md) | Checks from outside, the last one after the last fix: what they found, and what was not checked. |
 | [bugs-found](bugs-found.md) | Each bug that a fault test or a check found, and its fix. |
+| [quotas](quotas.md) | Bounding the memory that a stranger or a stolen key can take, and why a small upload once timed out. |

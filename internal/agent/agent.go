@@ -81,7 +81,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer server.Close()
 	mux := http.NewServeMux()
-	mux.Handle(apiconnect.NewHostHandler(programLogs{services}, connect.WithReadMaxBytes(fleet.MaxRequestBytes)))
+	mux.Handle(apiconnect.NewHostHandler(programLogs{services}, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes)))
 	server.HTTP(mux)
 
 	payload := newSwarmPayload(transfer.New(transfer.Config{

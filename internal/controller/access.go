@@ -34,10 +34,6 @@ var (
 	anybody = slices.Concat(members, []api.Role{api.Role_ROLE_UNSPECIFIED})
 )
 
-// maxSmallRequestBytes is for callers that are not trusted. What they send is worked on while the ledger is locked, and
-// some of it is kept there.
-const maxSmallRequestBytes = 16 << 10
-
 // mayCall is the whole of authorisation. A call that is not listed is open to nobody.
 var mayCall = map[string][]api.Role{
 	apiconnect.ControlGetServiceProcedure:   slices.Concat(viewers, builders),
@@ -110,7 +106,7 @@ func termOf(ctx context.Context) *term { return ctx.Value(termKey{}).(*term) }
 
 // handler serves the API: it authorises each call, and then answers it or passes it to the leader.
 func (c *controller) handler() http.Handler {
-	large, small, forwarder := c.routes(fleet.MaxRequestBytes), c.routes(maxSmallRequestBytes), newForwarder(c)
+	large, small, forwarder := c.routes(fleet.MaxRequestBytes), c.routes(fleet.MaxSmallRequestBytes), newForwarder(c)
 	denials := rate.Sometimes{First: 100, Interval: time.Second}
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

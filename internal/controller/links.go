@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/rollout"
@@ -17,8 +19,9 @@ import (
 
 const (
 	// maxOpenAsks is how many batches of asks one relay may have waiting for the majority to be confirmed. Hosts ask again.
-	maxOpenAsks     = 512
-	maxWantedPerAsk = 4096
+	maxOpenAsks = 512
+	// maxAskBytes has room for some thousands of releases in one batch.
+	maxAskBytes = 128 << 10
 	// maxDirectoryPerMessage lets beats and goals through while a new relay is sent a large fleet.
 	maxDirectoryPerMessage = 5000
 	maxQueuedForHosts      = 1024
@@ -198,7 +201,7 @@ func (t *term) detach(l *link) {
 func (c *controller) hear(l *link) error {
 	m := &api.ToLeader{}
 	l.conn.SetReadDeadline(time.Now().Add(fleet.LinkTimeout))
-	if err := l.conn.Receive(m, fleet.MaxLeaderLinkBytes); err != nil {
+	if err := l.conn.Receive(m, fleet.MaxToLeaderBytes); err != nil {
 		return err
 	}
 
@@ -219,7 +222,7 @@ func (c *controller) hear(l *link) error {
 		return nil
 	}
 
-	if m.Asks != nil && len(m.Asks.Wanted) <= maxWantedPerAsk && len(m.Asks.Root) == sha256.Size {
+	if m.Asks != nil && proto.Size(m.Asks) <= maxAskBytes && len(m.Asks.Root) == sha256.Size {
 		select {
 		case l.asks <- struct{}{}:
 			go t.grant(l, m.Asks)
@@ -231,7 +234,10 @@ func (c *controller) hear(l *link) error {
 		wait.Nudge(t.step)
 	}
 	if m.Summary != nil {
-		l.summary = overlay(l.summary, m.Summary)
+		if l.summary = overlay(l.summary, m.Summary); proto.Size(l.summary) > fleet.MaxToLeaderBytes {
+			l.summary = nil
+			return errors.New("its summaries add up to more than an honest relay has to say")
+		}
 		wait.Nudge(t.step)
 	}
 	return nil

@@ -112,12 +112,12 @@ func (p *pieceCache) discard() {
 	p.empty()
 }
 
-// close discards the cache for good.
+// close ends the cache for good. Its file is deleted with the build's folder.
 func (p *pieceCache) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.empty()
 	p.closed = true
+	p.empty()
 }
 
 // empty needs mu.

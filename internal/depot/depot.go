@@ -13,6 +13,7 @@
 package depot
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -20,6 +21,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -47,6 +49,8 @@ const (
 	spareBytes = 16 << 20
 	// guestWorkers bounds the cores, and the buffers, that one job of hashing or encoding takes on a host.
 	guestWorkers = 4
+	// trashPrefix begins the name of a folder that is waiting to be deleted.
+	trashPrefix = "trash-"
 )
 
 // Options are the ways in which one depot differs from another. The zero value suits a host.
@@ -69,6 +73,7 @@ type Depot struct {
 	encoding, decoding, checking buffers
 
 	admitting sync.Mutex // held while a build's folder is added or removed
+	emptying  sync.Mutex // held while the trash is deleted
 	mu        sync.Mutex
 	copies    map[string]*Copy
 	recent    []string // the builds last begun, newest first
@@ -160,6 +165,7 @@ func (d *Depot) makeRoom(c *Copy) error {
 	need := c.unallocatedBytes()
 	err := d.checkSpace(need)
 	if errors.Is(err, ErrNoSpace) && !c.manifest.IsDraft() {
+		_ = d.EmptyTrash() // If it fails, the space is still lacking, and that is the error to report.
 		d.discardDrafts()
 		d.discardCaches()
 		err = d.checkSpace(need)
@@ -209,6 +215,12 @@ func (d *Depot) List() []string {
 
 // Keep removes every build but these, and anything else in the depot's folder.
 func (d *Depot) Keep(ids []string) error {
+	return errors.Join(d.TrashAllBut(ids), d.EmptyTrash())
+}
+
+// TrashAllBut is the quick half of Keep: it only renames what is to go. Deleting large files can take many seconds, and
+// no new build should wait for that.
+func (d *Depot) TrashAllBut(ids []string) error {
 	d.admitting.Lock()
 	defer d.admitting.Unlock()
 	for _, id := range d.List() {
@@ -216,15 +228,35 @@ func (d *Depot) Keep(ids []string) error {
 			d.forget(d.peek(id))
 		}
 	}
-	// Removal needs no order: what a crash leaves of a build is a damaged copy, and is treated as one.
 	entries, err := os.ReadDir(d.dir)
 	for _, e := range entries {
-		if !slices.Contains(ids, e.Name()) {
-			err = errors.Join(err, d.disk.remove(filepath.Join(d.dir, e.Name())))
+		if slices.Contains(ids, e.Name()) || strings.HasPrefix(e.Name(), trashPrefix) {
+			continue
+		}
+		path := filepath.Join(d.dir, e.Name())
+		if d.disk.rename(path, filepath.Join(d.dir, trashPrefix+rand.Text())) != nil {
+			// A full disk may have no room for the new name. What a crash leaves of a build is treated as a damaged copy.
+			err = errors.Join(err, d.disk.remove(path))
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("removing old builds: %w", err)
+	}
+	return nil
+}
+
+// EmptyTrash deletes what TrashAllBut has set aside, in this process or an earlier one.
+func (d *Depot) EmptyTrash() error {
+	d.emptying.Lock()
+	defer d.emptying.Unlock()
+	entries, err := os.ReadDir(d.dir)
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), trashPrefix) {
+			err = errors.Join(err, d.disk.remove(filepath.Join(d.dir, e.Name())))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("deleting old builds: %w", err)
 	}
 	return nil
 }

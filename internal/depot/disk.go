@@ -21,7 +21,7 @@ const (
 	StepRead    Step = "read"    // read part of a file
 	StepWrite   Step = "write"   // write part of a file
 	StepReplace Step = "replace" // swap a running program's file for a copy that can be written
-	StepRename  Step = "rename"  // give a draft's folder to its heir
+	StepRename  Step = "rename"  // rename a build's folder
 	StepSync    Step = "sync"    // sync a file or a folder
 	StepRemove  Step = "remove"  // remove a file or a tree
 )

@@ -152,6 +152,9 @@ func (f *Fleet) Signal(name string, signal os.Signal) error {
 	return fmt.Errorf("there is no node %s", name)
 }
 
+// ProcessID returns the id of a node's process.
+func (f *Fleet) ProcessID(name string) int { return f.processes[name].Pid }
+
 // MetricsAddress is where a node serves /metrics and /healthz.
 func (f *Fleet) MetricsAddress(n *api.Node) string {
 	address := netip.MustParseAddrPort(n.Address)

@@ -21,9 +21,13 @@ const (
 	MaxHostToRelayBytes = 256 << 10
 	MaxRelayToHostBytes = 8 << 20
 	MaxLeaderLinkBytes  = 64 << 20
+	MaxToLeaderBytes    = 32 << 20
 	MaxRequestBytes     = 4 << 20
 	BackupPartBytes     = 1 << 20
 )
+
+// MaxSmallRequestBytes bounds a request, once it is decompressed, from a caller that is not trusted.
+const MaxSmallRequestBytes = 16 << 10
 
 // DraftLife is how long a draft is kept after its publisher last registered it.
 const DraftLife = 30 * time.Second

@@ -157,7 +157,7 @@ func (r *relay) plan(ctx context.Context) {
 // statusAPI serves the board to operators.
 func (r *relay) statusAPI() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(apiconnect.NewStatusHandler(r.board, connect.WithReadMaxBytes(fleet.MaxRequestBytes), statusboard.Uncompressed))
+	mux.Handle(apiconnect.NewStatusHandler(r.board, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes), statusboard.Uncompressed))
 	refuse := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		if !fleet.IsOperator(wire.Caller(req.Context()).GetRole()) {

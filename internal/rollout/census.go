@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -44,12 +45,15 @@ type relayView struct {
 	name    string
 	present *roaring.Bitmap
 	tallies map[string]*tally
+	// bytes is the encoded size of all the tallies. An honest relay's fit in one message, as its first summary must.
+	bytes int
 }
 
 type tally struct {
 	facts    map[fact]*claimed
 	troubles map[uint32]string
 	flows    []*api.Flow
+	bytes    int // its encoded size
 }
 
 // claimed is the hosts of which one relay says that a fact holds.
@@ -99,6 +103,9 @@ func (l *Leader) Summary(relay string, s *api.Summary) error {
 		if err != nil {
 			return fmt.Errorf("the tally of %s: %w", t.Service, err)
 		}
+		if view.bytes += parsed.bytes - old.bytes; view.bytes > fleet.MaxToLeaderBytes {
+			return fmt.Errorf("its tallies add up to more than %d bytes", fleet.MaxToLeaderBytes)
+		}
 		view.tallies[t.Service] = parsed
 		maps.DeleteFunc(c.merged[t.Service], func(f fact, _ *roaring.Bitmap) bool { return parsed.facts[f] != old.facts[f] })
 		c.changes[t.Service]++
@@ -111,7 +118,7 @@ func parseTally(t *api.Tally, old *tally) (*tally, error) {
 	if max(len(t.Facts), len(t.Flows), len(t.Troubles)) > maxTallyEntries {
 		return nil, errors.New("it has too many entries")
 	}
-	parsed := &tally{facts: map[fact]*claimed{}, troubles: map[uint32]string{}, flows: t.Flows}
+	parsed := &tally{facts: map[fact]*claimed{}, troubles: map[uint32]string{}, flows: t.Flows, bytes: proto.Size(t)}
 	for host, trouble := range t.Troubles {
 		parsed.troubles[host] = strings.Clone(fleet.Line(trouble, fleet.MaxTroubleBytes))
 	}

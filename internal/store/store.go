@@ -124,13 +124,12 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, tuning tuning) 
 		Listener: server.Stream(wire.Swarm, api.Role_ROLE_HOST, api.Role_ROLE_STORE),
 	})
 	uploads := server.Stream(wire.Upload, api.Role_ROLE_BUILDER, api.Role_ROLE_DEPLOY, api.Role_ROLE_ADMIN)
-	mux := http.NewServeMux()
-	mux.Handle(apiconnect.NewBuildLogsHandler(logs, connect.WithReadMaxBytes(fleet.MaxRequestBytes)))
-	server.HTTP(mux)
+	server.HTTP(logsHandler(logs))
 	cfg.Metrics.AddRole(s.measure)
 
 	ctx, stop := context.WithCancelCause(ctx)
 	s.found(ctx, s.depot.List())
+	s.running.Go(s.emptyTrash)
 	s.running.Go(func() { s.findRemoteBuilds(ctx) })
 	s.running.Go(func() { stop(s.swarm.Run(ctx)) })
 	s.running.Go(func() { witness.Serve(ctx, server.Stream(wire.Guard, api.Role_ROLE_CONTROLLER)) })
@@ -146,6 +145,19 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, tuning tuning) 
 		return err
 	}
 	return nil
+}
+
+// logsHandler serves build logs. Only builders write them, so only builders may send large requests.
+func logsHandler(logs apiconnect.BuildLogsHandler) http.Handler {
+	_, large := apiconnect.NewBuildLogsHandler(logs, connect.WithReadMaxBytes(fleet.MaxRequestBytes))
+	_, small := apiconnect.NewBuildLogsHandler(logs, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if wire.Caller(r.Context()).GetRole() == api.Role_ROLE_BUILDER {
+			large.ServeHTTP(w, r)
+		} else {
+			small.ServeHTTP(w, r)
+		}
+	})
 }
 
 // follow takes a leader's catalogues, and sends it the inventory the moment that it changes.
@@ -187,8 +199,15 @@ func (s *store) hear(ctx context.Context, term uint64, catalogue *api.Catalogue)
 		s.dismiss(build)
 	}
 	s.log.Info("removing builds that the catalogue no longer lists", "count", len(expired))
-	if err := s.depot.Keep(s.retention.kept()); err != nil {
+	if err := s.depot.TrashAllBut(s.retention.kept()); err != nil {
 		s.log.Error("cannot remove old builds", "err", err)
+	}
+	s.running.Go(s.emptyTrash)
+}
+
+func (s *store) emptyTrash() {
+	if err := s.depot.EmptyTrash(); err != nil {
+		s.log.Error("cannot delete old builds", "err", err)
 	}
 }
 

@@ -325,6 +325,27 @@ func TestUnlistedBuildsGoAndCanComeBack(t *testing.T) {
 	west.awaitStored(old)
 }
 
+func TestAnUploadDoesNotWaitForOldBuildsToBeDeleted(t *testing.T) {
+	r := newRig(t)
+	east := r.store("east", func(s *rigStore) { s.tuning.grace = time.Second })
+	r.publish(newBuild(t, random(buildBytes)))
+	var deleting atomic.Bool
+	finishDeleting := make(chan struct{})
+	defer close(finishDeleting)
+	east.onDisk(func(step depot.Step) error {
+		if step == depot.StepRemove && !deleting.Swap(true) {
+			<-finishDeleting
+		}
+		return nil
+	})
+	r.list()
+	await(t, "the store to begin deleting", deleting.Load)
+
+	small := newBuild(t, []byte("hi"))
+	go r.register(small).Upload(t.Context(), nil)
+	east.awaitStored(small)
+}
+
 func TestAFileThatChangesIsNotBlamedOnTheStore(t *testing.T) {
 	r, _, _, b := twoStores(t)
 	flip(t, b.path, buildBytes/2)

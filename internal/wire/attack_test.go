@@ -287,7 +287,7 @@ func TestAnonymousCallersMayOnlyEnrolAndOnlyBriefly(t *testing.T) {
 
 	for _, c := range []struct{ got, want string }{
 		{b.post(anonymous, enrol, []byte("abc"), ""), "HTTP/2.0 from [], 3 bytes"},
-		{b.post(anonymous, enrol, make([]byte, 2*maxAnonymousBodyBytes), ""), fmt.Sprint(maxAnonymousBodyBytes, " bytes")},
+		{b.post(anonymous, enrol, make([]byte, 2*smallRequestBytes), ""), fmt.Sprint(smallRequestBytes, " bytes")},
 		{b.post(anonymous, enrol, bomb.Bytes(), "gzip"), fmt.Sprint(bomb.Len(), " bytes")},
 		{b.post(anonymous, enrol+"/../Renew", nil, ""), "needs a client certificate"},
 	} {
@@ -337,5 +337,44 @@ func TestASmallMessageCannotUnpackIntoALargeOne(t *testing.T) {
 	go dialled.Send(&api.ToLeader{Summary: &api.Summary{Tallies: slices.Repeat([]*api.Tally{{}}, maxParts+1)}})
 	if err := accepted.Receive(new(api.ToLeader), 64<<20); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAMemberOverItsQuotaLosesItsOldestConnection(t *testing.T) {
+	b := newBench(t)
+	oldest, _ := b.pair()
+	second, secondAccepted := b.pair()
+	for range nodeQuota.connections - 1 {
+		b.pair()
+	}
+	if err := oldest.Receive(new(api.Done), 1); err == nil {
+		t.Error("the oldest connection is still open")
+	}
+	b.ok(second.Send(&api.Done{}))
+	b.ok(secondAccepted.Receive(new(api.Done), 1))
+}
+
+func TestAnHonestStrangerGetsThroughAFullLobby(t *testing.T) {
+	b := newBench(t)
+	b.server.HTTP(http.HandlerFunc(echoCaller))
+	closed := make(chan struct{}, strangerQuota.connections)
+	for range strangerQuota.connections {
+		conn, err := tls.Dial("tcp", b.to.Address, careless(&tls.Certificate{}, "http/1.1"))
+		b.ok(err)
+		defer conn.Close()
+		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n", apiconnect.MembershipEnrolProcedure)
+		go func() {
+			io.Copy(io.Discard, conn)
+			closed <- struct{}{}
+		}()
+	}
+	got := b.post(carelessClient(&tls.Certificate{}, true), apiconnect.MembershipEnrolProcedure, nil, "")
+	if got != "HTTP/2.0 from [], 0 bytes" {
+		t.Errorf("the honest stranger got %q", got)
+	}
+	select {
+	case <-closed:
+	case <-time.After(strangerLife / 2):
+		t.Error("no stalled connection was closed to make room")
 	}
 }

@@ -5,10 +5,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -31,9 +31,8 @@ const (
 	idleTimeout = 2 * time.Minute
 
 	maxHeaderBytes = 32 << 10
-	// What a caller without a good certificate may cost.
-	maxAnonymousBodyBytes = 32 << 10
-	anonymousLife         = time.Minute
+	// strangerLife is how long a caller without a good certificate may stay connected.
+	strangerLife = time.Minute
 )
 
 var httpProtocols = []string{"h2", "http/1.1"}
@@ -63,76 +62,137 @@ func Caller(ctx context.Context) *api.Node {
 }
 
 // HTTP serves HTTP/2 and HTTP/1.1 in the background, to any member of the fleet: the handler must check Caller's role.
-// Callers without a certificate reach only Enrol and the public paths.
-func (s *Server) HTTP(handler http.Handler, public ...string) {
-	server := &http.Server{
-		Handler: &gate{id: s.id, next: handler, public: append(slices.Clip(public), apiconnect.MembershipEnrolProcedure)},
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			conn := c.(*tls.Conn)
-			if sock := socketOf(conn); sock.peer == nil {
-				timer := time.AfterFunc(anonymousLife, func() { sock.Close() })
-				sock.onClose(func() { timer.Stop() })
-			}
-			return context.WithValue(ctx, connKey{}, conn)
-		},
-		ReadHeaderTimeout: HandshakeTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: idleTimeout / 4},
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+// Callers without a certificate reach only Enrol.
+func (s *Server) HTTP(handler http.Handler) {
+	// HTTP/2's limits are a server's and not a connection's, so there is one server for each quota.
+	listeners := map[*quota]*Listener{}
+	for _, q := range quotas {
+		listeners[q] = newListener(s.Addr())
+		server := &http.Server{
+			Handler:           &gate{id: s.id, usage: s.usage, next: handler},
+			ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+			ReadHeaderTimeout: HandshakeTimeout,
+			IdleTimeout:       idleTimeout,
+			MaxHeaderBytes:    q.headerBytes,
+			HTTP2: &http.HTTP2Config{
+				SendPingTimeout: idleTimeout / 4, MaxConcurrentStreams: q.callsPerConnection, MaxReadFrameSize: recordBytes,
+				MaxReceiveBufferPerConnection: q.receiveBufferBytes, MaxReceiveBufferPerStream: q.receiveBufferBytes,
+			},
+			ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+		}
+		if q == strangerQuota {
+			go server.Serve(&strangerListener{listeners[q], newLobby(q.connections)})
+		} else {
+			go server.Serve(listeners[q])
+		}
 	}
+
 	// A client that names no protocol means HTTP/1.1.
-	go server.Serve(s.register(&Listener{http: true}, "h2", "http/1.1", ""))
+	all := newListener(s.Addr())
+	all.http = true
+	s.register(all, "h2", "http/1.1", "")
+	go func() {
+		for conn, err := all.Accept(); err == nil; conn, err = all.Accept() {
+			if sock := socketOf(conn.(*tls.Conn)); listeners[quotaOf(sock.peer)].offer(conn) != nil {
+				sock.Close()
+			}
+		}
+		for _, l := range listeners {
+			l.Close()
+		}
+	}()
 }
 
-// A gate judges the caller at every request, because a connection can outlive its certificate.
+// A strangerListener keeps each connection in a lobby for as long as it is open, and for strangerLife at most.
+type strangerListener struct {
+	*Listener
+	lobby *lobby
+}
+
+func (l *strangerListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	sock := socketOf(conn.(*tls.Conn))
+	hangUp := func() { sock.Close() }
+	sock.onClose(l.lobby.enter(hangUp))
+	timer := time.AfterFunc(strangerLife, hangUp)
+	sock.onClose(func() { timer.Stop() })
+	return conn, nil
+}
+
+// A gate checks the caller at every request, because a connection can outlive its certificate.
 type gate struct {
-	id     *identity.Identity
-	next   http.Handler
-	public []string
+	id    *identity.Identity
+	usage *usage
+	next  http.Handler
 }
 
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var err error
-	switch chain := r.Context().Value(connKey{}).(*tls.Conn).ConnectionState().PeerCertificates; {
-	case Caller(r.Context()) != nil:
-		err = g.id.StillGood(chain[0])
-	case len(chain) > 0:
-		if _, err = g.id.Verify(chain[0]); err == nil {
-			err = errors.New("the certificate was not good when this connection was made: connect again")
-		} else if errors.Is(err, identity.ErrRetired) && r.URL.Path == apiconnect.MembershipRenewProcedure {
-			// The handshake has proved the key, and the log says whose it is. The certificate counts for nothing.
-			var claimed *api.Node
-			if claimed, err = identity.PeerOf(chain[0]); err == nil {
-				r = r.WithContext(context.WithValue(r.Context(), lapsedKey{},
-					&api.Node{Name: claimed.Name, PublicKey: claimed.PublicKey}))
-				limitBody(w, r)
-			}
-		}
-	case slices.Contains(g.public, r.URL.Path):
-		limitBody(w, r)
-	default:
-		err = errors.New("this call needs a client certificate: cert.pem and key.pem, from an identity's folder")
-	}
+	member := Caller(r.Context())
+	ctx, err := g.authenticate(r)
 	if err != nil {
 		code := connect.CodeUnauthenticated
 		if errors.Is(err, identity.ErrRetired) {
 			code = connect.CodeUnavailable // which the client tries again, having renewed
 		}
 		w.Header().Set("Connection", "close")
-		w.Header().Set(FateHeader, FateRefused)
-		connect.NewErrorWriter().Write(w, r, connect.NewError(code, err))
+		refuse(w, r, code, err)
 		return
+	}
+	if member != nil {
+		end, ok := g.usage.beginCall(member)
+		if !ok {
+			refuse(w, r, connect.CodeUnavailable,
+				fmt.Errorf("%s already has %d calls open here", member.Name, quotaOf(member).calls))
+			return
+		}
+		defer end()
+	}
+	r = r.WithContext(ctx)
+	if limit := quotaOf(member).requestBytes; limit > 0 {
+		r.Body = http.MaxBytesReader(w, r.Body, limit)
+	}
+	if member == nil {
+		// A stranger's small body must not unpack into a large one.
+		for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
+			r.Header.Del(header)
+		}
 	}
 	g.next.ServeHTTP(w, r)
 }
 
-func limitBody(w http.ResponseWriter, r *http.Request) {
-	r.Body = http.MaxBytesReader(w, r.Body, maxAnonymousBodyBytes)
-	// A small body must not unpack into a large one.
-	for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
-		r.Header.Del(header)
+// authenticate returns the context in which the request is to be served.
+func (g *gate) authenticate(r *http.Request) (context.Context, error) {
+	ctx := r.Context()
+	chain := ctx.Value(connKey{}).(*tls.Conn).ConnectionState().PeerCertificates
+	switch {
+	case Caller(ctx) != nil:
+		return ctx, g.id.StillGood(chain[0])
+	case len(chain) == 0 && r.URL.Path == apiconnect.MembershipEnrolProcedure:
+		return ctx, nil
+	case len(chain) == 0:
+		return nil, errors.New("this call needs a client certificate: cert.pem and key.pem, from an identity's folder")
 	}
+	_, err := g.id.Verify(chain[0])
+	if err == nil {
+		return nil, errors.New("the certificate was not good when this connection was made: connect again")
+	}
+	if !errors.Is(err, identity.ErrRetired) || r.URL.Path != apiconnect.MembershipRenewProcedure {
+		return nil, err
+	}
+	// The handshake has proved the key, and the log says whose it is. The certificate counts for nothing.
+	claimed, err := identity.PeerOf(chain[0])
+	if err != nil {
+		return nil, err
+	}
+	return context.WithValue(ctx, lapsedKey{}, &api.Node{Name: claimed.Name, PublicKey: claimed.PublicKey}), nil
+}
+
+func refuse(w http.ResponseWriter, r *http.Request, code connect.Code, err error) {
+	w.Header().Set(FateHeader, FateRefused)
+	connect.NewErrorWriter().Write(w, r, connect.NewError(code, err))
 }
 
 // HTTPClient calls https://ADDRESS of nodes that have one of these roles. It sets no limit on how long a call takes,

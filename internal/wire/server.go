@@ -38,6 +38,7 @@ type Server struct {
 	id           *identity.Identity
 	tcp          net.Listener
 	queue, turns chan struct{}
+	usage        *usage
 
 	mu        sync.Mutex
 	closed    bool
@@ -84,7 +85,7 @@ func openPort(address string, node *api.Node) (*net.TCPListener, error) {
 func Serve(tcp *net.TCPListener, id *identity.Identity) *Server { return serve(tcp, id, maxHandshakes) }
 
 func serve(tcp *net.TCPListener, id *identity.Identity, handshakes int) *Server {
-	s := &Server{id: id, tcp: tcp, listeners: map[string]*Listener{}, sockets: map[*socket]struct{}{}}
+	s := &Server{id: id, tcp: tcp, usage: newUsage(), listeners: map[string]*Listener{}, sockets: map[*socket]struct{}{}}
 	s.queue, s.turns = make(chan struct{}, maxQueuedHosts), make(chan struct{}, hostTurns)
 	go s.accept(handshakes)
 	return s
@@ -111,11 +112,13 @@ func (s *Server) Close() error {
 
 // Stream serves a protocol to peers of these roles, or to the whole fleet if none is named.
 func (s *Server) Stream(protocol string, roles ...api.Role) *Listener {
-	return s.register(&Listener{roles: roles}, protocol)
+	l := newListener(s.Addr())
+	l.roles = roles
+	s.register(l, protocol)
+	return l
 }
 
-func (s *Server) register(l *Listener, protocols ...string) *Listener {
-	l.addr, l.backlog = s.Addr(), make(chan net.Conn, maxBacklog)
+func (s *Server) register(l *Listener, protocols ...string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, protocol := range protocols {
@@ -127,7 +130,6 @@ func (s *Server) register(l *Listener, protocols ...string) *Listener {
 	if s.closed {
 		l.Close()
 	}
-	return l
 }
 
 func (s *Server) accept(handshakes int) {
@@ -219,6 +221,7 @@ func (s *Server) greet(ctx context.Context, sock *socket, leaveLobby func()) err
 	}
 	if peer != nil {
 		sock.admit(s.id, peer)
+		s.usage.addConnection(sock)
 	}
 	if l.http {
 		return l.offer(conn)
@@ -252,6 +255,10 @@ type Listener struct {
 	mu      sync.Mutex
 	closed  bool
 	backlog chan net.Conn
+}
+
+func newListener(addr net.Addr) *Listener {
+	return &Listener{addr: addr, backlog: make(chan net.Conn, maxBacklog)}
 }
 
 func (l *Listener) offer(conn net.Conn) error {

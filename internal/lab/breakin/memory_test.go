@@ -1,0 +1,122 @@
+package breakin
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/wire"
+)
+
+// maxGrowthBytes is the most that one attacker may add to a controller's memory in these tests. Without limits, each
+// attack adds several times as much.
+const maxGrowthBytes = 200 << 20
+
+// residentBytes returns the largest resident memory of any controller.
+func (f *target) residentBytes() (largest float64) {
+	for _, n := range f.Of(controller) {
+		statm := must(os.ReadFile(fmt.Sprintf("/proc/%d/statm", f.ProcessID(n.Name))))(f.t)
+		pages := must(strconv.Atoi(strings.Fields(string(statm))[1]))(f.t)
+		largest = max(largest, float64(pages*os.Getpagesize()))
+	}
+	return largest
+}
+
+func (f *target) wantLittleGrowthSince(before float64) {
+	f.t.Helper()
+	if growth := f.residentBytes() - before; growth > maxGrowthBytes {
+		f.t.Errorf("a controller has grown by %.0f MB", growth/1e6)
+	}
+}
+
+// stallCalls opens a connection, begins many calls with large headers, and finishes none. It returns once the server
+// has read them all, or has hung up.
+func (f *target) stallCalls(n *api.Node, cert *tls.Certificate, procedure string) {
+	conn := must(tls.Dial("tcp", n.Address, &tls.Config{
+		InsecureSkipVerify: true, NextProtos: []string{"h2"},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return cert, nil },
+	}))(f.t)
+	f.t.Cleanup(func() { conn.NetConn().Close() })
+	io.WriteString(conn, http2.ClientPreface)
+	framer := http2.NewFramer(conn, conn)
+	framer.WriteSettings()
+	read := make(chan struct{})
+	go func() {
+		defer close(read)
+		for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
+			if frame.Header().Type == http2.FramePing {
+				return
+			}
+		}
+	}()
+	for call := range uint32(250) {
+		var block strings.Builder
+		encoder := hpack.NewEncoder(&block)
+		for _, field := range [][2]string{
+			{":method", "POST"}, {":scheme", "https"}, {":authority", n.Address}, {":path", procedure},
+			{"content-type", "application/proto"}, {"padding", strings.Repeat("a", 7000)},
+		} {
+			encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
+		}
+		framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*call + 1, BlockFragment: []byte(block.String()), EndHeaders: true})
+		framer.WriteData(2*call+1, false, make([]byte, 100))
+	}
+	framer.WritePing(false, [8]byte{})
+	<-read
+}
+
+func TestStalledCallsCostLittleMemoryAndKeepNobodyOut(t *testing.T) {
+	for _, role := range []api.Role{api.Role_ROLE_UNSPECIFIED, host, view} {
+		t.Run(role.String(), func(t *testing.T) {
+			f := newTarget(t)
+			cert := &tls.Certificate{}
+			if role != api.Role_ROLE_UNSPECIFIED {
+				cert = f.steal(role).Certificate()
+			}
+			before := f.residentBytes()
+			for range 80 {
+				f.stallCalls(f.Of(controller)[0], cert, apiconnect.MembershipEnrolProcedure)
+			}
+			f.wantLittleGrowthSince(before)
+
+			f.steal(deploy) // An honest stranger can still enrol.
+			f.ship("v1")
+		})
+	}
+}
+
+func TestAStolenRelayCannotFillTheLeadersMemory(t *testing.T) {
+	f := newTarget(t)
+	f.Halt(f.Of(relay)[0])
+	thief, before := f.steal(relay), f.residentBytes()
+	var conn *wire.Conn
+	for i := range 60 {
+		name := fmt.Sprint("service", i)
+		must(f.admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: &api.Service{
+			Name: name, Run: &api.Run{Command: []string{"./run"}},
+		}}))(t)
+		long := strings.Repeat("x", 4<<20)
+		lie := &api.ToLeader{Summary: &api.Summary{Tallies: []*api.Tally{{
+			Service: name, Facts: []*api.FactSet{{Fact: &api.Fact{Subject: long}}}, Flows: []*api.Flow{{Region: long}},
+		}}}}
+		if conn == nil || conn.Send(lie) != nil {
+			conn, _ = f.linkToLeader(thief)
+			go func(conn *wire.Conn) {
+				for conn.Receive(new(api.FromLeader), fleet.MaxLeaderLinkBytes) == nil {
+				}
+			}(conn)
+		}
+	}
+	f.wantLittleGrowthSince(before)
+	f.ship("v1")
+}

@@ -1,0 +1,104 @@
+package wire
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A quota bounds what one caller can make a server hold in memory.
+type quota struct {
+	// connections and calls are how many one key may have open at once. All strangers share one such number of
+	// connections.
+	connections, calls int
+	// callsPerConnection is the number of concurrent HTTP/2 streams.
+	callsPerConnection int
+	// requestBytes bounds the body of a request as it is sent. Zero leaves that to the handler.
+	requestBytes int64
+	headerBytes  int
+	// receiveBufferBytes is HTTP/2's flow-control window: what a connection may send ahead of the handlers.
+	receiveBufferBytes int
+}
+
+const smallRequestBytes = 32 << 10
+
+var (
+	// A stranger has no good certificate, and can only enrol or renew.
+	strangerQuota = &quota{connections: 1024, callsPerConnection: 2,
+		requestBytes: smallRequestBytes, headerBytes: 8 << 10, receiveBufferBytes: 64 << 10}
+	// Hosts, relays and stores keep a few streams open, and seldom make a call.
+	nodeQuota = &quota{connections: 64, calls: 64, callsPerConnection: 16,
+		requestBytes: smallRequestBytes, headerBytes: 8 << 10, receiveBufferBytes: 64 << 10}
+	// One viewer's or deployer's key may stand behind a shared dashboard, or behind every job of a CI system.
+	operatorQuota = &quota{connections: 1024, calls: 2048, callsPerConnection: 250,
+		requestBytes: smallRequestBytes, headerBytes: 8 << 10, receiveBufferBytes: 64 << 10}
+	// Controllers, builders and admins are trusted. A controller also passes on the calls of everybody else.
+	trustedQuota = &quota{connections: 1 << 16, calls: 1 << 20, callsPerConnection: 250,
+		headerBytes: maxHeaderBytes, receiveBufferBytes: 1 << 20}
+
+	quotas = []*quota{strangerQuota, nodeQuota, operatorQuota, trustedQuota}
+)
+
+// quotaOf returns the quota of a peer, which is nil for a stranger.
+func quotaOf(peer *api.Node) *quota {
+	switch peer.GetRole() {
+	case api.Role_ROLE_CONTROLLER, api.Role_ROLE_BUILDER, api.Role_ROLE_ADMIN:
+		return trustedQuota
+	case api.Role_ROLE_VIEW, api.Role_ROLE_DEPLOY:
+		return operatorQuota
+	case api.Role_ROLE_HOST, api.Role_ROLE_RELAY, api.Role_ROLE_STORE:
+		return nodeQuota
+	}
+	return strangerQuota
+}
+
+// usage is what each member of the fleet has open at one server, by public key.
+type usage struct {
+	mu          sync.Mutex
+	connections map[string][]*socket // oldest first
+	calls       map[string]int
+}
+
+func newUsage() *usage { return &usage{connections: map[string][]*socket{}, calls: map[string]int{}} }
+
+// addConnection counts a socket until it is closed. A member that is over its quota loses its oldest connection, so
+// that dead connections left by a crash never keep it out.
+func (u *usage) addConnection(sock *socket) {
+	key := string(sock.peer.PublicKey)
+	u.mu.Lock()
+	open := append(u.connections[key], sock)
+	u.connections[key] = open
+	surplus := slices.Clone(open[:max(0, len(open)-quotaOf(sock.peer).connections)])
+	u.mu.Unlock()
+
+	sock.onClose(func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.connections[key] = slices.DeleteFunc(u.connections[key], func(s *socket) bool { return s == sock })
+		if len(u.connections[key]) == 0 {
+			delete(u.connections, key)
+		}
+	})
+	for _, oldest := range surplus {
+		oldest.Close()
+	}
+}
+
+// beginCall counts a call until end is called. It returns false if the member is at its quota.
+func (u *usage) beginCall(member *api.Node) (end func(), ok bool) {
+	key := string(member.PublicKey)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.calls[key] >= quotaOf(member).calls {
+		return nil, false
+	}
+	u.calls[key]++
+	return func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if u.calls[key]--; u.calls[key] == 0 {
+			delete(u.calls, key)
+		}
+	}, true
+}
