@@ -259,6 +259,54 @@ func (Run_Front) EnumDescriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{10, 0}
 }
 
+type Run_Replace int32
+
+const (
+	// The new program starts beside the old one, which serves until the new one is ready.
+	Run_REPLACE_START_FIRST Run_Replace = 0
+	// The program never runs beside another program of its service, whatever that one's setting is.
+	Run_REPLACE_STOP_FIRST Run_Replace = 1
+)
+
+// Enum value maps for Run_Replace.
+var (
+	Run_Replace_name = map[int32]string{
+		0: "REPLACE_START_FIRST",
+		1: "REPLACE_STOP_FIRST",
+	}
+	Run_Replace_value = map[string]int32{
+		"REPLACE_START_FIRST": 0,
+		"REPLACE_STOP_FIRST":  1,
+	}
+)
+
+func (x Run_Replace) Enum() *Run_Replace {
+	p := new(Run_Replace)
+	*p = x
+	return p
+}
+
+func (x Run_Replace) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Run_Replace) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[4].Descriptor()
+}
+
+func (Run_Replace) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[4]
+}
+
+func (x Run_Replace) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Run_Replace.Descriptor instead.
+func (Run_Replace) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{10, 1}
+}
+
 // A message under the fleet's signature. The signature covers the message's type too.
 type Signed struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1054,9 +1102,13 @@ type Run struct {
 	Listen string  `protobuf:"bytes,4,opt,name=listen,proto3" json:"listen,omitempty"`
 	Health *Health `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
 	// How long the old program has to finish before it is killed.
-	DrainMs       int64  `protobuf:"varint,6,opt,name=drain_ms,json=drainMs,proto3" json:"drain_ms,omitempty"`
-	StopSignal    string `protobuf:"bytes,7,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
-	User          string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
+	DrainMs    int64       `protobuf:"varint,6,opt,name=drain_ms,json=drainMs,proto3" json:"drain_ms,omitempty"`
+	StopSignal string      `protobuf:"bytes,7,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
+	User       string      `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
+	Replace    Run_Replace `protobuf:"varint,9,opt,name=replace,proto3,enum=fleetwave.v1.Run_Replace" json:"replace,omitempty"`
+	// The version of the PROXY protocol, 1 or 2, in which the tcp front tells the program each client's address. Zero
+	// means that it does not.
+	ProxyProtocol uint32 `protobuf:"varint,10,opt,name=proxy_protocol,json=proxyProtocol,proto3" json:"proxy_protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1197,20 @@ func (x *Run) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *Run) GetReplace() Run_Replace {
+	if x != nil {
+		return x.Replace
+	}
+	return Run_REPLACE_START_FIRST
+}
+
+func (x *Run) GetProxyProtocol() uint32 {
+	if x != nil {
+		return x.ProxyProtocol
+	}
+	return 0
 }
 
 // With no check named, a program is healthy while it lives and, if it has a $PORT, accepts connections.
@@ -2679,7 +2745,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06output\x18\x04 \x01(\tR\x06output\x12(\n" +
 	"\x10build_timeout_ms\x18\x05 \x01(\x03R\x0ebuildTimeoutMs\x12\x17\n" +
 	"\apoll_ms\x18\x06 \x01(\x03R\x06pollMs\x12%\n" +
-	"\x0everify_command\x18\a \x01(\tR\rverifyCommand\"\xac\x03\n" +
+	"\x0everify_command\x18\a \x01(\tR\rverifyCommand\"\xc4\x04\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x12-\n" +
@@ -2689,7 +2755,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\bdrain_ms\x18\x06 \x01(\x03R\adrainMs\x12\x1f\n" +
 	"\vstop_signal\x18\a \x01(\tR\n" +
 	"stopSignal\x12\x12\n" +
-	"\x04user\x18\b \x01(\tR\x04user\x1a6\n" +
+	"\x04user\x18\b \x01(\tR\x04user\x123\n" +
+	"\areplace\x18\t \x01(\x0e2\x19.fleetwave.v1.Run.ReplaceR\areplace\x12%\n" +
+	"\x0eproxy_protocol\x18\n" +
+	" \x01(\rR\rproxyProtocol\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
@@ -2700,7 +2769,10 @@ const file_fleet_proto_rawDesc = "" +
 	"FRONT_HTTP\x10\x02\x12\x11\n" +
 	"\rFRONT_INHERIT\x10\x03\x12\x0e\n" +
 	"\n" +
-	"FRONT_NONE\x10\x04\"\xc5\x01\n" +
+	"FRONT_NONE\x10\x04\":\n" +
+	"\aReplace\x12\x17\n" +
+	"\x13REPLACE_START_FIRST\x10\x00\x12\x16\n" +
+	"\x12REPLACE_STOP_FIRST\x10\x01\"\xc5\x01\n" +
 	"\x06Health\x12\x1b\n" +
 	"\thttp_path\x18\x01 \x01(\tR\bhttpPath\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x1f\n" +
@@ -2888,96 +2960,98 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),            // 0: fleetwave.v1.Role
 	(Outcome)(0),         // 1: fleetwave.v1.Outcome
 	(Cause)(0),           // 2: fleetwave.v1.Cause
 	(Run_Front)(0),       // 3: fleetwave.v1.Run.Front
-	(*Signed)(nil),       // 4: fleetwave.v1.Signed
-	(*Stamp)(nil),        // 5: fleetwave.v1.Stamp
-	(*Node)(nil),         // 6: fleetwave.v1.Node
-	(*Roster)(nil),       // 7: fleetwave.v1.Roster
-	(*Keys)(nil),         // 8: fleetwave.v1.Keys
-	(*Envelope)(nil),     // 9: fleetwave.v1.Envelope
-	(*Limits)(nil),       // 10: fleetwave.v1.Limits
-	(*WanLimit)(nil),     // 11: fleetwave.v1.WanLimit
-	(*Service)(nil),      // 12: fleetwave.v1.Service
-	(*Source)(nil),       // 13: fleetwave.v1.Source
-	(*Run)(nil),          // 14: fleetwave.v1.Run
-	(*Health)(nil),       // 15: fleetwave.v1.Health
-	(*Selector)(nil),     // 16: fleetwave.v1.Selector
-	(*Values)(nil),       // 17: fleetwave.v1.Values
-	(*Policy)(nil),       // 18: fleetwave.v1.Policy
-	(*Comparison)(nil),   // 19: fleetwave.v1.Comparison
-	(*Build)(nil),        // 20: fleetwave.v1.Build
-	(*Release)(nil),      // 21: fleetwave.v1.Release
-	(*Stage)(nil),        // 22: fleetwave.v1.Stage
-	(*Goal)(nil),         // 23: fleetwave.v1.Goal
-	(*Rollout)(nil),      // 24: fleetwave.v1.Rollout
-	(*Wave)(nil),         // 25: fleetwave.v1.Wave
-	(*Ending)(nil),       // 26: fleetwave.v1.Ending
-	(*Notification)(nil), // 27: fleetwave.v1.Notification
-	(*MissingHost)(nil),  // 28: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),   // 29: fleetwave.v1.Withdrawal
-	(*Commit)(nil),       // 30: fleetwave.v1.Commit
-	nil,                  // 31: fleetwave.v1.Node.LabelsEntry
-	nil,                  // 32: fleetwave.v1.Run.EnvEntry
-	nil,                  // 33: fleetwave.v1.Selector.LabelsEntry
+	(Run_Replace)(0),     // 4: fleetwave.v1.Run.Replace
+	(*Signed)(nil),       // 5: fleetwave.v1.Signed
+	(*Stamp)(nil),        // 6: fleetwave.v1.Stamp
+	(*Node)(nil),         // 7: fleetwave.v1.Node
+	(*Roster)(nil),       // 8: fleetwave.v1.Roster
+	(*Keys)(nil),         // 9: fleetwave.v1.Keys
+	(*Envelope)(nil),     // 10: fleetwave.v1.Envelope
+	(*Limits)(nil),       // 11: fleetwave.v1.Limits
+	(*WanLimit)(nil),     // 12: fleetwave.v1.WanLimit
+	(*Service)(nil),      // 13: fleetwave.v1.Service
+	(*Source)(nil),       // 14: fleetwave.v1.Source
+	(*Run)(nil),          // 15: fleetwave.v1.Run
+	(*Health)(nil),       // 16: fleetwave.v1.Health
+	(*Selector)(nil),     // 17: fleetwave.v1.Selector
+	(*Values)(nil),       // 18: fleetwave.v1.Values
+	(*Policy)(nil),       // 19: fleetwave.v1.Policy
+	(*Comparison)(nil),   // 20: fleetwave.v1.Comparison
+	(*Build)(nil),        // 21: fleetwave.v1.Build
+	(*Release)(nil),      // 22: fleetwave.v1.Release
+	(*Stage)(nil),        // 23: fleetwave.v1.Stage
+	(*Goal)(nil),         // 24: fleetwave.v1.Goal
+	(*Rollout)(nil),      // 25: fleetwave.v1.Rollout
+	(*Wave)(nil),         // 26: fleetwave.v1.Wave
+	(*Ending)(nil),       // 27: fleetwave.v1.Ending
+	(*Notification)(nil), // 28: fleetwave.v1.Notification
+	(*MissingHost)(nil),  // 29: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),   // 30: fleetwave.v1.Withdrawal
+	(*Commit)(nil),       // 31: fleetwave.v1.Commit
+	nil,                  // 32: fleetwave.v1.Node.LabelsEntry
+	nil,                  // 33: fleetwave.v1.Run.EnvEntry
+	nil,                  // 34: fleetwave.v1.Selector.LabelsEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	31, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	6,  // 2: fleetwave.v1.Roster.servers:type_name -> fleetwave.v1.Node
-	10, // 3: fleetwave.v1.Roster.limits:type_name -> fleetwave.v1.Limits
-	8,  // 4: fleetwave.v1.Roster.keys:type_name -> fleetwave.v1.Keys
-	5,  // 5: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	9,  // 6: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	11, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	13, // 8: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	14, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	16, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	18, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	32, // 12: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	32, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	7,  // 2: fleetwave.v1.Roster.servers:type_name -> fleetwave.v1.Node
+	11, // 3: fleetwave.v1.Roster.limits:type_name -> fleetwave.v1.Limits
+	9,  // 4: fleetwave.v1.Roster.keys:type_name -> fleetwave.v1.Keys
+	6,  // 5: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	10, // 6: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	12, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	14, // 8: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	15, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	17, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	19, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	33, // 12: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
 	3,  // 13: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	15, // 14: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	33, // 15: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	19, // 16: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	5,  // 17: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	5,  // 18: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	14, // 19: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	16, // 20: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	21, // 21: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	21, // 22: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	21, // 23: fleetwave.v1.Goal.candidate:type_name -> fleetwave.v1.Release
-	22, // 24: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	21, // 25: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	21, // 26: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	18, // 27: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	5,  // 28: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	25, // 29: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	26, // 30: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	29, // 31: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	5,  // 32: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	5,  // 33: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 34: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 35: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	5,  // 36: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	5,  // 37: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	28, // 38: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	24, // 39: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	5,  // 40: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	5,  // 41: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	5,  // 42: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	5,  // 43: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	5,  // 44: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	17, // 45: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	16, // 14: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	4,  // 15: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	34, // 16: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	20, // 17: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	6,  // 18: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	6,  // 19: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	15, // 20: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	17, // 21: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	22, // 22: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	22, // 23: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	22, // 24: fleetwave.v1.Goal.candidate:type_name -> fleetwave.v1.Release
+	23, // 25: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	22, // 26: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	22, // 27: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	19, // 28: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	6,  // 29: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	26, // 30: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	27, // 31: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	30, // 32: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	6,  // 33: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	6,  // 34: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 35: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 36: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	6,  // 37: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	6,  // 38: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	29, // 39: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	25, // 40: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	6,  // 41: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	6,  // 42: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	6,  // 43: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	6,  // 44: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	6,  // 45: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	18, // 46: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -2991,7 +3065,7 @@ func file_fleet_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,

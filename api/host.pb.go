@@ -81,7 +81,7 @@ func (x Program_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Phase.Descriptor instead.
 func (Program_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{6, 0}
+	return file_host_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Program_Fault int32
@@ -137,7 +137,7 @@ func (x Program_Fault) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Fault.Descriptor instead.
 func (Program_Fault) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{6, 1}
+	return file_host_proto_rawDescGZIP(), []int{7, 1}
 }
 
 type ProgramLogRequest struct {
@@ -248,7 +248,9 @@ type KeeperOrder struct {
 	//	*KeeperOrder_Switch
 	//	*KeeperOrder_Stop
 	//	*KeeperOrder_Exit
-	Order         isKeeperOrder_Order `protobuf_oneof:"order"`
+	Order isKeeperOrder_Order `protobuf_oneof:"order"`
+	// Goes with a stop whose purpose is to let another program start.
+	MakeWay       *MakeWay `protobuf:"bytes,6,opt,name=make_way,json=makeWay,proto3" json:"make_way,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +335,13 @@ func (x *KeeperOrder) GetExit() bool {
 	return false
 }
 
+func (x *KeeperOrder) GetMakeWay() *MakeWay {
+	if x != nil {
+		return x.MakeWay
+	}
+	return nil
+}
+
 type isKeeperOrder_Order interface {
 	isKeeperOrder_Order()
 }
@@ -363,6 +372,60 @@ func (*KeeperOrder_Stop) isKeeperOrder_Order() {}
 
 func (*KeeperOrder_Exit) isKeeperOrder_Order() {}
 
+type MakeWay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the other program's permit. After it nothing is stopped.
+	ByNs int64 `protobuf:"varint,1,opt,name=by_ns,json=byNs,proto3" json:"by_ns,omitempty"`
+	// How long the replacement may take. New clients wait this much longer than they do after a crash.
+	HoldClientsMs int64 `protobuf:"varint,2,opt,name=hold_clients_ms,json=holdClientsMs,proto3" json:"hold_clients_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MakeWay) Reset() {
+	*x = MakeWay{}
+	mi := &file_host_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MakeWay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MakeWay) ProtoMessage() {}
+
+func (x *MakeWay) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MakeWay.ProtoReflect.Descriptor instead.
+func (*MakeWay) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MakeWay) GetByNs() int64 {
+	if x != nil {
+		return x.ByNs
+	}
+	return 0
+}
+
+func (x *MakeWay) GetHoldClientsMs() int64 {
+	if x != nil {
+		return x.HoldClientsMs
+	}
+	return 0
+}
+
 type StartProgram struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the agent, and never used twice.
@@ -381,7 +444,7 @@ type StartProgram struct {
 
 func (x *StartProgram) Reset() {
 	*x = StartProgram{}
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +456,7 @@ func (x *StartProgram) String() string {
 func (*StartProgram) ProtoMessage() {}
 
 func (x *StartProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +469,7 @@ func (x *StartProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartProgram.ProtoReflect.Descriptor instead.
 func (*StartProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{3}
+	return file_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StartProgram) GetProgram() uint64 {
@@ -469,7 +532,7 @@ type SwitchProgram struct {
 
 func (x *SwitchProgram) Reset() {
 	*x = SwitchProgram{}
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +544,7 @@ func (x *SwitchProgram) String() string {
 func (*SwitchProgram) ProtoMessage() {}
 
 func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +557,7 @@ func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProgram.ProtoReflect.Descriptor instead.
 func (*SwitchProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{4}
+	return file_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SwitchProgram) GetProgram() uint64 {
@@ -521,14 +584,16 @@ type KeeperState struct {
 	Done uint64 `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	AtNs int64  `protobuf:"varint,3,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
 	// Oldest first.
-	Programs      []*Program `protobuf:"bytes,4,rep,name=programs,proto3" json:"programs,omitempty"`
+	Programs []*Program `protobuf:"bytes,4,rep,name=programs,proto3" json:"programs,omitempty"`
+	// Set by the agent when the keeper has stopped answering. The rest is what it last said, with no program healthy.
+	Unresponsive  bool `protobuf:"varint,10,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeeperState) Reset() {
 	*x = KeeperState{}
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +605,7 @@ func (x *KeeperState) String() string {
 func (*KeeperState) ProtoMessage() {}
 
 func (x *KeeperState) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +618,7 @@ func (x *KeeperState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperState.ProtoReflect.Descriptor instead.
 func (*KeeperState) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{5}
+	return file_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeeperState) GetVersion() uint32 {
@@ -584,6 +649,13 @@ func (x *KeeperState) GetPrograms() []*Program {
 	return nil
 }
 
+func (x *KeeperState) GetUnresponsive() bool {
+	if x != nil {
+		return x.Unresponsive
+	}
+	return false
+}
+
 type Program struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -605,7 +677,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +689,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +702,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{6}
+	return file_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Program) GetId() uint64 {
@@ -728,7 +800,7 @@ type HostMemory struct {
 
 func (x *HostMemory) Reset() {
 	*x = HostMemory{}
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +812,7 @@ func (x *HostMemory) String() string {
 func (*HostMemory) ProtoMessage() {}
 
 func (x *HostMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +825,7 @@ func (x *HostMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostMemory.ProtoReflect.Descriptor instead.
 func (*HostMemory) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{7}
+	return file_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HostMemory) GetGoal() *Signed {
@@ -810,7 +882,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +894,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +907,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{8}
+	return file_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Record) GetRollout() string {
@@ -905,14 +977,18 @@ const file_host_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\" \n" +
 	"\n" +
 	"ProgramLog\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\fR\x04text\"\xc5\x01\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\"\xf7\x01\n" +
 	"\vKeeperOrder\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.fleetwave.v1.StartProgramH\x00R\x05start\x125\n" +
 	"\x06switch\x18\x03 \x01(\v2\x1b.fleetwave.v1.SwitchProgramH\x00R\x06switch\x12\x14\n" +
 	"\x04stop\x18\x04 \x01(\x04H\x00R\x04stop\x12\x14\n" +
-	"\x04exit\x18\x05 \x01(\bH\x00R\x04exitB\a\n" +
-	"\x05order\"\xb1\x02\n" +
+	"\x04exit\x18\x05 \x01(\bH\x00R\x04exit\x120\n" +
+	"\bmake_way\x18\x06 \x01(\v2\x15.fleetwave.v1.MakeWayR\amakeWayB\a\n" +
+	"\x05order\"F\n" +
+	"\aMakeWay\x12\x13\n" +
+	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xb1\x02\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -926,12 +1002,14 @@ const file_host_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\x83\x01\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xa7\x01\n" +
 	"\vKeeperState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
 	"\x05at_ns\x18\x03 \x01(\x03R\x04atNs\x121\n" +
-	"\bprograms\x18\x04 \x03(\v2\x15.fleetwave.v1.ProgramR\bprograms\"\xd9\x04\n" +
+	"\bprograms\x18\x04 \x03(\v2\x15.fleetwave.v1.ProgramR\bprograms\x12\"\n" +
+	"\funresponsive\x18\n" +
+	" \x01(\bR\funresponsive\"\xd9\x04\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -994,42 +1072,44 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),        // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),        // 1: fleetwave.v1.Program.Fault
 	(*ProgramLogRequest)(nil), // 2: fleetwave.v1.ProgramLogRequest
 	(*ProgramLog)(nil),        // 3: fleetwave.v1.ProgramLog
 	(*KeeperOrder)(nil),       // 4: fleetwave.v1.KeeperOrder
-	(*StartProgram)(nil),      // 5: fleetwave.v1.StartProgram
-	(*SwitchProgram)(nil),     // 6: fleetwave.v1.SwitchProgram
-	(*KeeperState)(nil),       // 7: fleetwave.v1.KeeperState
-	(*Program)(nil),           // 8: fleetwave.v1.Program
-	(*HostMemory)(nil),        // 9: fleetwave.v1.HostMemory
-	(*Record)(nil),            // 10: fleetwave.v1.Record
-	nil,                       // 11: fleetwave.v1.StartProgram.EnvEntry
-	(*Release)(nil),           // 12: fleetwave.v1.Release
-	(*Signed)(nil),            // 13: fleetwave.v1.Signed
+	(*MakeWay)(nil),           // 5: fleetwave.v1.MakeWay
+	(*StartProgram)(nil),      // 6: fleetwave.v1.StartProgram
+	(*SwitchProgram)(nil),     // 7: fleetwave.v1.SwitchProgram
+	(*KeeperState)(nil),       // 8: fleetwave.v1.KeeperState
+	(*Program)(nil),           // 9: fleetwave.v1.Program
+	(*HostMemory)(nil),        // 10: fleetwave.v1.HostMemory
+	(*Record)(nil),            // 11: fleetwave.v1.Record
+	nil,                       // 12: fleetwave.v1.StartProgram.EnvEntry
+	(*Release)(nil),           // 13: fleetwave.v1.Release
+	(*Signed)(nil),            // 14: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
-	5,  // 0: fleetwave.v1.KeeperOrder.start:type_name -> fleetwave.v1.StartProgram
-	6,  // 1: fleetwave.v1.KeeperOrder.switch:type_name -> fleetwave.v1.SwitchProgram
-	12, // 2: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	11, // 3: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
-	8,  // 4: fleetwave.v1.KeeperState.programs:type_name -> fleetwave.v1.Program
-	12, // 5: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
-	0,  // 6: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
-	1,  // 7: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	13, // 8: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	12, // 9: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	10, // 10: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	2,  // 11: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	3,  // 12: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 0: fleetwave.v1.KeeperOrder.start:type_name -> fleetwave.v1.StartProgram
+	7,  // 1: fleetwave.v1.KeeperOrder.switch:type_name -> fleetwave.v1.SwitchProgram
+	5,  // 2: fleetwave.v1.KeeperOrder.make_way:type_name -> fleetwave.v1.MakeWay
+	13, // 3: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	12, // 4: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	9,  // 5: fleetwave.v1.KeeperState.programs:type_name -> fleetwave.v1.Program
+	13, // 6: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	0,  // 7: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
+	1,  // 8: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
+	14, // 9: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	13, // 10: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	11, // 11: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	2,  // 12: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	3,  // 13: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -1050,7 +1130,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,4 +1,4 @@
-// Package examples has only this test, which ships each example to a real fleet while wrk loads it.
+// Package examples has only tests, which ship each example to a real fleet while clients load it.
 package examples
 
 import (

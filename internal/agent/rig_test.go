@@ -148,12 +148,15 @@ func (r *rig) stopAgent(signal syscall.Signal) {
 
 // powerCut kills the agent and the keeper, and with it the programs.
 func (r *rig) powerCut() {
-	program := r.programPID()
-	stat := strings.Fields(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", program)))))
-	keeper := must(strconv.Atoi(stat[3]))
+	program, keeper := r.programPID(), r.keeperPID()
 	r.stopAgent(syscall.SIGKILL)
 	check(syscall.Kill(keeper, syscall.SIGKILL))
 	keepertest.Eventually(r, "all is dead", func() bool { return !keepertest.Alive(program) && !keepertest.Alive(keeper) })
+}
+
+func (r *rig) keeperPID() int {
+	stat := strings.Fields(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", r.programPID())))))
+	return must(strconv.Atoi(stat[3]))
 }
 
 func (r *rig) programPID() (pid int) {

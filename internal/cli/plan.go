@@ -33,6 +33,7 @@ type plan struct {
 	// ExpectedMs is zero for a service that has not succeeded yet.
 	ExpectedMs int64 `json:"expected_ms"`
 	DeadlineMs int64 `json:"deadline_ms"`
+	StopFirst  bool  `json:"stop_first"`
 }
 
 func (a *app) planCommand() *cobra.Command {
@@ -76,6 +77,7 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		HostsByRegion: map[string]int{},
 		BuildBytes:    current.GetGoal().GetStable().GetSizeBytes(),
 		DeadlineMs:    next.Policy.DeadlineMs,
+		StopFirst:     next.Run.Replace == api.Run_REPLACE_STOP_FIRST,
 	}
 	if now := current.GetService(); now != nil {
 		for section, same := range map[string]bool{
@@ -143,6 +145,12 @@ func (a *app) sayPlan(p *plan) {
 		t.addf("Time", "about %s, going by past rollouts, of which %s is bakes", millis(p.ExpectedMs), millis(p.BakesMs))
 	} else {
 		t.addf("Time", "%s of bakes, plus the transfer and the start-ups", millis(p.BakesMs))
+	}
+	if p.StopFirst {
+		t.add("Replace", "stop-first: on each host the old program exits before the new one starts, and new clients wait")
+	} else {
+		t.add("Replace", "start-first: on each host the old and the new program run at the same time for a while")
+		t.add("", "if they would write to the same files, as a database does, set run.replace to stop-first or lose data")
 	}
 	t.add("Deadline", millis(p.DeadlineMs))
 	a.say("%s", t)

@@ -102,6 +102,10 @@ func CheckService(s *api.Service) error {
 		_, _, err := net.SplitHostPort(run.GetListen())
 		need(err == nil, "run.listen %q must be an address such as \":8080\"", run.GetListen())
 	}
+	need(api.Run_Replace_name[int32(run.GetReplace())] != "", "run.replace must be start-first or stop-first")
+	need(run.GetProxyProtocol() <= 2, "run.proxy_protocol must be v1 or v2")
+	need(run.GetProxyProtocol() == 0 || run.GetFront() == api.Run_FRONT_TCP,
+		"run.proxy_protocol works only with the tcp front: set run.front to tcp")
 	need(health.GetHttpPath() == "" || strings.HasPrefix(health.GetHttpPath(), "/"),
 		"run.health.http %q must start with /", health.GetHttpPath())
 	need(health.GetHttpPath() == "" || len(health.GetCommand()) == 0, "run.health has both http and command: keep one")

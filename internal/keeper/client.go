@@ -113,16 +113,20 @@ func (c *Client) converse(ctx context.Context, conn *net.UnixConn, first *api.Ke
 	if first != nil {
 		settled--
 	}
-	ended := make(chan struct{})
+	states, ping, ended := make(chan *api.KeeperState), make(chan struct{}, 1), make(chan struct{})
 	go func() {
 		defer close(ended)
+		c.watch(states, ping)
+	}()
+	go func() {
+		defer close(states)
 		for in := bufio.NewReader(conn); ; heard = true {
 			state := new(api.KeeperState)
 			if err := (protodelim.UnmarshalOptions{MaxSize: maxMessageBytes}).UnmarshalFrom(in, state); err != nil {
 				return
 			}
 			state.Done = max(state.Done, settled)
-			c.tell(state)
+			states <- state
 		}
 	}()
 	for order := first; ; {
@@ -134,6 +138,8 @@ func (c *Client) converse(ctx context.Context, conn *net.UnixConn, first *api.Ke
 		}
 		select {
 		case order = <-c.orders:
+		case <-ping:
+			order = &api.KeeperOrder{Number: c.sent}
 		case <-ended:
 			return heard
 		}

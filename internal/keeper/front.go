@@ -22,9 +22,6 @@ const (
 	lingerLimit = 10 * time.Second
 )
 
-// The programs are on this machine: keep-alive probes would tell nothing.
-var dialer = net.Dialer{KeepAlive: -1}
-
 // A front is an address that clients connect to. Its socket stays open from one program to the next, so no connection
 // is ever refused. Its fields are guarded by keeper.mu.
 type front struct {
@@ -150,13 +147,17 @@ func (f *front) accept(listener net.Listener) {
 }
 
 // pass offers a client to the serving program, and reports whether one took it. While there is none, or it refuses,
-// the client is held: a crashed program is usually replaced within moments.
+// the client is held: a crashed program is usually replaced within moments. The time that a stop-first replacement is
+// allowed does not count towards the limit.
 func (k *keeper) pass(ctx context.Context, offer func(*program) (taken bool)) bool {
-	for range holdClients / holdSlice {
+	for left := holdClients; left > 0; {
 		k.mu.Lock()
 		p, switched := k.serving, k.switched
 		if p != nil {
 			p.clients.Add(1)
+		}
+		if p != nil || k.now() >= k.replacedBy {
+			left -= holdSlice
 		}
 		k.mu.Unlock()
 		if p != nil && func() bool { defer p.clients.Done(); return offer(p) }() {
@@ -175,8 +176,9 @@ func (k *keeper) pass(ctx context.Context, offer func(*program) (taken bool)) bo
 // passConnection joins a client to a program for as long as the connection lasts.
 func (k *keeper) passConnection(client *net.TCPConn) {
 	defer client.Close()
-	k.pass(context.Background(), func(p *program) bool {
-		conn, err := dialer.Dial("tcp", p.address)
+	ctx := onBehalfOf(context.Background(), client)
+	k.pass(ctx, func(p *program) bool {
+		conn, err := p.dial(ctx)
 		if err != nil {
 			return false
 		}

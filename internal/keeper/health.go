@@ -120,10 +120,10 @@ func (k *keeper) check(ctx context.Context, p *program) error {
 	var err error
 	switch {
 	case p.port != nil:
-		err = checkSocket(ctx, p.address, health.GetHttpPath())
+		err = p.checkSocket(ctx, health.GetHttpPath())
 	case p.inherits() && health.GetHttpPath() != "" && k.alone(p):
 		// While two programs share the socket either may answer, and one's failure must not be laid on the other.
-		if err = checkSocket(ctx, p.address, health.GetHttpPath()); !k.alone(p) {
+		if err = p.checkSocket(ctx, health.GetHttpPath()); !k.alone(p) {
 			err = nil
 		}
 	}
@@ -146,8 +146,8 @@ func (k *keeper) alone(p *program) bool {
 }
 
 // checkSocket connects and, if there is a path, asks for it.
-func checkSocket(ctx context.Context, address, path string) error {
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+func (p *program) checkSocket(ctx context.Context, path string) error {
+	conn, err := p.dial(ctx)
 	if err != nil {
 		return err
 	}
@@ -157,7 +157,7 @@ func checkSocket(ctx context.Context, address, path string) error {
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
-	request, err := http.NewRequest(http.MethodGet, "http://"+address+path, nil)
+	request, err := http.NewRequest(http.MethodGet, "http://"+p.address+path, nil)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"context"
 	"errors"
 	"io"
 	"log"
@@ -37,7 +38,9 @@ type httpFront struct {
 
 func newHTTPFront(k *keeper, local net.Addr) *httpFront {
 	h := &httpFront{local: local, conns: make(chan net.Conn), closed: make(chan struct{})}
-	h.server = &http.Server{Handler: http.HandlerFunc(k.passRequest), ReadHeaderTimeout: headerTimeout, ErrorLog: discard}
+	h.server = &http.Server{
+		Handler: http.HandlerFunc(k.passRequest), ConnContext: onBehalfOf, ReadHeaderTimeout: headerTimeout, ErrorLog: discard,
+	}
 	go h.server.Serve(h)
 	return h
 }
@@ -62,9 +65,11 @@ func (h *httpFront) Accept() (net.Conn, error) {
 func (h *httpFront) Addr() net.Addr { return h.local }
 func (h *httpFront) Close() error   { close(h.closed); return nil }
 
-func newTransport() *http.Transport {
+func (p *program) newTransport() *http.Transport {
 	return &http.Transport{
-		DialContext:         dialer.DialContext,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return p.dial(ctx) },
+		// Clients of the http front can outlast a change to the tcp front, and a PROXY header names only one of them.
+		DisableKeepAlives:   p.run.GetProxyProtocol() != 0,
 		MaxIdleConnsPerHost: maxIdleToProgram,
 		IdleConnTimeout:     programIdleTimeout,
 		DisableCompression:  true,

@@ -51,6 +51,8 @@ type keeper struct {
 	switched chan struct{} // closed and replaced at each switch
 	fronts   map[string]*front
 	leaving  bool
+	// replacedBy is when a program that was stopped to make way should have a successor. It is zero once it has one.
+	replacedBy time.Duration
 }
 
 func newKeeper(dir string) *keeper {
@@ -68,7 +70,9 @@ func (k *keeper) obey(order *api.KeeperOrder) {
 			k.switchTo(p, time.Duration(o.Switch.GetByNs()))
 		}
 	case *api.KeeperOrder_Stop:
-		if p := k.find(o.Stop); p != nil {
+		if p := k.find(o.Stop); p != nil && order.MakeWay != nil {
+			k.makeWay(p, order.MakeWay)
+		} else if p != nil {
 			k.stop(p)
 		}
 	case *api.KeeperOrder_Exit:
@@ -116,6 +120,7 @@ func (k *keeper) switchTo(p *program, permitEnds time.Duration) {
 
 	p.status.Phase = api.Program_PHASE_SERVING
 	p.healthySince = now
+	k.replacedBy = 0
 	if p.front != nil {
 		p.front.become(p.run.GetFront())
 	}
@@ -134,6 +139,14 @@ func (k *keeper) stop(p *program) {
 	default:
 		k.withdraw(p, api.Program_PHASE_DRAINING)
 		p.retire()
+	}
+}
+
+// makeWay stops a program so that another can start, unless the other's permit has ended.
+func (k *keeper) makeWay(p *program, order *api.MakeWay) {
+	if now := k.now(); now < time.Duration(order.ByNs) {
+		k.replacedBy = now + fleet.Millis(order.HoldClientsMs)
+		k.stop(p)
 	}
 }
 

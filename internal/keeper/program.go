@@ -56,13 +56,13 @@ type program struct {
 
 func newProgram(order *api.StartProgram, now time.Duration) *program {
 	p := &program{
-		order:     order,
-		run:       order.GetRelease().GetRun(),
-		transport: newTransport(),
+		order: order,
+		run:   order.GetRelease().GetRun(),
 		status: &api.Program{
 			Id: order.GetProgram(), Release: order.GetRelease(), Phase: api.Program_PHASE_STARTING, StartedNs: int64(now),
 		},
 	}
+	p.transport = p.newTransport()
 	p.wanted, p.retire = context.WithCancel(context.Background())
 	p.grace, p.endGrace = context.WithCancel(context.Background())
 	return p

@@ -108,6 +108,12 @@ func runFields(r *api.Run) fields {
 			name := v.oneOf("http", "tcp", "inherit", "none")
 			r.Front = api.Run_Front(api.Run_Front_value["FRONT_"+strings.ToUpper(name)])
 		},
+		"proxy_protocol": func(v value) { r.ProxyProtocol = map[string]uint32{"v1": 1, "v2": 2}[v.oneOf("v1", "v2")] },
+		"replace": func(v value) {
+			if v.oneOf("start-first", "stop-first") == "stop-first" {
+				r.Replace = api.Run_REPLACE_STOP_FIRST
+			}
+		},
 		"user":  text(&r.User),
 		"drain": positiveMillis(&r.DrainMs),
 		"stop_signal": func(v value) {

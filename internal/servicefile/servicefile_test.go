@@ -23,6 +23,8 @@ run:
   env: {VERSION: 1.10, DEBUG: true, EMPTY: ""}
   listen: :8080
   front: tcp
+  proxy_protocol: v2
+  replace: stop-first
   user: nobody
   drain: 3s
   stop_signal: SIGQUIT
@@ -42,6 +44,7 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 	err := prototext.Unmarshal([]byte(`name: "search"
 		source {repository: "git@example.com:s.git" branch: "trunk" build_command: "make" output: "out" verify_command: "check" build_timeout_ms: 60000 poll_ms: 2000}
 		run {command: ["./search", "--threads", "08"] listen: ":8080" front: FRONT_TCP user: "nobody" drain_ms: 3000 stop_signal: "SIGQUIT"
+			proxy_protocol: 2 replace: REPLACE_STOP_FIRST
 			env: [{key: "VERSION" value: "1.10"}, {key: "DEBUG" value: "true"}, {key: "EMPTY"}]
 			health {http_path: "/ok" interval_ms: 100 timeout_ms: 4000 failures: 5 start_timeout_ms: 6000}}
 		hosts {labels: [{key: "tier" value {any_of: "web"}}, {key: "region" value {any_of: ["eu", "us"]}}]}
@@ -73,6 +76,7 @@ func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 		good + "  drain: 0s":                      "f:4: run.drain must be at least 1ms",
 		good + "  drain:":                         "f:4: run.drain has no value",
 		good + "  front: udp":                     `f:4: run.front is "udp", and must be one of http, tcp, inherit, none`,
+		good + "  proxy_protocol: v1":             "f:4: run.proxy_protocol works only with the tcp front",
 		good + "  listen: 8080":                   `f:4: run.listen "8080" must be an address`,
 		good + "  user: [a]":                      "f:4: run.user must be a single value",
 		good + "  user: &me ann":                  "f:4: run.user uses a YAML anchor",

@@ -15,6 +15,9 @@ run:
   health:
     http: /healthz     # or `command: ./check`; with neither, it is healthy while it accepts connections
     # start_timeout: 60s
+  # The new program starts while the old one is still running. One that keeps data in files, such as a database, or
+  # that must not run twice at once for any other reason, needs stop-first. Without it, writes are lost.
+  # replace: stop-first
   # env: {LOG_LEVEL: info}
   # user: nobody
   # drain: 30s         # how long the old program has to finish its requests

@@ -85,6 +85,9 @@ func (m *Machine) start() {
 		}
 		return
 	}
+	if m.awaitsExit(r) {
+		return
+	}
 
 	// The permit is asked for while the build is verified. A verification that goes stale waiting is repeated only when
 	// there is a permit, or a host that is cut off would read its disk for ever.
@@ -98,6 +101,11 @@ func (m *Machine) start() {
 	}
 	unjudged := m.program(func(p *api.Program) bool { return runs(p, r) && faulty(p) && !m.judged(p) })
 	if !permitted || !m.settled() || unjudged != nil || m.mustRecheck(r.Build) {
+		return
+	}
+
+	if old := m.serving(); old != nil && exclusive(old.Release, r) {
+		m.makeWay(old, r, ends)
 		return
 	}
 

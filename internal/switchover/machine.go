@@ -9,6 +9,8 @@
 //  3. A start or a switch carries the end of a permit for this very goal. The one exception is the last good build, on a
 //     host that has had a permit before, has nothing healthy, and whose asks go unanswered.
 //  4. Only a failure of verified bytes counts against a release.
+//  5. A program of a stop-first release never runs beside another. The one that serves is stopped for its successor only
+//     when that could be started at once.
 package switchover
 
 import (
@@ -153,7 +155,7 @@ func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration)
 	}
 	m.rememberGood()
 	// Until the keeper has dealt with the last order, its state is not one to decide on.
-	if m.keeper != nil && m.keeper.Done >= m.awaited && m.keeper.Version <= keeperVersion {
+	if m.keeper != nil && !m.keeper.Unresponsive && m.keeper.Done >= m.awaited && m.keeper.Version <= keeperVersion {
 		m.judge()
 		m.save()
 		m.advance()

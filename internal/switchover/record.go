@@ -57,6 +57,8 @@ func (m *Machine) target() *api.Release {
 			return fallback
 		}
 		return release
+	case exclusive(release, fallback) && m.coming(fallback) != nil:
+		return fallback // there can be no probation beside it, so each new try would be an outage
 	case m.reached(m.restEnds(release)) && m.Holding(release.Build).Whole:
 		return release
 	}

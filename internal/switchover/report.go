@@ -47,6 +47,8 @@ func (m *Machine) trouble() string {
 		return "cannot save the goal, and so cannot act on it: " + m.disk.err.Error()
 	case m.keeper.GetVersion() > keeperVersion:
 		return "the keeper is newer than this agent: upgrade the agent"
+	case m.keeper.GetUnresponsive():
+		return "the keeper does not answer; unless it wakes, it will be killed and replaced"
 	case release == nil:
 		return ""
 	case runs(serving, release) && serving.Healthy:

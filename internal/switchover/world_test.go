@@ -120,8 +120,13 @@ func (w *world) do(words []string) {
 		w.readTakes = w.duration(args[0])
 	case "habit": // BUILD is slow | crashes | never-ready | port-in-use | fine, when it is started
 		w.habits[args[0]] = args[1]
-	case "disk", "controllers", "keeper": // disk slow | full | fine; controllers down | holding | up; keeper frozen | fine
+	case "disk", "controllers", "keeper": // disk slow | full | fine; controllers down | holding | up; keeper frozen | unresponsive | fine
 		w.set[verb] = args[0]
+	case "drains": // slowly | quickly. A program that drains slowly is listed until it exits.
+		w.set[verb] = args[0]
+	case "exit":
+		gone := w.program(args[0])
+		w.keeper.Programs = slices.DeleteFunc(w.keeper.Programs, func(p *api.Program) bool { return p == gone })
 	case "ready":
 		w.ready(w.program(args[0]))
 	case "crash":
@@ -173,7 +178,8 @@ func (w *world) duration(text string) time.Duration {
 	return d
 }
 
-// A release is written as its build, "A", or "A/2" for the same release under another rollout.
+// A release is written as its build, "A", or "A/2" for the same release under another rollout. A build whose name ends
+// in "!" is run stop-first.
 func parseGoal(words []string) *api.Goal {
 	epoch, _ := strconv.ParseUint(words[0], 10, 64)
 	goal := &api.Goal{Service: "s", Epoch: epoch}
@@ -182,6 +188,9 @@ func parseGoal(words []string) *api.Goal {
 		build, _, _ := strings.Cut(value, "/")
 		release := &api.Release{
 			Id: build, Build: build, Rollout: value, Run: &api.Run{Health: &api.Health{StartTimeoutMs: 60_000}},
+		}
+		if strings.HasSuffix(build, "!") {
+			release.Run.Replace = api.Run_REPLACE_STOP_FIRST
 		}
 		switch key {
 		case "stable":
@@ -302,12 +311,26 @@ func (w *world) obey(order *api.KeeperOrder) {
 			p.Phase, p.HealthySinceNs = api.Program_PHASE_SERVING, int64(w.now)
 			return false
 		}
-		return p.Id == order.GetStop() || order.GetSwitch() != nil && p.Phase == api.Program_PHASE_SERVING
+		stopped := p.Id == order.GetStop() || order.GetSwitch() != nil && p.Phase == api.Program_PHASE_SERVING
+		if stopped && w.set["drains"] == "slowly" && p.Phase != api.Program_PHASE_ENDED {
+			p.Phase, p.Healthy = api.Program_PHASE_DRAINING, false
+			return false
+		}
+		return stopped
 	})
 }
 
 func (w *world) tell() {
-	if w.set["keeper"] != "frozen" {
+	switch w.set["keeper"] {
+	case "frozen":
+	case "unresponsive":
+		state := proto.CloneOf(w.keeper)
+		state.Unresponsive = true
+		for _, p := range state.Programs {
+			p.Healthy = false
+		}
+		w.m.Keeper(state)
+	default:
 		w.keeper.AtNs = int64(w.now)
 		w.m.Keeper(proto.CloneOf(w.keeper))
 	}

@@ -1,0 +1,11 @@
+# Debian's Redis, unchanged. The build is its configuration, and its data stays in one folder from build to build.
+name: redis
+
+run:
+  command: sh start.sh
+  env: {DATA: /var/tmp/fleetwave-redis}
+  listen: ":8784"
+  replace: stop-first     # two copies on one folder would each lose the other's writes
+  drain: 4s               # open connections get half of this, while new clients wait; Redis gets the rest to exit
+  health:
+    command: redis-cli -e -p $PORT ping    # fails while Redis is still loading its data

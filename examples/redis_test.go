@@ -1,0 +1,142 @@
+package examples
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
+)
+
+func TestRedisLosesNoAcknowledgedWriteThroughTenShipsAndARollback(t *testing.T) {
+	t.Parallel()
+	devtest.Need(t, "redis-server", "redis-cli")
+	data, build, file := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "service.yaml")
+	fleet := devtest.Start(t)
+	host := fleet.Of(api.Role_ROLE_HOST)[0]
+	ip, _, _ := net.SplitHostPort(host.Address)
+
+	example, err := os.ReadFile("redis/service.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	writeFile(t, file, strings.Replace(string(example), "/var/tmp/fleetwave-redis", data, 1))
+	if err := os.CopyFS(build, os.DirFS("redis/build")); err != nil {
+		t.Fatal(err)
+	}
+	fleet.Do(t, "apply", file)
+	fleet.Do(t, "ship", build, "--service", "redis")
+
+	counter := &counter{address: net.JoinHostPort(ip, "8784")}
+	ctx, stopClients := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer stopClients()
+	clients.Go(func() { counter.incrementOnNewConnections(ctx, t) })
+
+	const ships = 10
+	for version := range ships {
+		// A client that keeps its connection makes each switch take half of the drain, so it joins only for the last few.
+		if version == ships-2 {
+			clients.Go(func() { counter.incrementOnOneConnection(ctx) })
+		}
+		counter.awaitWrites(t)
+		writeFile(t, filepath.Join(build, "version"), fmt.Sprint(version))
+		fleet.Do(t, "ship", build, "--service", "redis")
+	}
+	fleet.Do(t, "rollback", "redis")
+	keepertest.Eventually(t, "every replaced program has stopped", func() bool {
+		log, _ := os.ReadFile(filepath.Join(fleet.Dir, "data", host.Name, "services", "redis", "program.log"))
+		return strings.Count(string(log), " stopped\n") == ships+1
+	})
+	counter.awaitWrites(t)
+	stopClients()
+	clients.Wait()
+
+	// Redis answers each INCR with the new value, so a value is given out twice only if a write was lost.
+	acknowledged := len(counter.values)
+	slices.Sort(counter.values)
+	distinct := slices.Compact(counter.values)
+	t.Logf("%d writes were acknowledged, and the counter reached %d", acknowledged, distinct[len(distinct)-1])
+	if lost := acknowledged - len(distinct); lost > 0 {
+		t.Errorf("%d acknowledged writes were lost", lost)
+	}
+}
+
+func writeFile(t *testing.T, path, text string) {
+	if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A counter is one key in Redis, and every value that Redis has acknowledged for it.
+type counter struct {
+	address string
+
+	mu     sync.Mutex
+	values []int
+}
+
+// incrementOnNewConnections must see no failure, because new clients wait while Redis is replaced.
+func (c *counter) incrementOnNewConnections(ctx context.Context, t *testing.T) {
+	for ctx.Err() == nil {
+		conn, err := net.Dial("tcp", c.address)
+		if err == nil {
+			err = c.increment(conn)
+			conn.Close()
+		}
+		if err != nil {
+			t.Errorf("a new client failed: %v", err)
+			return
+		}
+	}
+}
+
+// incrementOnOneConnection writes to each copy of Redis until that copy hangs up.
+func (c *counter) incrementOnOneConnection(ctx context.Context) {
+	for ctx.Err() == nil {
+		if conn, err := net.Dial("tcp", c.address); err == nil {
+			for ctx.Err() == nil && c.increment(conn) == nil {
+			}
+			conn.Close()
+		}
+	}
+}
+
+func (c *counter) increment(conn net.Conn) error {
+	_ = conn.SetDeadline(time.Now().Add(keepertest.Patience))
+	fmt.Fprint(conn, "INCR counter\r\n")
+	reply, err := bufio.NewReader(conn).ReadString('\n')
+	if err != nil {
+		return err
+	}
+	var value int
+	if _, err := fmt.Sscanf(reply, ":%d", &value); err != nil {
+		return fmt.Errorf("INCR was answered with %q", reply)
+	}
+	c.mu.Lock()
+	c.values = append(c.values, value)
+	c.mu.Unlock()
+	time.Sleep(time.Millisecond) // so as not to use up the machine's ports
+	return nil
+}
+
+func (c *counter) awaitWrites(t *testing.T) {
+	count := func() int {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return len(c.values)
+	}
+	before := count()
+	keepertest.Eventually(t, "more writes are acknowledged", func() bool { return count() > before+10 })
+}

@@ -1,0 +1,67 @@
+package agent
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
+)
+
+func TestAStopFirstProgramNeverRunsBesideAnother(t *testing.T) {
+	r := newRig(t)
+	shared := t.TempDir()
+	// Each program locks one file for as long as it or its child lives, and leaves word if the lock is taken.
+	publish := func(name string, replace api.Run_Replace, habits ...string) *api.Release {
+		release := r.publish(name, append(habits, keepertest.HasChild)...)
+		release.Run.Command = []string{"sh", "-c", `exec 9>>"$0/lock"; flock -n 9 || echo $1 >>"$0/overlaps"; exec sh run`, shared, name}
+		release.Run.Replace, release.Run.DrainMs = replace, 2000
+		release.Id = fleet.ReleaseID(release.Build, release.Run)
+		return release
+	}
+	awaitServing := func(after string, release *api.Release) {
+		t.Helper()
+		r.await(api.Fact_KIND_HEALTHY, release.Id)
+		if overlaps, err := os.ReadFile(filepath.Join(shared, "overlaps")); err == nil {
+			t.Fatalf("after %s, these had started beside another program:\n%s", after, overlaps)
+		}
+	}
+	awaitDraining := func(release *api.Release) {
+		keepertest.Eventually(t, "the old program drains", func() bool {
+			return r.report().GetEpoch() == r.epoch && !r.says(api.Fact_KIND_SERVES, release.Id)
+		})
+	}
+	const startFirst, stopFirst = api.Run_REPLACE_START_FIRST, api.Run_REPLACE_STOP_FIRST
+	plain, lone := publish("plain", startFirst, keepertest.IgnoresSIGTERM), publish("lone", stopFirst, keepertest.IgnoresSIGTERM)
+	r.assign(plain, nil)
+	awaitServing("the first start", plain)
+	load := keepertest.StartLoad(r.address, 2)
+
+	r.assign(plain, lone)
+	awaitServing("a change to stop-first", lone)
+	load.Await(t, "lone")
+
+	r.assign(plain, nil)
+	awaitServing("a rollback to start-first", plain)
+
+	bad := publish("bad", stopFirst, keepertest.Crashes)
+	r.assign(plain, bad)
+	r.await(api.Fact_KIND_GAVE_UP, bad.Rollout)
+	awaitServing("a fallback", plain)
+
+	r.assign(lone, nil)
+	awaitDraining(plain)
+	r.stopAgent(syscall.SIGKILL)
+	r.startAgent()
+	awaitServing("the agent was killed during a drain", lone)
+	load.Stop(t)
+
+	keeper := r.keeperPID()
+	r.assign(plain, nil)
+	awaitDraining(lone)
+	check(syscall.Kill(keeper, syscall.SIGKILL))
+	awaitServing("the keeper was killed during a drain", plain)
+}

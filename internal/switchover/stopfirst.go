@@ -1,0 +1,38 @@
+package switchover
+
+import (
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// exclusive reports whether programs of the two releases must not run at the same time. It is enough that one says so.
+func exclusive(a, b *api.Release) bool {
+	return a.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST || b.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST
+}
+
+// awaitsExit reports whether the release must wait for a program that is on its way out. That is any program that has
+// processes and does not serve: clearAway stops those.
+func (m *Machine) awaitsExit(r *api.Release) bool {
+	return m.program(func(p *api.Program) bool {
+		return p.Phase != api.Program_PHASE_SERVING && p.Phase != api.Program_PHASE_ENDED && exclusive(p.Release, r)
+	}) != nil
+}
+
+// makeWay stops the program that serves, for a release that is verified and has a permit. The permit is used up: the
+// old program may take long to exit, and the start asks for another.
+func (m *Machine) makeWay(old *api.Program, next *api.Release, permitEnds time.Duration) {
+	if faulty(old) && !m.judged(old) {
+		return // the keeper forgets a program that it has stopped, and its failure with it
+	}
+	m.permits.discard()
+	mayTake := fleet.Millis(old.Release.GetRun().GetDrainMs()) + m.readTakes + m.startTimeout(next)
+	m.order("stop "+name(old.Release)+": "+name(next)+" is to start, and the two must not run at once", &api.KeeperOrder{
+		Order:   &api.KeeperOrder_Stop{Stop: old.Id},
+		MakeWay: &api.MakeWay{ByNs: int64(permitEnds), HoldClientsMs: mayTake.Milliseconds()},
+	})
+}
+
+// discard forgets the permit that the host holds, and lets it ask for the next without a pause.
+func (p *permits) discard() { p.grant, p.release = nil, "" }
