@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/keeper/contain"
 	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
@@ -25,6 +27,8 @@ const (
 	// maxQueuedOrders is far more than an agent sends without an answer.
 	maxQueuedOrders = 256
 	redialPause     = 20 * time.Millisecond
+	// sweepWait is how long the agent waits for a dead keeper's processes to end before it reports that they have not.
+	sweepWait = time.Second
 )
 
 var errNoKeeper = errors.New("no keeper is running")
@@ -78,11 +82,18 @@ func (c *Client) run(ctx context.Context) {
 // standIn answers for a keeper that does not exist, until one has been started and has ended again.
 func (c *Client) standIn(ctx context.Context) {
 	var failed []*api.Program
+	left := c.sweep(ctx)
 	for {
-		c.tell(&api.KeeperState{Done: c.sent, AtNs: int64(clock.Boot()), Programs: failed})
+		c.tell(&api.KeeperState{Done: c.sent, AtNs: int64(clock.Boot()), Programs: slices.Concat(left, failed)})
+		var sweepAgain <-chan time.Time
+		if left != nil {
+			sweepAgain = time.After(sweepWait)
+		}
 		select {
 		case <-ctx.Done():
 			return
+		case <-sweepAgain:
+			left = c.sweep(ctx)
 		case order := <-c.orders:
 			c.sent, failed = order.Number, nil
 			start := order.GetStart()
@@ -94,6 +105,7 @@ func (c *Client) standIn(ctx context.Context) {
 				if c.converse(ctx, conn, order) {
 					return
 				}
+				left = c.sweep(ctx)
 				err = fmt.Errorf("it exited at once; see %s", filepath.Join(c.dir, crashName))
 			}
 			failed = []*api.Program{{
@@ -102,6 +114,17 @@ func (c *Client) standIn(ctx context.Context) {
 			}}
 		}
 	}
+}
+
+// sweep kills the processes that a dead keeper has left. If some do not end, as happens on a disk that hangs, it returns
+// one draining program that stands for them, so that the agent does not take them to be gone.
+func (c *Client) sweep(ctx context.Context) []*api.Program {
+	ctx, cancel := context.WithTimeout(ctx, sweepWait)
+	defer cancel()
+	if err := contain.Sweep(ctx, c.dir); errors.Is(err, context.DeadlineExceeded) {
+		return []*api.Program{{Release: &api.Release{}, Phase: api.Program_PHASE_DRAINING, Why: err.Error()}}
+	}
+	return nil
 }
 
 // converse passes orders and states until the connection or the context ends. It reports whether the keeper spoke.
@@ -215,13 +238,13 @@ func spawn(path string) (*net.UnixConn, error) {
 	return net.DialUnix("unix", nil, socketPath(dir))
 }
 
-// Stop drains and stops the programs of the keeper in dir, if there is one, and returns once it has exited. No agent
-// may be running.
+// Stop drains and stops the programs of the keeper in dir, if there is one, and returns once it and all their processes
+// have exited. No agent may be running.
 func Stop(ctx context.Context, dir string) error {
 	for {
 		conn, err := dial(dir)
 		if errors.Is(err, errNoKeeper) {
-			return nil
+			return contain.Sweep(ctx, dir)
 		} else if err == nil {
 			err = evict(ctx, conn)
 		}

@@ -49,9 +49,9 @@ func (k *keeper) awaitReady(ctx context.Context, p *program) error {
 	why := errors.New("its check did not finish")
 	for began := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, min(max(time.Since(began)/pollFraction, firstPoll), interval)) {
 		err := k.check(ctx, p)
-		if err == nil && p.port != nil && !p.port.heldBy(p.process.pid) {
-			err = errors.New("its port is not held by its own process group")
-			if p.port.heldByOther(p.process.pid) {
+		if err == nil && p.port != nil && !p.port.heldBy(p.process.container) {
+			err = errors.New("its port is not held by its own processes")
+			if p.port.heldByOther(p.process.container) {
 				return err
 			}
 		}
@@ -128,7 +128,7 @@ func (k *keeper) check(ctx context.Context, p *program) error {
 		}
 	}
 	if err == nil && len(health.GetCommand()) > 0 {
-		err = checkCommand(ctx, p.template.command(health.GetCommand()))
+		err = k.checkCommand(ctx, p.template.command(health.GetCommand()))
 	}
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -178,12 +178,12 @@ func (p *program) checkSocket(ctx context.Context, path string) error {
 	return nil
 }
 
-func checkCommand(ctx context.Context, s spec) error {
-	command, err := startProcess(s, nil, io.Discard)
+func (k *keeper) checkCommand(ctx context.Context, s spec) error {
+	command, err := startProcess(k.containers, s, nil, io.Discard)
 	if err != nil {
 		return fmt.Errorf("the health command %w", err)
 	}
-	defer command.kill()
+	defer command.killWithin(ctx)
 	select {
 	case <-ctx.Done():
 		return ctx.Err()

@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/keeper/contain"
 	"github.com/fleetwave/fleetwave/internal/wait"
 )
 
@@ -37,10 +38,11 @@ const (
 )
 
 type keeper struct {
-	log      *logFile
-	now      func() time.Duration // the boot clock
-	finished context.Context
-	finish   context.CancelFunc
+	log        *logFile
+	containers contain.Runtime
+	now        func() time.Duration // the boot clock
+	finished   context.Context
+	finish     context.CancelFunc
 
 	// mu guards what follows, and every program's status. Each client takes it to learn which program serves, and
 	// nothing that can wait on a disk or a peer is done under it.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/keeper/contain"
 )
 
 // The launcher is this binary once more, for the moment between fork and exec. A process can be frozen between checking
@@ -109,6 +110,7 @@ func (s spec) exec(announce func()) error {
 	if err := os.Chdir(s.Dir); err != nil {
 		return hostError{fmt.Errorf("was not started: %w", err)}
 	}
+	s.Env = append(s.Env, contain.Enter()...)
 	if err := become(s.User); err != nil {
 		return hostError{fmt.Errorf("could not change to run.user: %w; the agent must run as root for that", err)}
 	}

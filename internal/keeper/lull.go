@@ -27,7 +27,7 @@ func (p *program) awaitLull() {
 	defer cancel()
 	for wait.Sleep(ctx, lullPoll) {
 		p.process.signal(syscall.SIGSTOP)
-		group := members(p.process.pid)
+		group := p.process.container.Processes()
 		for slices.ContainsFunc(group, running) && wait.Sleep(ctx, lullPoll) {
 		}
 		clients, _ := socketsOn(p.front.local.Port, 1<<unix.BPF_TCP_ESTABLISHED|1<<unix.BPF_TCP_CLOSE_WAIT)

@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/keeper/contain"
 )
 
 // A program binds its $PORT some time after the keeper chose it, and three things keep it free meanwhile. The ports lie
@@ -58,23 +60,18 @@ func (p *port) probe() error {
 func (p *port) address() string { return "127.0.0.1:" + strconv.Itoa(p.number) }
 func (p *port) release()        { p.lock.Close() }
 
-// heldBy reports whether the port has listeners, all of them in the process group. Under a kernel that cannot list
-// them, the lock has to do.
-func (p *port) heldBy(group int) bool {
+// heldBy reports whether the port has listeners, all of them in the container. Under a kernel that cannot list them, the
+// lock has to do.
+func (p *port) heldBy(c contain.Container) bool {
 	sockets, err := p.listeners()
-	return err != nil || len(sockets) > 0 && groupHolds(group, sockets)
+	return err != nil || len(sockets) > 0 && holdsAll(c, sockets)
 }
 
-func (p *port) inUse() bool {
+// heldByOther reports whether something outside the container listens on the port. It looks twice, because the
+// container's own sockets seem to be nobody's while its processes die.
+func (p *port) heldByOther(c contain.Container) bool {
 	sockets, _ := p.listeners()
-	return len(sockets) > 0
-}
-
-// heldByOther reports whether something outside the process group listens on the port. It looks twice, because the
-// group's own sockets seem to be nobody's while it dies.
-func (p *port) heldByOther(group int) bool {
-	sockets, _ := p.listeners()
-	if len(sockets) == 0 || groupHolds(group, sockets) {
+	if len(sockets) == 0 || holdsAll(c, sockets) {
 		return false
 	}
 	still, _ := p.listeners()
@@ -145,8 +142,8 @@ func socketsOf(fd int, family uint8, port int, states uint32, sockets map[string
 	}
 }
 
-// groupHolds reports whether each of the sockets is open in some member of the process group.
-func groupHolds(group int, sockets map[string]bool) bool {
+// holdsAll reports whether each of the sockets is open in some process of the container.
+func holdsAll(c contain.Container, sockets map[string]bool) bool {
 	found := map[string]bool{}
 	search := func(pid int) bool {
 		dir := fmt.Sprintf("/proc/%d/fd/", pid)
@@ -159,18 +156,5 @@ func groupHolds(group int, sockets map[string]bool) bool {
 		// A program can hide its files from a keeper that is not root. It must still be able to run.
 		return len(found) == len(sockets) || os.IsPermission(err)
 	}
-	return search(group) || slices.ContainsFunc(members(group), search)
-}
-
-// members lists the processes of a group.
-func members(group int) (pids []int) {
-	everything, _ := os.ReadDir("/proc")
-	for _, entry := range everything {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			if its, _ := unix.Getpgid(pid); its == group {
-				pids = append(pids, pid)
-			}
-		}
-	}
-	return pids
+	return slices.ContainsFunc(c.Processes(), search)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"sync"
 	"syscall"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/keeper/contain"
 	"github.com/fleetwave/fleetwave/internal/tail"
 	"github.com/fleetwave/fleetwave/internal/wait"
 )
@@ -28,22 +30,26 @@ const (
 	// dyingTime is the longest that a killed launcher takes from closing its files to being reaped.
 	dyingTime = 10 * time.Second
 
+	// emptyPoll is how often a container is looked at while processes outlive its first.
+	emptyPoll = 10 * time.Millisecond
+
 	// How much of a process's output is kept to explain its failure, and how much of that is quoted.
 	tailBytes, lastLineBytes = 1024, 120
 )
 
-// A process is a command, started through the launcher, that leads a process group of its own.
+// A process is a command, started through the launcher in a container of its own.
 type process struct {
-	pid    int
-	output tail.Buffer
-	kill   func() // the whole group
+	pid       int
+	output    tail.Buffer
+	container contain.Container
+	cutTether func()
 
-	exited context.Context // done once the leader has exited
+	exited context.Context // done once the first process has exited
 	err    error           // why; nil for status 0
-	gone   context.Context // done once, besides, nothing is left that could write to its output
+	silent context.Context // done once nothing is left that could write to its output
 }
 
-func startProcess(s spec, socket *os.File, log io.Writer) (*process, error) {
+func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Writer) (*process, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("was not started: %w", err)
@@ -57,40 +63,46 @@ func startProcess(s spec, socket *os.File, log io.Writer) (*process, error) {
 	}
 	defer theirOutput.Close()
 
-	child, err := os.StartProcess(selfPath, []string{"fleetwave", "keeper", "launch"}, &os.ProcAttr{
-		Env:   []string{"GOMAXPROCS=1"},
-		Files: []*os.File{0: os.Stdin, 1: theirOutput, 2: theirOutput, listenFD: socket, controlFD: theirControl},
-		Sys:   &syscall.SysProcAttr{Setpgid: true},
-	})
+	launcher := &exec.Cmd{
+		Path:        selfPath,
+		Args:        []string{"fleetwave", "keeper", "launch"},
+		Env:         []string{"GOMAXPROCS=1"},
+		Stdin:       os.Stdin,
+		Stdout:      theirOutput,
+		Stderr:      theirOutput,
+		ExtraFiles:  []*os.File{listenFD - 3: socket, controlFD - 3: theirControl},
+		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	}
+	container, err := containers.Start(launcher)
 	if err != nil {
 		control.Close()
 		output.Close()
 		return nil, fmt.Errorf("was not started: %w", err)
 	}
 
-	p := &process{pid: child.Pid, output: tail.Buffer{MaxBytes: tailBytes}}
-	var markExited, markGone context.CancelFunc
+	p := &process{pid: launcher.Process.Pid, container: container, output: tail.Buffer{MaxBytes: tailBytes}}
+	// The launcher waits for its spec, so it starts nothing that is not contained and tethered.
+	if p.cutTether, err = tether(p.pid); err != nil {
+		_ = container.Stop(context.Background())
+		_ = launcher.Wait()
+		control.Close()
+		output.Close()
+		return nil, fmt.Errorf("was not started: %w", err)
+	}
+
+	var markExited, markSilent context.CancelFunc
 	p.exited, markExited = context.WithCancel(context.Background())
-	p.gone, markGone = context.WithCancel(context.Background())
+	p.silent, markSilent = context.WithCancel(context.Background())
 	go func() {
 		_, _ = io.Copy(io.MultiWriter(&p.output, log), output)
 		output.Close()
-		<-p.exited.Done()
-		markGone()
+		markSilent()
 	}()
-
-	// The launcher waits for its spec, so it starts nothing that is not tethered.
-	if p.kill, err = tether(child.Pid); err != nil {
-		_ = child.Kill()
-	}
 	s.Inherits = socket != nil
 	go func() {
-		p.err = see(child, control, s)
+		p.err = see(launcher.Process, control, s)
 		markExited()
 	}()
-	if err != nil {
-		return nil, fmt.Errorf("was not started: %w", err)
-	}
 	return p, nil
 }
 
@@ -133,23 +145,56 @@ func (p *process) obituary() error {
 	if err == nil {
 		err = errors.New("exited with status 0")
 	}
-	wait.Sleep(p.gone, lastWordsWait)
+	wait.Sleep(p.silent, lastWordsWait)
 	if line := fleet.Clip(p.output.LastLine(), lastLineBytes); line != "" {
 		return fmt.Errorf("%w, after writing %q", err, line)
 	}
 	return err
 }
 
-func (p *process) signal(signal syscall.Signal) {
-	if p.exited.Err() == nil {
-		_ = unix.Kill(-p.pid, signal)
+func (p *process) signal(signal syscall.Signal) { contain.Signal(p.container, signal) }
+
+// awaitGone reports whether all the processes in the container ended before the context did.
+func (p *process) awaitGone(ctx context.Context) bool {
+	select {
+	case <-p.exited.Done():
+	case <-ctx.Done():
+		return false
+	}
+	for len(p.container.Processes()) > 0 {
+		if !wait.Sleep(ctx, emptyPoll) {
+			return false
+		}
+	}
+	return true
+}
+
+// kill kills all the processes in the container, and returns once they are gone, however long that takes.
+func (p *process) kill() {
+	_ = p.container.Stop(context.Background())
+	p.cutTether()
+	<-p.exited.Done()
+	wait.Sleep(p.silent, lastWordsWait)
+}
+
+// killWithin is kill, but goes on in the background if the context ends. A health command that hangs on a dead disk must
+// not hold up the report that it has failed.
+func (p *process) killWithin(ctx context.Context) {
+	killed := make(chan struct{})
+	go func() {
+		p.kill()
+		close(killed)
+	}()
+	select {
+	case <-killed:
+	case <-ctx.Done():
 	}
 }
 
 // tether ties a process group's life to a pipe whose two ends only the keeper holds. When either end closes, the kernel
 // tells the other's owner, the group, and the signal that it uses is SIGKILL. So the group dies with the keeper, however
-// the keeper dies. PR_SET_PDEATHSIG would spare the program's children; and unlike kill(2) this cannot hit a later group
-// with the same number.
+// the keeper dies, and even if no agent is there to stop the rest of the container. PR_SET_PDEATHSIG would spare the
+// program's children.
 func tether(group int) (cut func(), err error) {
 	var ends [2]int
 	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {

@@ -132,7 +132,7 @@ func (k *keeper) launch(p *program) (err error) {
 
 	s := p.template.command(p.run.GetCommand())
 	s.PermitEnds = time.Duration(p.order.GetByNs())
-	if p.process, err = startProcess(s, socket, k.log); err != nil {
+	if p.process, err = startProcess(k.containers, s, socket, k.log); err != nil {
 		return err
 	}
 	k.update(func() { p.status.Pid = int32(p.process.pid) })
@@ -161,11 +161,10 @@ func (k *keeper) fail(p *program, fault api.Program_Fault, cause error) {
 	})
 }
 
-var errDaemon = errors.New("went into the background, where it cannot be kept: make it stay in the foreground")
+var errDaemon = errors.New("exited with status 0 and left processes in the background: make it stay in the foreground")
 
 func (p *program) obituary() error {
-	// A program that has lost its port does not exit with status 0.
-	if p.process.err == nil && p.port != nil && p.port.inUse() {
+	if p.process.err == nil && len(p.process.container.Processes()) > 0 {
 		return errDaemon
 	}
 	return p.process.obituary()
@@ -178,7 +177,7 @@ func (p *program) excuse(cause error) error {
 	if errors.As(cause, new(hostError)) {
 		return cause
 	}
-	if p.port != nil && p.status.ReadyNs == 0 && p.port.heldByOther(p.process.pid) {
+	if p.port != nil && p.status.ReadyNs == 0 && p.port.heldByOther(p.process.container) {
 		return fmt.Errorf("another process took its port, %d", p.port.number)
 	}
 	var disk unix.Statfs_t
@@ -215,7 +214,11 @@ func (p *program) drain(wasReady bool) {
 	}
 	whole, cancelWhole := patience(p.grace, limit)
 	defer cancelWhole()
-	defer context.AfterFunc(p.process.gone, cancelWhole)()
+	gone := make(chan bool, 1)
+	go func() {
+		defer cancelWhole()
+		gone <- p.process.awaitGone(whole)
+	}()
 
 	half, cancelHalf := patience(whole, limit/2)
 	go func() {
@@ -226,8 +229,7 @@ func (p *program) drain(wasReady bool) {
 
 	p.transport.CloseIdleConnections()
 	p.process.signal(stopSignal(p.run.GetStopSignal()))
-	<-whole.Done()
-	if p.inherits() && p.process.gone.Err() == nil {
+	if !<-gone && p.inherits() {
 		p.awaitLull()
 	}
 }
@@ -239,11 +241,11 @@ func stopSignal(name string) syscall.Signal {
 	return syscall.SIGTERM
 }
 
-// end kills whatever is left of a program, and gives back what it held.
+// end kills whatever is left of a program, and gives back what it held. The program is reported as ended, or is
+// forgotten, only when all of its processes are gone.
 func (k *keeper) end(p *program) {
 	if p.process != nil {
 		p.process.kill()
-		<-p.process.exited.Done()
 		k.note(p, "stopped")
 	}
 	k.update(func() {

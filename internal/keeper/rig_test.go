@@ -17,6 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/keeper/contain"
 	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
 )
 
@@ -33,6 +34,16 @@ func TestMain(m *testing.M) {
 				_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
 				time.Sleep(keepertest.Patience) // the signal may take a moment to reach this thread
 			}
+		}
+		// A test chooses the runtime by leaving its name in the keeper's folder.
+		openRuntime = func(dir string) contain.Runtime {
+			for name, open := range runtimes {
+				if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
+					runtime, _ := open(dir)
+					return runtime
+				}
+			}
+			return contain.Open(dir)
 		}
 		syscall.Exit(Main(os.Args[2:]))
 	}
@@ -69,6 +80,9 @@ func newRig(t testing.TB, front api.Run_Front) *rig {
 		if pid := r.keeperPID(); pid != 0 {
 			_ = syscall.Kill(pid, syscall.SIGKILL)
 			keepertest.Eventually(t, "the keeper dies", func() bool { return !keepertest.Alive(pid) })
+		}
+		if err := Stop(context.Background(), r.dir); err != nil {
+			t.Error(err)
 		}
 	})
 	return r

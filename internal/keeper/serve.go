@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/keeper/contain"
 )
 
 // What a keeper inherits from the agent that starts it. The socket already listens, so the agent need not wait for it.
@@ -27,6 +28,9 @@ const (
 	orphanCheckEvery = 5 * time.Second
 	acceptPause      = 20 * time.Millisecond
 )
+
+// openRuntime is where tests choose how programs are contained.
+var openRuntime = contain.Open
 
 // Main runs the hidden subcommand "fleetwave keeper", given the arguments that follow it, and returns the exit code.
 func Main(args []string) int {
@@ -59,6 +63,7 @@ func serve(dir string) error {
 	signal.Notify(terminated, syscall.SIGTERM, syscall.SIGINT)
 
 	k := newKeeper(dir)
+	k.containers = openRuntime(dir)
 	go k.acceptAgents(listener.(*net.UnixListener))
 
 	orphanCheck := time.NewTicker(orphanCheckEvery)

@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/keeper/contain"
 )
 
 const (
@@ -96,12 +98,14 @@ func outside(dataDir, unshapedBecause string) error {
 	if unshapedBecause == "" {
 		cmd.SysProcAttr.Cloneflags = unix.CLONE_NEWNET | unix.CLONE_NEWNS | unix.CLONE_NEWPID
 	}
-	if err := cmd.Start(); err != nil && unshapedBecause == "" {
+	stopCgroups, err := startInCgroup(cmd, scratch)
+	if err != nil && unshapedBecause == "" {
 		fmt.Fprintln(os.Stderr, "entering namespaces:", err)
 		return ErrNoNamespaces
 	} else if err != nil {
 		return err
 	}
+	defer stopCgroups()
 	err = cmd.Wait()
 	switch code := cmd.ProcessState.ExitCode(); {
 	case code == exitNoNamespaces:
@@ -110,6 +114,21 @@ func outside(dataDir, unshapedBecause string) error {
 		return ExitError(code)
 	}
 	return err
+}
+
+// startInCgroup starts the command in a cgroup of its own, if it can. Keepers make their programs' cgroups under that one,
+// and leave them behind when their machines are killed. The function that is returned removes them all.
+func startInCgroup(cmd *exec.Cmd, scratch string) (stop func(), err error) {
+	cgroups, err := contain.Cgroups(scratch)
+	if err != nil {
+		return func() {}, cmd.Start()
+	}
+	cgroup, err := cgroups.Start(cmd)
+	return func() {
+		ctx, cancel := context.WithTimeout(context.Background(), killWait)
+		defer cancel()
+		cgroup.Stop(ctx)
+	}, err
 }
 
 func inside(s Sandbox, f func(context.Context, Sandbox) error) error {

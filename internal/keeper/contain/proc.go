@@ -1,0 +1,105 @@
+package contain
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// A process is identified by its number and its start time, because numbers are used again.
+type process struct {
+	pid     int
+	started string
+}
+
+// A status is what /proc/PID/stat says of a process.
+type status struct {
+	process
+	parent, group int
+	alive         bool // false for a zombie, and for a process that does not exist
+}
+
+func statusOf(pid int) status {
+	// These are the positions after the name, which may hold any characters.
+	const state, parent, group, threads, started = 0, 1, 2, 17, 19
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
+	if len(fields) <= started {
+		return status{}
+	}
+	s := status{process: process{pid, fields[started]}}
+	s.parent, _ = strconv.Atoi(fields[parent])
+	s.group, _ = strconv.Atoi(fields[group])
+	// A process is shown as a zombie as soon as its first thread has ended, though others may still run.
+	threadCount, _ := strconv.Atoi(fields[threads])
+	s.alive = !strings.ContainsAny(fields[state], "ZX") || threadCount > 1
+	return s
+}
+
+func (p process) alive() bool {
+	now := statusOf(p.pid)
+	return now.alive && now.process == p
+}
+
+// withDescendants returns the living processes among the roots and their descendants, parents first.
+func withDescendants(roots []int) (living []process) {
+	seen := map[int]bool{}
+	for queue := slices.Clone(roots); len(queue) > 0; queue = queue[1:] {
+		if pid := queue[0]; !seen[pid] {
+			seen[pid] = true
+			if s := statusOf(pid); s.alive {
+				living = append(living, s.process)
+				queue = append(queue, children(pid)...)
+			}
+		}
+	}
+	return living
+}
+
+var kernelListsChildren = sync.OnceValue(func() bool {
+	_, err := os.Stat("/proc/thread-self/children")
+	return err == nil
+})
+
+func children(parent int) (pids []int) {
+	if !kernelListsChildren() {
+		return slices.DeleteFunc(numbersIn("/proc"), func(pid int) bool { return statusOf(pid).parent != parent })
+	}
+	for _, thread := range numbersIn(fmt.Sprintf("/proc/%d/task", parent)) {
+		pids = append(pids, readPIDs(fmt.Sprintf("/proc/%d/task/%d/children", parent, thread))...)
+	}
+	return pids
+}
+
+// numbersIn lists the entries of a folder whose names are numbers.
+func numbersIn(dir string) (numbers []int) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if number, err := strconv.Atoi(entry.Name()); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// readPIDs reads a list of processes. It leaves out zero, which stands for a process of another PID namespace.
+func readPIDs(path string) (pids []int) {
+	text, _ := os.ReadFile(path)
+	for field := range strings.FieldsSeq(string(text)) {
+		if pid, _ := strconv.Atoi(field); pid > 0 {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+func pidsOf(processes []process) (pids []int) {
+	for _, p := range processes {
+		pids = append(pids, p.pid)
+	}
+	return pids
+}

@@ -1,0 +1,193 @@
+package keeper
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/keeper/contain"
+	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
+)
+
+var runtimes = map[string]func(dir string) (contain.Runtime, error){
+	"cgroup-v2": contain.CgroupV2,
+	"cgroup-v1": contain.CgroupV1,
+	"subreaper": func(dir string) (contain.Runtime, error) { return contain.Subreaper(dir), nil },
+}
+
+// eachRuntime runs a test with every way of containing programs that this machine has.
+func eachRuntime(t *testing.T, front api.Run_Front, test func(*rig)) {
+	t.Parallel()
+	for name, open := range runtimes {
+		if name != "subreaper" {
+			if _, err := open(t.TempDir()); err != nil {
+				t.Logf("%s is not tested here: %v", name, err)
+				continue
+			}
+		}
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, front)
+			if err := os.MkdirAll(filepath.Join(r.dir, name), 0o700); err != nil {
+				t.Fatal(err)
+			}
+			test(r)
+		})
+	}
+}
+
+// script is a shell script whose arguments are the command of a test server.
+func script(text string, server []string) []string {
+	return append([]string{"sh", "-c", text, "sh"}, server...)
+}
+
+// stray waits until the log has "stray=PID", and returns that process, which the test kills if the keeper does not.
+func (r *rig) stray() int {
+	r.Helper()
+	var found []string
+	keepertest.Eventually(r, "the stray process names itself", func() bool {
+		found = regexp.MustCompile(`stray=(\d+)\n`).FindStringSubmatch(r.log())
+		return found != nil
+	})
+	pid := number(r, found[1])
+	if process, err := os.FindProcess(pid); err == nil {
+		r.Cleanup(func() { _ = process.Kill() })
+	}
+	return pid
+}
+
+// leavesAStray starts a process that has another session, no parent and none of the program's output, and that ignores
+// SIGTERM. Then it runs its arguments.
+const leavesAStray = `(setsid sh -c 'trap "" TERM; echo stray=$$; exec sleep 300 >&- 2>&-' &); exec "$@"`
+
+func (r *rig) expectGone(pid int) {
+	r.Helper()
+	if keepertest.Alive(pid) {
+		r.Fatalf("the program is reported as gone, but its process %d is alive", pid)
+	}
+}
+
+func TestNothingThatAProgramStartedOutlivesIt(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_INHERIT, func(r *rig) {
+		r.run.DrainMs = 200
+		// With its environment cleared, nothing in the stray says where it came from.
+		old := r.serve(script(strings.Replace(leavesAStray, "setsid", "env -i setsid", 1), keepertest.Command("v1")))
+		stray := r.stray()
+		r.serve(keepertest.Command("v2"))
+		r.await(old.Id, forgotten)
+		r.expectGone(stray)
+		r.expect("/", "v2")
+	})
+}
+
+func TestAWithdrawnProgramsChildStopsAnsweringOnTheSharedSocket(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_INHERIT, func(r *rig) {
+		// The drain is so long that only the stop signal can end the child in time.
+		r.run.DrainMs = 10 * keepertest.Patience.Milliseconds()
+		old := r.serve(script(`setsid sh -c 'echo stray=$$; LISTEN_PID=$$ exec "$@"' sh "$@" & wait`, keepertest.Command("v1")))
+		stray := r.stray()
+		r.serve(keepertest.Command("v2"))
+		r.await(old.Id, forgotten)
+		r.expectGone(stray)
+		for range 20 {
+			r.expect("/", "v2")
+		}
+	})
+}
+
+func TestACrashIsAnEndOnlyWhenEveryProcessIsGone(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
+		p := r.serve(script(leavesAStray, keepertest.Command("v1")))
+		stray := r.stray()
+		_ = syscall.Kill(int(p.Pid), syscall.SIGKILL)
+		r.awaitFault(p.Id, api.Program_FAULT_CRASHED, "killed by SIGKILL")
+		r.expectGone(stray)
+	})
+}
+
+func TestTheEndOfOneProgramSparesTheProcessesOfAnother(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
+		r.run.Health.Command = []string{"true"}
+		r.serve(script(leavesAStray, keepertest.Command("v1")))
+		stray := r.stray()
+		r.awaitFault(r.start(keepertest.Command("v2", keepertest.Crashes)), api.Program_FAULT_CRASHED, "status 3")
+		if !keepertest.Alive(stray) {
+			r.Fatal("a process of the serving program was killed")
+		}
+	})
+}
+
+func TestTheAgentStopsWhatAKilledKeeperLeft(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
+		p := r.serve(script(leavesAStray, keepertest.Command("v1")))
+		stray := r.stray()
+		_ = syscall.Kill(r.keeperPID(), syscall.SIGKILL)
+		keepertest.Eventually(r, "no program is listed", func() bool { return len(r.state.Load().Programs) == 0 })
+		r.expectGone(stray)
+		r.expectGone(int(p.Pid))
+	})
+}
+
+func TestDrainingAHostStopsWhatAKilledKeeperLeft(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
+		r.serve(script(leavesAStray, keepertest.Command("v1")))
+		stray := r.stray()
+		r.disconnect()
+		_ = syscall.Kill(r.keeperPID(), syscall.SIGKILL)
+		if err := Stop(r.Context(), r.dir); err != nil {
+			r.Fatal(err)
+		}
+		r.expectGone(stray)
+	})
+}
+
+func TestAHealthCommandLeavesNothingBehind(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
+		notes := filepath.Join(r.TempDir(), "strays")
+		r.run.Health.IntervalMs = 10 * keepertest.Patience.Milliseconds()
+		r.run.Health.Command = []string{"sh", "-c",
+			`setsid sh -c 'echo $$ >"$0"; exec sleep 60' "$0" & until [ -s "$0" ]; do sleep 0.01; done`, notes}
+		r.serve(keepertest.Command("v1"))
+		text, _ := os.ReadFile(notes)
+		r.expectGone(number(r, strings.TrimSpace(string(text))))
+	})
+}
+
+func TestAProgramMayServeFromAnotherSession(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
+		r.serve(script(`(setsid "$@" & echo stray=$!); exec sleep 300`, keepertest.Command("v1")))
+		r.stray()
+		r.expect("/", "v1")
+	})
+}
+
+func TestAProgramThatGoesIntoTheBackgroundIsRefusedAndStopped(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
+		// The first process has gone before the daemon listens.
+		id := r.start(script(`setsid "$@" & echo stray=$!`, keepertest.Command("v1", keepertest.NeverReady)))
+		stray := r.stray()
+		r.awaitFault(id, api.Program_FAULT_CRASHED, "stay in the foreground")
+		r.expectGone(stray)
+	})
+}
+
+// A container runtime moves the processes that it starts to cgroups of its own choosing.
+func TestAChildThatIsMovedToAnotherCgroupIsStillStopped(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
+		r.run.DrainMs = 200
+		p := r.serve(script(`setsid sh -c 'trap "" TERM; echo stray=$$; exec sleep 300' & exec "$@"`, keepertest.Command("v1")))
+		stray := r.stray()
+		if parent, _ := os.Readlink(filepath.Join(r.dir, "containers")); filepath.IsAbs(parent) {
+			if err := os.WriteFile(filepath.Join(parent, "cgroup.procs"), fmt.Append(nil, stray), 0); err != nil {
+				r.Fatal(err)
+			}
+		}
+		r.stop(p.Id)
+		r.await(p.Id, forgotten)
+		r.expectGone(stray)
+	})
+}
