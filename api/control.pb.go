@@ -1706,13 +1706,15 @@ func (x *HostStatus) GetServices() []*HostService {
 }
 
 type HostService struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	GoalBuild     string                 `protobuf:"bytes,2,opt,name=goal_build,json=goalBuild,proto3" json:"goal_build,omitempty"`
-	ServingBuild  string                 `protobuf:"bytes,3,opt,name=serving_build,json=servingBuild,proto3" json:"serving_build,omitempty"`
-	Healthy       bool                   `protobuf:"varint,4,opt,name=healthy,proto3" json:"healthy,omitempty"`
-	HeldBuilds    []string               `protobuf:"bytes,5,rep,name=held_builds,json=heldBuilds,proto3" json:"held_builds,omitempty"`
-	Trouble       string                 `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Service      string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	GoalBuild    string                 `protobuf:"bytes,2,opt,name=goal_build,json=goalBuild,proto3" json:"goal_build,omitempty"`
+	ServingBuild string                 `protobuf:"bytes,3,opt,name=serving_build,json=servingBuild,proto3" json:"serving_build,omitempty"`
+	Healthy      bool                   `protobuf:"varint,4,opt,name=healthy,proto3" json:"healthy,omitempty"`
+	HeldBuilds   []string               `protobuf:"bytes,5,rep,name=held_builds,json=heldBuilds,proto3" json:"held_builds,omitempty"`
+	Trouble      string                 `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// How often the release that the goal assigns has failed here, whoever was at fault. It stops rising at 20.
+	Failures      uint32 `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1787,6 +1789,13 @@ func (x *HostService) GetTrouble() string {
 		return x.Trouble
 	}
 	return ""
+}
+
+func (x *HostService) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
 }
 
 type ChangeNodeRequest struct {
@@ -3031,14 +3040,15 @@ func (x *ServiceStatus) GetSourceTrouble() string {
 }
 
 type Counts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hosts         uint32                 `protobuf:"varint,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	Present       uint32                 `protobuf:"varint,2,opt,name=present,proto3" json:"present,omitempty"`
-	Holding       uint32                 `protobuf:"varint,3,opt,name=holding,proto3" json:"holding,omitempty"`
-	Assigned      uint32                 `protobuf:"varint,4,opt,name=assigned,proto3" json:"assigned,omitempty"`
-	Serving       uint32                 `protobuf:"varint,5,opt,name=serving,proto3" json:"serving,omitempty"`
-	Healthy       uint32                 `protobuf:"varint,6,opt,name=healthy,proto3" json:"healthy,omitempty"`
-	Faltered      uint32                 `protobuf:"varint,7,opt,name=faltered,proto3" json:"faltered,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Hosts    uint32                 `protobuf:"varint,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Present  uint32                 `protobuf:"varint,2,opt,name=present,proto3" json:"present,omitempty"`
+	Holding  uint32                 `protobuf:"varint,3,opt,name=holding,proto3" json:"holding,omitempty"`
+	Assigned uint32                 `protobuf:"varint,4,opt,name=assigned,proto3" json:"assigned,omitempty"`
+	Serving  uint32                 `protobuf:"varint,5,opt,name=serving,proto3" json:"serving,omitempty"`
+	Healthy  uint32                 `protobuf:"varint,6,opt,name=healthy,proto3" json:"healthy,omitempty"`
+	// Those on which it has failed at least once, whoever was at fault.
+	Faltered      uint32 `protobuf:"varint,7,opt,name=faltered,proto3" json:"faltered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4008,7 +4018,7 @@ const file_control_proto_rawDesc = "" +
 	"HostStatus\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\bR\apresent\x125\n" +
-	"\bservices\x18\x03 \x03(\v2\x19.fleetwave.v1.HostServiceR\bservices\"\xc0\x01\n" +
+	"\bservices\x18\x03 \x03(\v2\x19.fleetwave.v1.HostServiceR\bservices\"\xdc\x01\n" +
 	"\vHostService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -4017,7 +4027,8 @@ const file_control_proto_rawDesc = "" +
 	"\ahealthy\x18\x04 \x01(\bR\ahealthy\x12\x1f\n" +
 	"\vheld_builds\x18\x05 \x03(\tR\n" +
 	"heldBuilds\x12\x18\n" +
-	"\atrouble\x18\x06 \x01(\tR\atrouble\"\x81\x02\n" +
+	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1a\n" +
+	"\bfailures\x18\a \x01(\rR\bfailures\"\x81\x02\n" +
 	"\x11ChangeNodeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +

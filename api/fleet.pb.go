@@ -151,6 +151,8 @@ const (
 	Cause_CAUSE_DEADLINE  Cause = 3
 	Cause_CAUSE_OVERTAKEN Cause = 4
 	Cause_CAUSE_ABORTED   Cause = 5
+	// Hosts could not run the build and success was out of reach, but the evidence was not enough to blame the build.
+	Cause_CAUSE_STALLED Cause = 6
 )
 
 // Enum value maps for Cause.
@@ -162,6 +164,7 @@ var (
 		3: "CAUSE_DEADLINE",
 		4: "CAUSE_OVERTAKEN",
 		5: "CAUSE_ABORTED",
+		6: "CAUSE_STALLED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -170,6 +173,7 @@ var (
 		"CAUSE_DEADLINE":    3,
 		"CAUSE_OVERTAKEN":   4,
 		"CAUSE_ABORTED":     5,
+		"CAUSE_STALLED":     6,
 	}
 )
 
@@ -2158,9 +2162,11 @@ type Wave struct {
 	// The operator who cut the bake short.
 	PromotedBy string `protobuf:"bytes,4,opt,name=promoted_by,json=promotedBy,proto3" json:"promoted_by,omitempty"`
 	// What the comparisons found at the end of the bake.
-	Findings      []string `protobuf:"bytes,5,rep,name=findings,proto3" json:"findings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Findings []string `protobuf:"bytes,5,rep,name=findings,proto3" json:"findings,omitempty"`
+	// How many failures the hosts had reported when the bake began. Any more have interrupted it.
+	FailuresBefore uint32 `protobuf:"varint,6,opt,name=failures_before,json=failuresBefore,proto3" json:"failures_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Wave) Reset() {
@@ -2226,6 +2232,13 @@ func (x *Wave) GetFindings() []string {
 		return x.Findings
 	}
 	return nil
+}
+
+func (x *Wave) GetFailuresBefore() uint32 {
+	if x != nil {
+		return x.FailuresBefore
+	}
+	return 0
 }
 
 type Ending struct {
@@ -2875,14 +2888,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfrom_seq\x18\x0e \x01(\x04R\afromSeq\x12\x15\n" +
 	"\x06to_seq\x18\x0f \x01(\x04R\x05toSeq\x12%\n" +
 	"\x0echosen_because\x18\x10 \x01(\tR\rchosenBecause\x12\x17\n" +
-	"\alost_ms\x18\x1e \x01(\x03R\x06lostMs\"\xb3\x01\n" +
+	"\alost_ms\x18\x1e \x01(\x03R\x06lostMs\"\xdc\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +
 	"\areached\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\areached\x12\x1f\n" +
 	"\vpromoted_by\x18\x04 \x01(\tR\n" +
 	"promotedBy\x12\x1a\n" +
-	"\bfindings\x18\x05 \x03(\tR\bfindings\"\xb0\x02\n" +
+	"\bfindings\x18\x05 \x03(\tR\bfindings\x12'\n" +
+	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\"\xb0\x02\n" +
 	"\x06Ending\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.fleetwave.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -2939,14 +2953,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x01\x12\x17\n" +
-	"\x13OUTCOME_ROLLED_BACK\x10\x02*\x81\x01\n" +
+	"\x13OUTCOME_ROLLED_BACK\x10\x02*\x94\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_VERDICT\x10\x01\x12\x12\n" +
 	"\x0eCAUSE_OPERATOR\x10\x02\x12\x12\n" +
 	"\x0eCAUSE_DEADLINE\x10\x03\x12\x13\n" +
 	"\x0fCAUSE_OVERTAKEN\x10\x04\x12\x11\n" +
-	"\rCAUSE_ABORTED\x10\x05B$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\rCAUSE_ABORTED\x10\x05\x12\x11\n" +
+	"\rCAUSE_STALLED\x10\x06B$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_fleet_proto_rawDescOnce sync.Once

@@ -671,8 +671,10 @@ type Program struct {
 	ReadyNs        int64 `protobuf:"varint,9,opt,name=ready_ns,json=readyNs,proto3" json:"ready_ns,omitempty"`
 	FaultNs        int64 `protobuf:"varint,10,opt,name=fault_ns,json=faultNs,proto3" json:"fault_ns,omitempty"`
 	Pid            int32 `protobuf:"varint,11,opt,name=pid,proto3" json:"pid,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With FAULT_HOST: the build's own code had begun to run, so it may have caused what looks like the host's trouble.
+	Ran           bool `protobuf:"varint,20,opt,name=ran,proto3" json:"ran,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Program) Reset() {
@@ -782,6 +784,13 @@ func (x *Program) GetPid() int32 {
 	return 0
 }
 
+func (x *Program) GetRan() bool {
+	if x != nil {
+		return x.Ran
+	}
+	return false
+}
+
 // What an agent keeps on disk about one service.
 type HostMemory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -874,8 +883,12 @@ type Record struct {
 	GaveUp      bool   `protobuf:"varint,4,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
 	LastFailure string `protobuf:"bytes,5,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
 	// How long the program that failed last took to get ready, and then ran.
-	StartupMs     int64 `protobuf:"varint,6,opt,name=startup_ms,json=startupMs,proto3" json:"startup_ms,omitempty"`
-	RanMs         int64 `protobuf:"varint,7,opt,name=ran_ms,json=ranMs,proto3" json:"ran_ms,omitempty"`
+	StartupMs int64 `protobuf:"varint,6,opt,name=startup_ms,json=startupMs,proto3" json:"startup_ms,omitempty"`
+	RanMs     int64 `protobuf:"varint,7,opt,name=ran_ms,json=ranMs,proto3" json:"ran_ms,omitempty"`
+	// Every failure, including those put down to the host.
+	Failures uint32 `protobuf:"varint,9,opt,name=failures,proto3" json:"failures,omitempty"`
+	// How many failures of the running program were put down to the host, since it last ran well for some minutes.
+	Excuses       uint32 `protobuf:"varint,10,opt,name=excuses,proto3" json:"excuses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +979,20 @@ func (x *Record) GetRanMs() int64 {
 	return 0
 }
 
+func (x *Record) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *Record) GetExcuses() uint32 {
+	if x != nil {
+		return x.Excuses
+	}
+	return 0
+}
+
 var File_host_proto protoreflect.FileDescriptor
 
 const file_host_proto_rawDesc = "" +
@@ -1009,7 +1036,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05at_ns\x18\x03 \x01(\x03R\x04atNs\x121\n" +
 	"\bprograms\x18\x04 \x03(\v2\x15.fleetwave.v1.ProgramR\bprograms\x12\"\n" +
 	"\funresponsive\x18\n" +
-	" \x01(\bR\funresponsive\"\xd9\x04\n" +
+	" \x01(\bR\funresponsive\"\xeb\x04\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -1023,7 +1050,8 @@ const file_host_proto_rawDesc = "" +
 	"\bready_ns\x18\t \x01(\x03R\areadyNs\x12\x19\n" +
 	"\bfault_ns\x18\n" +
 	" \x01(\x03R\afaultNs\x12\x10\n" +
-	"\x03pid\x18\v \x01(\x05R\x03pid\"{\n" +
+	"\x03pid\x18\v \x01(\x05R\x03pid\x12\x10\n" +
+	"\x03ran\x18\x14 \x01(\bR\x03ran\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +
@@ -1045,7 +1073,7 @@ const file_host_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x03(\v2\x14.fleetwave.v1.RecordR\arecords\x12\x16\n" +
 	"\x06judged\x18\x04 \x03(\x04R\x06judged\x12\x1f\n" +
 	"\vhas_started\x18\x05 \x01(\bR\n" +
-	"hasStarted\"\xe4\x01\n" +
+	"hasStarted\"\x9a\x02\n" +
 	"\x06Record\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x1a\n" +
@@ -1055,7 +1083,10 @@ const file_host_proto_rawDesc = "" +
 	"\flast_failure\x18\x05 \x01(\tR\vlastFailure\x12\x1d\n" +
 	"\n" +
 	"startup_ms\x18\x06 \x01(\x03R\tstartupMs\x12\x15\n" +
-	"\x06ran_ms\x18\a \x01(\x03R\x05ranMs2R\n" +
+	"\x06ran_ms\x18\a \x01(\x03R\x05ranMs\x12\x1a\n" +
+	"\bfailures\x18\t \x01(\rR\bfailures\x12\x18\n" +
+	"\aexcuses\x18\n" +
+	" \x01(\rR\aexcuses2R\n" +
 	"\x04Host\x12J\n" +
 	"\rGetProgramLog\x12\x1f.fleetwave.v1.ProgramLogRequest\x1a\x18.fleetwave.v1.ProgramLogB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 

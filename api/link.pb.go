@@ -40,6 +40,10 @@ const (
 	Fact_KIND_FALTERED Fact_Kind = 5
 	// The subject is a rollout: the host has stopped trying its release, and runs the fallback.
 	Fact_KIND_GAVE_UP Fact_Kind = 6
+	// The subject is a rollout: its release has failed here more than once, and has not run well for some minutes since.
+	Fact_KIND_KEEPS_FAILING Fact_Kind = 7
+	// The subject is a rollout: its release has failed here `count` times, including those put down to the host.
+	Fact_KIND_FAILURES Fact_Kind = 8
 )
 
 // Enum value maps for Fact_Kind.
@@ -52,15 +56,19 @@ var (
 		4: "KIND_STARTED",
 		5: "KIND_FALTERED",
 		6: "KIND_GAVE_UP",
+		7: "KIND_KEEPS_FAILING",
+		8: "KIND_FAILURES",
 	}
 	Fact_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED": 0,
-		"KIND_HOLDS":       1,
-		"KIND_SERVES":      2,
-		"KIND_HEALTHY":     3,
-		"KIND_STARTED":     4,
-		"KIND_FALTERED":    5,
-		"KIND_GAVE_UP":     6,
+		"KIND_UNSPECIFIED":   0,
+		"KIND_HOLDS":         1,
+		"KIND_SERVES":        2,
+		"KIND_HEALTHY":       3,
+		"KIND_STARTED":       4,
+		"KIND_FALTERED":      5,
+		"KIND_GAVE_UP":       6,
+		"KIND_KEEPS_FAILING": 7,
+		"KIND_FAILURES":      8,
 	}
 )
 
@@ -329,7 +337,7 @@ type ServiceReport struct {
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Facts   []*Fact                `protobuf:"bytes,3,rep,name=facts,proto3" json:"facts,omitempty"`
-	// Why the host is not healthy on its goal, in words. Empty if it is, or if all is going to plan.
+	// Why the host is not healthy on its goal, or lately was not, in words. Empty if all is going to plan.
 	Trouble       string  `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	Flows         []*Flow `protobuf:"bytes,5,rep,name=flows,proto3" json:"flows,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -402,9 +410,11 @@ func (x *ServiceReport) GetFlows() []*Flow {
 }
 
 type Fact struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Fact_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=fleetwave.v1.Fact_Kind" json:"kind,omitempty"`
-	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    Fact_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=fleetwave.v1.Fact_Kind" json:"kind,omitempty"`
+	Subject string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// For KIND_FAILURES only. It stops rising at 20.
+	Count         uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +461,13 @@ func (x *Fact) GetSubject() string {
 		return x.Subject
 	}
 	return ""
+}
+
+func (x *Fact) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
 }
 
 // A host's request for a permit. The permit's life is counted from just before this is sent.
@@ -1652,10 +1669,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xd6\x01\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\x97\x02\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"\x86\x01\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xb1\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1664,7 +1682,9 @@ const file_link_proto_rawDesc = "" +
 	"\fKIND_HEALTHY\x10\x03\x12\x10\n" +
 	"\fKIND_STARTED\x10\x04\x12\x11\n" +
 	"\rKIND_FALTERED\x10\x05\x12\x10\n" +
-	"\fKIND_GAVE_UP\x10\x06\"U\n" +
+	"\fKIND_GAVE_UP\x10\x06\x12\x16\n" +
+	"\x12KIND_KEEPS_FAILING\x10\a\x12\x11\n" +
+	"\rKIND_FAILURES\x10\b\"U\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x128\n" +
 	"\n" +

@@ -1027,7 +1027,9 @@ type OpenWave struct {
 	Wave     uint32                 `protobuf:"varint,2,opt,name=wave,proto3" json:"wave,omitempty"`
 	AddHosts []byte                 `protobuf:"bytes,3,opt,name=add_hosts,json=addHosts,proto3" json:"add_hosts,omitempty"`
 	// About the wave before.
-	Findings      []string `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
+	Findings []string `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
+	// For the wave that is already open: failures have interrupted its bake, and it must be reached again.
+	RestartBake   bool `protobuf:"varint,5,opt,name=restart_bake,json=restartBake,proto3" json:"restart_bake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1090,10 +1092,19 @@ func (x *OpenWave) GetFindings() []string {
 	return nil
 }
 
+func (x *OpenWave) GetRestartBake() bool {
+	if x != nil {
+		return x.RestartBake
+	}
+	return false
+}
+
 type ReachWave struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rollout       string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	Wave          uint32                 `protobuf:"varint,2,opt,name=wave,proto3" json:"wave,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Wave    uint32                 `protobuf:"varint,2,opt,name=wave,proto3" json:"wave,omitempty"`
+	// How many failures the hosts have reported so far.
+	Failures      uint32 `protobuf:"varint,3,opt,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1149,13 @@ func (x *ReachWave) GetRollout() string {
 func (x *ReachWave) GetWave() uint32 {
 	if x != nil {
 		return x.Wave
+	}
+	return 0
+}
+
+func (x *ReachWave) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
 	}
 	return 0
 }
@@ -1913,15 +1931,17 @@ const file_log_proto_rawDesc = "" +
 	"\x04Pick\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\abecause\x18\x02 \x01(\tR\abecause\x12#\n" +
-	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\"q\n" +
+	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\"\x94\x01\n" +
 	"\bOpenWave\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x12\n" +
 	"\x04wave\x18\x02 \x01(\rR\x04wave\x12\x1b\n" +
 	"\tadd_hosts\x18\x03 \x01(\fR\baddHosts\x12\x1a\n" +
-	"\bfindings\x18\x04 \x03(\tR\bfindings\"9\n" +
+	"\bfindings\x18\x04 \x03(\tR\bfindings\x12!\n" +
+	"\frestart_bake\x18\x05 \x01(\bR\vrestartBake\"U\n" +
 	"\tReachWave\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x12\n" +
-	"\x04wave\x18\x02 \x01(\rR\x04wave\"\xdc\x01\n" +
+	"\x04wave\x18\x02 \x01(\rR\x04wave\x12\x1a\n" +
+	"\bfailures\x18\x03 \x01(\rR\bfailures\"\xdc\x01\n" +
 	"\aSucceed\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12!\n" +
 	"\fproven_hosts\x18\x02 \x01(\fR\vprovenHosts\x12<\n" +

@@ -164,6 +164,8 @@ func describeEnding(r *api.Rollout) string {
 		text := fmt.Sprintf("Rolled back after %s, to %s: %s", took, describeRelease(r.Previous), r.Ending.Reason)
 		if r.Ending.Cause == api.Cause_CAUSE_DEADLINE {
 			text += "\nThe build may be shipped again. First see what `fleetwave doctor` finds."
+		} else if r.Ending.Cause == api.Cause_CAUSE_STALLED {
+			text += "\nThe build may be shipped again. First mend or exclude the hosts that could not run it."
 		}
 		return text
 	}

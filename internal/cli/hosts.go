@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const hostsPerPage = 5000
@@ -127,6 +128,11 @@ func describeHostService(s *api.HostService) string {
 	}
 	if s.GoalBuild != "" && s.GoalBuild != s.ServingBuild {
 		text += ", and should run " + short(s.GoalBuild)
+	}
+	if s.Failures >= fleet.MaxFailuresReported {
+		text += fmt.Sprintf(", after %d failures or more", s.Failures)
+	} else if s.Failures > 0 {
+		text += ", after " + count(s.Failures, "failure")
 	}
 	if s.Trouble != "" {
 		text += " (" + s.Trouble + ")"

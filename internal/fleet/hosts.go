@@ -35,6 +35,9 @@ func Selects(s *api.Selector, host *api.Node) bool {
 // MayBeMissing is how many of the counted hosts a success can do without: 0.5%, rounded down.
 func MayBeMissing(counted int) int { return counted / 200 }
 
+// MaxFailuresReported is where a host's count of a release's failures stops rising. Relays keep a set of hosts for each count.
+const MaxFailuresReported = 20
+
 // EncodeHosts serialises a set of host numbers.
 func EncodeHosts(set *roaring.Bitmap) []byte {
 	compact := set.Clone()

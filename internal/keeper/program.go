@@ -157,6 +157,7 @@ func (k *keeper) fail(p *program, fault api.Program_Fault, cause error) {
 	k.note(p, "%v", cause)
 	k.update(func() {
 		k.blame(p, fault, cause.Error())
+		p.status.Ran = !errors.As(cause, new(hostError))
 		p.status.Healthy = false
 	})
 }

@@ -206,6 +206,8 @@ func (s *State) openWave(svc *Service, open *api.OpenWave) error {
 			return err
 		}
 		r.Waves = append(r.Waves, &api.Wave{Size: uint32(WaveSize(r, wave)), Opened: s.data.Now})
+	case open.RestartBake:
+		r.Waves[wave].Reached = nil
 	}
 
 	if InLastWave(r) {
@@ -224,7 +226,7 @@ func (s *State) reachWave(svc *Service, reach *api.ReachWave) error {
 	if int(reach.Wave) != len(r.Waves)-1 || OpenWave(r).Reached != nil {
 		return reject(Conflict, "wave %d of rollout %s is not waiting for its hosts", reach.Wave+1, r.Id)
 	}
-	OpenWave(r).Reached = s.data.Now
+	OpenWave(r).Reached, OpenWave(r).FailuresBefore = s.data.Now, reach.Failures
 	return nil
 }
 
@@ -267,6 +269,7 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 	case err != nil:
 		return err
 	case failure.Cause == api.Cause_CAUSE_VERDICT && len(r.Waves) > 0:
+	case failure.Cause == api.Cause_CAUSE_STALLED && len(r.Waves) > 0:
 	case failure.Cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
 	case failure.Cause == api.Cause_CAUSE_OVERTAKEN && svc.Stranded(r):
 	default:

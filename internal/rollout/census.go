@@ -67,6 +67,7 @@ type claimed struct {
 type fact struct {
 	kind    api.Fact_Kind
 	subject string
+	count   uint32
 }
 
 func newCensus(now time.Duration) *census {
@@ -123,7 +124,7 @@ func parseTally(t *api.Tally, old *tally) (*tally, error) {
 		parsed.troubles[host] = strings.Clone(fleet.Line(trouble, fleet.MaxTroubleBytes))
 	}
 	for _, set := range t.Facts {
-		f := fact{set.Fact.GetKind(), set.Fact.GetSubject()}
+		f := fact{set.Fact.GetKind(), set.Fact.GetSubject(), set.Fact.GetCount()}
 		if same := old.facts[f]; same != nil && bytes.Equal(same.encoded, set.Hosts) {
 			parsed.facts[f] = same
 			continue
@@ -170,10 +171,47 @@ func (c *census) heardTwice() *roaring.Bitmap {
 }
 
 // hosts returns the hosts of which a fact holds. The caller must not change the set.
+func (c *census) hosts(service string, kind api.Fact_Kind, subject string) *roaring.Bitmap {
+	return c.merge(service, fact{kind: kind, subject: subject})
+}
+
+// failures returns how often a rollout's release has failed on the hosts that are heard.
+func (c *census) failures(service, rollout string) (counts failureCounts) {
+	atLeast := roaring.New()
+	for n := len(counts); n > 0; n-- {
+		if exactly := c.merge(service, fact{api.Fact_KIND_FAILURES, rollout, uint32(n)}); !exactly.IsEmpty() {
+			atLeast = roaring.Or(atLeast, exactly)
+		}
+		counts[n-1] = atLeast
+	}
+	return counts
+}
+
+// failureCounts holds, at index i, the hosts with more than i failures. The sets are shared, and must not be changed.
+type failureCounts [fleet.MaxFailuresReported]*roaring.Bitmap
+
+func (f failureCounts) atLeast(n int) *roaring.Bitmap { return f[n-1] }
+
+// of returns one host's count.
+func (f failureCounts) of(host uint32) (n uint32) {
+	for int(n) < len(f) && f[n].Contains(host) {
+		n++
+	}
+	return n
+}
+
+// sum adds up the failures of some hosts.
+func (f failureCounts) sum(hosts *roaring.Bitmap) (total uint32) {
+	for _, set := range f {
+		total += uint32(set.AndCardinality(hosts))
+	}
+	return total
+}
+
+// merge joins what the relays say about one fact.
 //
 // A host that has just changed relay is in two relays' sums, and one of them is stale. It is healthy only if both say so.
-func (c *census) hosts(service string, kind api.Fact_Kind, subject string) *roaring.Bitmap {
-	f := fact{kind, subject}
+func (c *census) merge(service string, f fact) *roaring.Bitmap {
 	if set := c.merged[service][f]; set != nil {
 		return set
 	}
@@ -182,7 +220,7 @@ func (c *census) hosts(service string, kind api.Fact_Kind, subject string) *roar
 		sets[i] = view.says(service, f)
 	}
 	set := roaring.FastOr(sets...)
-	if kind == api.Fact_KIND_HEALTHY && set.Intersects(c.heardTwice()) {
+	if f.kind == api.Fact_KIND_HEALTHY && set.Intersects(c.heardTwice()) {
 		doubtful := roaring.And(set, c.heardTwice())
 		for i, view := range c.relays {
 			set.AndNot(roaring.AndNot(roaring.And(doubtful, view.present), sets[i]))

@@ -46,7 +46,9 @@ type host struct {
 	serving    *api.Release
 	since      time.Duration
 	started    map[string]bool
-	faltered   string
+	faltered   string // the last rollout whose release failed here
+	failures   uint32 // of that release
+	broken     bool   // the stable build keeps failing here
 }
 
 func newRig(t *testing.T, hosts int, policy *api.Policy) *rig {
@@ -143,33 +145,49 @@ func (r *rig) granted(release *api.Release) bool {
 
 func (r *rig) follow(h *host) {
 	want := fleet.Assign(r.goal, h.Node).Release
-	if h.dead || h.slow || want == nil || h.faltered == want.Rollout {
+	if h.dead || h.slow || want == nil {
 		return
 	}
-	if want.Id == h.serving.GetId() {
+	if h.gaveUp(want) {
+		h.serving = fleet.Assign(r.goal, h.Node).Fallback
+	} else if want.Id == h.serving.GetId() {
 		h.started[want.Rollout] = true
 		h.dead = r.kills(h, want.Build)
 	} else if r.granted(want) {
 		h.started[want.Rollout] = true
 		if r.crashes(h, want.Build) {
-			h.faltered = want.Rollout
+			h.fail(want)
 		} else {
 			h.serving, h.since = want, r.Time
 		}
 	}
 }
 
+func (h *host) fail(release *api.Release) {
+	if h.faltered != release.Rollout {
+		h.faltered, h.failures = release.Rollout, 0
+	}
+	if h.failures++; h.serving.GetId() == release.Id {
+		h.serving = nil
+	}
+}
+
+func (h *host) gaveUp(release *api.Release) bool {
+	return h.faltered == release.Rollout && h.failures >= 3
+}
+
 func (r *rig) report() {
 	present, tally := roaring.New(), &api.Tally{Service: service}
-	says := func(kind api.Fact_Kind, subject string, of func(*host) bool) {
+	says := func(kind api.Fact_Kind, subject string, of func(*host) bool) *api.Fact {
 		set := roaring.New()
 		for _, h := range r.hosts {
 			if !h.dead && of(h) {
 				set.Add(h.Number)
 			}
 		}
-		tally.Facts = append(tally.Facts,
-			&api.FactSet{Fact: &api.Fact{Kind: kind, Subject: subject}, Hosts: fleet.EncodeHosts(set)})
+		fact := &api.Fact{Kind: kind, Subject: subject}
+		tally.Facts = append(tally.Facts, &api.FactSet{Fact: fact, Hosts: fleet.EncodeHosts(set)})
+		return fact
 	}
 	for _, stage := range r.goal.GetStage() {
 		says(api.Fact_KIND_HOLDS, stage.Build, func(h *host) bool { return !h.slow })
@@ -178,6 +196,15 @@ func (r *rig) report() {
 		says(api.Fact_KIND_HEALTHY, release.Id, func(h *host) bool { return h.serving.GetId() == release.Id })
 		says(api.Fact_KIND_STARTED, release.Rollout, func(h *host) bool { return h.started[release.Rollout] })
 		says(api.Fact_KIND_FALTERED, release.Rollout, func(h *host) bool { return h.faltered == release.Rollout })
+		says(api.Fact_KIND_GAVE_UP, release.Rollout, func(h *host) bool { return h.gaveUp(release) })
+		says(api.Fact_KIND_KEEPS_FAILING, release.Rollout, func(h *host) bool {
+			return h.faltered == release.Rollout && h.failures > 1 || h.broken && release == r.goal.Stable
+		})
+		for n := uint32(1); n <= 5; n++ {
+			says(api.Fact_KIND_FAILURES, release.Rollout, func(h *host) bool {
+				return h.faltered == release.Rollout && h.failures == n
+			}).Count = n
+		}
 	}
 	for _, h := range r.hosts {
 		if !h.dead {

@@ -87,6 +87,7 @@ func (l *Leader) countedSets(svc *ledger.Service, release *api.Release) countedS
 		holding: of(api.Fact_KIND_HOLDS, release.GetBuild()), serving: of(api.Fact_KIND_SERVES, release.GetId()),
 		healthy: of(api.Fact_KIND_HEALTHY, release.GetId()), faltered: of(api.Fact_KIND_FALTERED, release.GetRollout()),
 	}
+	sets.faltered.Or(roaring.And(members, l.census.failures(svc.Name(), release.GetRollout()).atLeast(1)))
 	if r := svc.Running(); release == nil || r != nil && !ledger.InLastWave(r) {
 		sets.assigned = ledger.Hosts(svc.WaveHosts)
 	}
@@ -126,9 +127,10 @@ func (l *Leader) HostStatus(host *api.Node, services []*ledger.Service) *api.Hos
 		says := func(kind api.Fact_Kind, subject string) bool {
 			return l.census.hosts(svc.Name(), kind, subject).Contains(host.Number)
 		}
+		goal := fleet.Assign(svc.Goal, host).Release
 		hs := &api.HostService{
-			Service: svc.Name(), GoalBuild: fleet.Assign(svc.Goal, host).Release.GetBuild(),
-			Trouble: l.census.trouble(svc.Name(), host.Number),
+			Service: svc.Name(), GoalBuild: goal.GetBuild(), Trouble: l.census.trouble(svc.Name(), host.Number),
+			Failures: l.census.failures(svc.Name(), goal.GetRollout()).of(host.Number),
 		}
 		for _, release := range append([]*api.Release{svc.Latest().GetRelease()}, svc.Good...) {
 			if release != nil && says(api.Fact_KIND_SERVES, release.Id) {

@@ -7,29 +7,56 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
-	// One host in this many may falter without the build being blamed, so long as it recovers or can be done without.
-	flakyOneIn = 20
-
 	// A build that takes its machines down leaves nobody to report it. It is blamed if most of the hosts that started
 	// it, and at least deadlyHosts, stay silent for deadlySilence while hosts that did not start it are still heard.
 	deadlyHosts   = 3
 	deadlySilence = time.Minute
+
+	// stallPatience is how long a rollout that some hosts cannot run may come no nearer to success, beyond the time that a
+	// program has to get ready.
+	stallPatience = time.Minute
+	// hopelessFailures is how often a host that is still trying must have failed for a stalled rollout to stop waiting.
+	hopelessFailures = 5
 )
+
+// gatherEvidence adds what the hosts say now to what they have said before in this rollout.
+func (l *Leader) gatherEvidence(v view) {
+	says := func(kind api.Fact_Kind, subject string) *roaring.Bitmap {
+		return l.census.hosts(v.Service, kind, subject)
+	}
+	keep := func(set, news *roaring.Bitmap) {
+		set.Or(news)
+		set.And(v.assigned)
+	}
+	e := v.evidence
+	keep(v.started, says(api.Fact_KIND_STARTED, v.Id))
+	keep(e.failed, says(api.Fact_KIND_FALTERED, v.Id))
+	keep(e.failedAgain, says(api.Fact_KIND_KEEPS_FAILING, v.Id))
+	keep(e.gaveUp, says(api.Fact_KIND_GAVE_UP, v.Id))
+	keep(v.tried, roaring.Or(v.healthy, e.failed))
+	if v.Previous == nil {
+		keep(e.recovered, e.failed)
+	} else {
+		keep(e.recovered, roaring.And(e.failed, v.healthy))
+		keep(e.recovered, roaring.And(e.failed, says(api.Fact_KIND_HEALTHY, v.Previous.Id)))
+		e.stableFails.Or(says(api.Fact_KIND_KEEPS_FAILING, v.Previous.Rollout))
+	}
+}
 
 // judge returns why the build is bad, or nothing if that has not been shown.
 func (l *Leader) judge(v view) string {
-	told := count(v.assigned)
-	switch faltered, gaveUp := count(v.faltered), count(v.gaveUp); {
-	case faltered > told/flakyOneIn:
-		return fmt.Sprintf("the build failed on %d of the %d hosts told to run it (%s)",
-			faltered, told, l.example(v, v.faltered))
-	case gaveUp > fleet.MayBeMissing(int(v.HostCount)):
-		return fmt.Sprintf("%d hosts could not keep the build alive, and a success can do without %d (%s)",
-			gaveUp, fleet.MayBeMissing(int(v.HostCount)), l.example(v, v.gaveUp))
+	g := group{hosts: int(v.HostCount), told: count(v.assigned), spare: fleet.MayBeMissing(int(v.HostCount))}
+	if l.stuckTooLong(v) {
+		// Other hosts are missing too. The build is at fault if it alone has cost more than half of the allowance.
+		g.spare /= 2
+	}
+	if why, witnesses := v.evidence.blame(g); why != "" {
+		return fmt.Sprintf("%s (%s)", why, l.example(v, witnesses))
 	}
 
 	for i, r := range v.readings {
@@ -51,6 +78,59 @@ func (l *Leader) judge(v view) string {
 	return fmt.Sprintf(
 		"%d of the %d hosts that started the build have been silent for %v, while the others are heard (%s is one)",
 		count(silent), count(v.started), deadlySilence, l.state.Host(silent.Minimum()).Name)
+}
+
+// outOfReach reports whether success is impossible. A host that has given up on a candidate does not try it again.
+func (v view) outOfReach() bool {
+	return count(v.evidence.gaveUp) > fleet.MayBeMissing(int(v.HostCount))
+}
+
+// An approach is the nearest that a rollout has come to success, by each measure, and when one of those last improved.
+type approach struct {
+	waves, healthy int
+	fetchedBytes   int64
+	at             time.Duration
+}
+
+func (l *Leader) noteApproach(v view) {
+	best := approach{
+		waves: len(v.Waves), healthy: max(v.approach.healthy, count(v.healthy)), at: v.approach.at,
+		fetchedBytes: max(v.approach.fetchedBytes, l.census.flow(v.Service, v.Release.Build, "").DoneBytes),
+	}
+	// A bake, a pause and the wait for the first wave take as long as they take.
+	onCourse := len(v.Waves) == 0 || v.PausedBy != "" || count(v.healthy) >= healthyNeeded(v.Rollout, len(v.Waves)-1)
+	if best != v.approach || onCourse && !v.outOfReach() {
+		best.at = l.time()
+	}
+	v.approach = best
+}
+
+// cannotRun returns the hosts that have given up on the build, or that are heard and try it in vain.
+func (v view) cannotRun() *roaring.Bitmap {
+	trying := roaring.AndNot(roaring.And(v.failures.atLeast(hopelessFailures), v.assigned), v.healthy)
+	return roaring.Or(v.evidence.gaveUp, trying)
+}
+
+// stuckTooLong reports whether a rollout that some hosts cannot run has stopped coming nearer to success. With silent
+// hosts alone it is never true, since they may be back at any moment.
+func (l *Leader) stuckTooLong(v view) bool {
+	patience := stallPatience + fleet.Millis(v.Release.GetRun().GetHealth().GetStartTimeoutMs())
+	return l.time() > v.approach.at+patience && !v.cannotRun().IsEmpty()
+}
+
+// stalled returns why a rollout should end although its build has not been shown to be bad, or nothing if it should go on.
+func (l *Leader) stalled(v view) string {
+	allHaveTried := roaring.AndNot(roaring.And(v.holding, v.assigned), v.tried).IsEmpty()
+	switch {
+	case v.outOfReach() && allHaveTried && l.cleared(v, l.peers(v)):
+		return fmt.Sprintf("a success needs every host and one cannot run the build, but no other host has failed on it (%s)",
+			l.example(v, v.evidence.gaveUp))
+	case l.stuckTooLong(v):
+		return fmt.Sprintf("no nearer to success for %v: of %d hosts, %d cannot run the build and %d are silent (%s)",
+			(l.time() - v.approach.at).Round(time.Second), v.HostCount, count(v.cannotRun()),
+			int(v.HostCount)-count(v.present), l.example(v, v.cannotRun()))
+	}
+	return ""
 }
 
 // example quotes one of the hosts, in its own words if any has given some.

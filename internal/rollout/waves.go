@@ -28,9 +28,13 @@ type progress struct {
 	rollout string
 	counted *roaring.Bitmap
 
-	// Hosts stay in these sets even if they fall silent.
-	started, faltered, gaveUp *roaring.Bitmap
-	silentSince               time.Duration
+	// Hosts stay in these sets, and in the evidence, even if they fall silent.
+	started     *roaring.Bitmap
+	tried       *roaring.Bitmap // have been healthy on the release, or have failed on it
+	evidence    evidence
+	silentSince time.Duration
+	trial       trial
+	approach    approach
 
 	// failure is how the rollout is to end, once the permits have run out.
 	failure *api.Command
@@ -47,7 +51,8 @@ type progress struct {
 
 func newProgress(r *api.Rollout) *progress {
 	return &progress{
-		rollout: r.Id, started: roaring.New(), faltered: roaring.New(), gaveUp: roaring.New(),
+		rollout: r.Id, started: roaring.New(), tried: roaring.New(), evidence: newEvidence(),
+		trial:    trial{startedAt: map[uint32]time.Duration{}},
 		readings: make([]reading, len(r.Policy.Comparisons)),
 	}
 }
@@ -59,6 +64,7 @@ type view struct {
 	svc *ledger.Service
 	// assigned are the hosts that have been told to switch, and healthy those of them that are healthy on the release.
 	present, holding, assigned, healthy *roaring.Bitmap
+	failures                            failureCounts
 }
 
 func (l *Leader) look(svc *ledger.Service, r *api.Rollout, p *progress) view {
@@ -75,14 +81,9 @@ func (l *Leader) look(svc *ledger.Service, r *api.Rollout, p *progress) view {
 	v.present = roaring.And(p.counted, l.census.present())
 	v.holding = of(p.counted, api.Fact_KIND_HOLDS, r.Release.Build)
 	v.healthy = of(v.assigned, api.Fact_KIND_HEALTHY, r.Release.Id)
-
-	for _, seen := range []struct {
-		set  *roaring.Bitmap
-		kind api.Fact_Kind
-	}{{p.started, api.Fact_KIND_STARTED}, {p.faltered, api.Fact_KIND_FALTERED}, {p.gaveUp, api.Fact_KIND_GAVE_UP}} {
-		seen.set.Or(l.census.hosts(r.Service, seen.kind, r.Id))
-		seen.set.And(v.assigned)
-	}
+	v.failures = l.census.failures(r.Service, r.Id)
+	l.gatherEvidence(v)
+	l.timeTrial(v)
 	return v
 }
 
@@ -99,6 +100,7 @@ func (l *Leader) advance(svc *ledger.Service, r *api.Rollout, lane *lane) decisi
 		lane.noteStaging(l.time() - lane.setOut(r))
 		lane.underWay = nil
 	}
+	l.noteApproach(v)
 
 	// A verdict stands. A lost build may turn up, and the ledger would then refuse to end the rollout for that.
 	if v.failure.GetFail().GetCause() == api.Cause_CAUSE_OVERTAKEN && !svc.Stranded(r) {
@@ -113,6 +115,9 @@ func (l *Leader) advance(svc *ledger.Service, r *api.Rollout, lane *lane) decisi
 	}
 	if reason := l.judge(v); reason != "" {
 		return l.fail(v, api.Cause_CAUSE_VERDICT, reason)
+	}
+	if reason := l.stalled(v); reason != "" {
+		return l.fail(v, api.Cause_CAUSE_STALLED, reason)
 	}
 	// Waiting out the deadline for bytes that nobody has would hold up every commit behind this one.
 	if v.suppliedAt == 0 || v.staged || !svc.Stranded(r) {
@@ -151,6 +156,9 @@ func (l *Leader) nextMove(v view) decision {
 	switch {
 	case v.PausedBy != "":
 		return decision{wait: waitf("an operator to resume it (paused by %s)", v.PausedBy)}
+	case v.outOfReach():
+		return decision{wait: waitf("evidence of whether the build is at fault: too many hosts have given up on it (%s)",
+			l.example(v, v.evidence.gaveUp))}
 	case ledger.InLastWave(v.Rollout):
 		return l.prove(v)
 	default:
@@ -166,10 +174,21 @@ func (l *Leader) bake(v view) (d decision, baked bool) {
 		v.mostHealthy, v.lastProgress = healthy, l.time()
 	}
 
+	if v.bakeInterrupted() {
+		restart := v.openWave(wave, roaring.New())
+		restart.GetOpenWave().RestartBake = true
+		return decision{command: restart}, false
+	}
+
+	peers := l.peers(v)
+	if l.needsPeer(v, peers) {
+		return decision{command: v.openWave(wave, l.draw(v.Release.Build, peers, v.assigned, 1))}, false
+	}
+
 	if need := healthyNeeded(v.Rollout, wave); healthy < need {
 		d = decision{wait: waitf("%s to be healthy: %d of the %d hosts needed are%s", name, healthy, need, l.aboutTheRest(v))}
 		if l.mayReplaceStragglers(v) {
-			if extra := l.draw(v.Release.Build, v.holding, v.assigned, need-healthy); !extra.IsEmpty() {
+			if extra := l.drawFor(v, need-healthy); !extra.IsEmpty() {
 				d.command = v.openWave(wave, extra)
 			}
 		}
@@ -179,16 +198,31 @@ func (l *Leader) bake(v view) (d decision, baked bool) {
 	ends, reached := ledger.BakedAt(v.Rollout)
 	switch {
 	case !reached && (v.Policy.BakeMs > 0 || len(v.readings) > 0):
-		return decision{command: &api.Command{
-			Kind: &api.Command_ReachWave{ReachWave: &api.ReachWave{Rollout: v.Id, Wave: uint32(wave)}},
-		}}, false
+		reach := &api.ReachWave{Rollout: v.Id, Wave: uint32(wave), Failures: v.failures.sum(v.tried)}
+		return decision{command: &api.Command{Kind: &api.Command_ReachWave{ReachWave: reach}}}, false
 	case l.time() < ends:
 		return decision{wait: waitf("%s to bake", name).until(ends)}, false
+	case !peers.IsEmpty() && !l.cleared(v, peers) && ledger.OpenWave(v.Rollout).PromotedBy == "":
+		return decision{wait: waitf("a second host to run the build for as long as the one on which it failed (%s)",
+			l.example(v, v.evidence.failed))}, false
 	}
 	if awaited := l.awaitedComparison(v, ends); awaited != "" {
 		return decision{wait: waitf("the comparison %s after %s", awaited, name)}, false
 	}
 	return decision{}, true
+}
+
+// mayChangeWave reports whether the ledger would let the open wave take more hosts, or start its bake again.
+func (v view) mayChangeWave() bool { return v.PausedBy == "" && !ledger.InLastWave(v.Rollout) }
+
+// bakeInterrupted reports whether an early wave has had more failures during its bake than chance explains, which in a
+// small wave is any. The last wave needs no such rule, because there each host must prove an unbroken bake of its own.
+func (v view) bakeInterrupted() bool {
+	wave := ledger.OpenWave(v.Rollout)
+	if wave.Reached == nil || wave.PromotedBy != "" || !v.mayChangeWave() {
+		return false
+	}
+	return int(v.failures.sum(v.tried))-int(wave.FailuresBefore) > count(v.assigned)/flakyOneIn
 }
 
 // healthyNeeded lets an early wave move on without a tenth of its hosts.
@@ -204,7 +238,7 @@ func healthyNeeded(r *api.Rollout, wave int) int {
 // says nothing about the build. Silence after it does, unless it is as rare as an accident.
 func (l *Leader) mayReplaceStragglers(v view) bool {
 	patience := stragglerPatience + stragglerPatiencePerHost*time.Duration(count(l.census.present()))
-	if ledger.InLastWave(v.Rollout) || l.time() < max(v.lastProgress+patience, l.began+fleet.ReportLife) {
+	if !v.mayChangeWave() || l.time() < max(v.lastProgress+patience, l.began+fleet.ReportLife) {
 		return false
 	}
 	size, silent := ledger.WaveSize(v.Rollout, len(v.Waves)-1), count(v.silent())
@@ -241,7 +275,7 @@ func (l *Leader) open(v view, wave int) decision {
 				wave+1, count(v.holding), v.HostCount),
 		}
 	}
-	return decision{command: v.openWave(wave, l.draw(v.Release.Build, v.holding, v.assigned, size-count(v.assigned)))}
+	return decision{command: v.openWave(wave, l.drawFor(v, size-count(v.assigned)))}
 }
 
 func (l *Leader) everyRegionHolds(v view) bool {
@@ -258,6 +292,15 @@ func (v view) openWave(wave int, hosts *roaring.Bitmap) *api.Command {
 	return &api.Command{Kind: &api.Command_OpenWave{OpenWave: &api.OpenWave{
 		Rollout: v.Id, Wave: uint32(wave), AddHosts: fleet.EncodeHosts(hosts), Findings: v.findings(),
 	}}}
+}
+
+// drawFor picks up to n more hosts for an early wave. Those on which the stable build keeps failing could show nothing
+// about the new one, and are left for later if there are enough others.
+func (l *Leader) drawFor(v view, n int) *roaring.Bitmap {
+	if hosts := l.draw(v.Release.Build, roaring.AndNot(v.holding, v.evidence.stableFails), v.assigned, n); count(hosts) >= n {
+		return hosts
+	}
+	return l.draw(v.Release.Build, v.holding, v.assigned, n)
 }
 
 // draw picks up to n hosts besides those assigned, going round the regions and, within each, round the racks. It starts

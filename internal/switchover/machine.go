@@ -8,7 +8,8 @@
 //  2. A program is started only just after its build was verified, once for each start.
 //  3. A start or a switch carries the end of a permit for this very goal. The one exception is the last good build, on a
 //     host that has had a permit before, has nothing healthy, and whose asks go unanswered.
-//  4. Only a failure of verified bytes counts against a release.
+//  4. Every failure is counted. One counts against a release only if the program ran, and either nothing is wrong with the
+//     host or that excuse has been used up.
 //  5. A program of a stop-first release never runs beside another. The one that serves is stopped for its successor only
 //     when that could be started at once.
 package switchover
@@ -94,6 +95,7 @@ type Machine struct {
 	permits    permits
 	failedAt   map[string]time.Duration // by rollout
 	snag       snag
+	lost       []*api.Program // ended along with their keeper, and not yet in the record
 	challenges []challenge
 
 	// The outcome of the last step.
@@ -129,7 +131,9 @@ func (m *Machine) Keeper(state *api.KeeperState) {
 	if m.keeper == nil && state.Version != 0 {
 		m.keeperInUse = true
 	}
+	wanted := m.coming(m.want)
 	m.keeper = state
+	m.noteLoss(wanted)
 	for _, p := range state.Programs {
 		m.lastProgram, m.keeperInUse = max(m.lastProgram, p.Id), true
 	}

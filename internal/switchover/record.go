@@ -12,6 +12,9 @@ import (
 const (
 	// MaxTries is how many quick failures make a host give up on a release.
 	MaxTries = 3
+	// maxExcuses is how many failures of a running program may be put down to the host. After that they count against the
+	// release like any other, because a build can itself damage its files, take its port or fill the disk.
+	maxExcuses = 2
 	// A program that runs for this long wipes out the failures before it.
 	forgivenAfter = 5 * time.Minute
 	quickRetry    = 100 * time.Millisecond
@@ -86,8 +89,28 @@ func (m *Machine) retreating() bool {
 	return m.lacks(candidate) || m.coming(stable) != nil
 }
 
+// noteLoss takes the wanted program as the keeper last showed it. The machine never stops that one, so if it is now gone
+// or draining, its keeper was killed or told to stop. Only this program is blamed, since an older one that went with it
+// had been running without harm.
+func (m *Machine) noteLoss(wanted *api.Program) {
+	if wanted == nil {
+		return
+	}
+	now := m.program(func(p *api.Program) bool { return p.Id == wanted.Id })
+	if now == nil || now.Phase == api.Program_PHASE_DRAINING && !faulty(now) {
+		m.lost = append(m.lost, &api.Program{
+			Release: m.want, StartedNs: wanted.StartedNs, ReadyNs: wanted.ReadyNs,
+			Fault: api.Program_FAULT_CRASHED, FaultNs: m.keeper.AtNs, Why: "was running when its keeper was killed",
+		})
+	}
+}
+
 // judge enters each failed program in the record, once.
 func (m *Machine) judge() {
+	for _, p := range m.lost {
+		m.noteFailure(p.Release, p, p.Why, false)
+	}
+	m.lost = nil
 	m.memory.Judged = slices.DeleteFunc(m.memory.Judged, func(id uint64) bool {
 		return m.program(func(p *api.Program) bool { return p.Id == id }) == nil
 	})
@@ -100,17 +123,17 @@ func (m *Machine) judge() {
 		switch {
 		case r == nil:
 		case p.Fault == api.Program_FAULT_HOST:
-			m.noteSnag(r, name(r)+" "+p.Why)
+			m.noteFailure(r, p, p.Why, true)
 		default:
 			damaged, known := m.damagedAt(r.Build, time.Duration(p.FaultNs))
 			if !known {
 				continue
 			}
+			why := p.Why
 			if damaged {
-				m.noteSnag(r, name(r)+" failed, but its files here were damaged; fetching them again")
-			} else {
-				m.strike(r, p)
+				why += ", and its files were then found changed"
 			}
+			m.noteFailure(r, p, why, damaged)
 		}
 		m.memory.Judged = append(m.memory.Judged, p.Id)
 	}
@@ -134,10 +157,29 @@ func (m *Machine) damagedAt(build string, failure time.Duration) (damaged, known
 	return c.err != nil, true
 }
 
-func (m *Machine) strike(r *api.Release, p *api.Program) {
+// noteFailure counts a failure, and puts it down to the host or to the release. A program that was never started says
+// nothing about its build, however often that happens.
+func (m *Machine) noteFailure(r *api.Release, p *api.Program, why string, excusable bool) {
+	record := m.edit(r)
+	record.Failures++
+	switch {
+	case !excusable:
+		m.strike(r, p, why)
+	case p.Fault == api.Program_FAULT_HOST && !p.Ran:
+		m.noteSnag(r, name(r)+" "+why)
+	case record.Excuses < maxExcuses:
+		record.Excuses++
+		m.noteSnag(r, name(r)+" "+why)
+	default:
+		m.snag = snag{}
+		m.strike(r, p, why+", which keeps happening with this build")
+	}
+}
+
+func (m *Machine) strike(r *api.Release, p *api.Program, why string) {
 	record := m.edit(r)
 	m.noteStarted(r)
-	record.Faltered, record.LastFailure, record.StartupMs, record.RanMs = true, p.Why, 0, 0
+	record.Faltered, record.LastFailure, record.StartupMs, record.RanMs = true, why, 0, 0
 	if p.ReadyNs != 0 {
 		record.StartupMs = max(time.Duration(p.ReadyNs-p.StartedNs).Milliseconds(), 1)
 		record.RanMs = time.Duration(p.FaultNs - p.ReadyNs).Milliseconds()
@@ -171,8 +213,9 @@ func (m *Machine) noteServing(r *api.Release, p *api.Program) {
 	if m.record(r).GetGaveUp() && r == m.target() {
 		m.edit(r).GaveUp = false
 	}
-	if record := m.record(r); record.GetStrikes() > 0 && !record.GaveUp && m.reached(time.Duration(p.ReadyNs)+forgivenAfter) {
-		m.edit(r).Strikes = 0
+	record := m.record(r)
+	if record.GetStrikes()+record.GetExcuses() > 0 && !record.GaveUp && m.reached(time.Duration(p.ReadyNs)+forgivenAfter) {
+		m.edit(r).Strikes, record.Excuses = 0, 0
 	}
 }
 

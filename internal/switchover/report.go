@@ -1,6 +1,7 @@
 package switchover
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -34,12 +35,18 @@ func (m *Machine) Report() *api.ServiceReport {
 		say(r.Started, api.Fact_KIND_STARTED, r.Rollout)
 		say(r.Faltered, api.Fact_KIND_FALTERED, r.Rollout)
 		say(r.GaveUp, api.Fact_KIND_GAVE_UP, r.Rollout)
+		say(r.Strikes > 1, api.Fact_KIND_KEEPS_FAILING, r.Rollout)
+		if r.Failures > 0 {
+			report.Facts = append(report.Facts, &api.Fact{
+				Kind: api.Fact_KIND_FAILURES, Subject: r.Rollout, Count: min(r.Failures, fleet.MaxFailuresReported),
+			})
+		}
 	}
 	report.Trouble = fleet.Clip(m.trouble(), fleet.MaxTroubleBytes)
 	return report
 }
 
-// trouble says why the host is not healthy on its goal, the most pressing reason first.
+// trouble says why the host is not healthy on its goal, or lately was not, the most pressing reason first.
 func (m *Machine) trouble() string {
 	release, serving := m.assigned.Release, m.serving()
 	switch {
@@ -51,6 +58,8 @@ func (m *Machine) trouble() string {
 		return "the keeper does not answer; unless it wakes, it will be killed and replaced"
 	case release == nil:
 		return ""
+	case runs(serving, release) && serving.Healthy && m.record(release).GetStrikes() > 0:
+		return cmp.Or(m.fetchTrouble(), fmt.Sprintf("restarted %s: it %s", name(release), m.record(release).LastFailure))
 	case runs(serving, release) && serving.Healthy:
 		return m.fetchTrouble()
 	case m.excepted:

@@ -118,7 +118,7 @@ func (w *world) do(words []string) {
 		w.m.Forewarned(w.now, &api.Forewarning{Build: args[0], OpensInMs: w.duration(args[1]).Milliseconds()})
 	case "reads-take": // DURATION, all of which passes in the event that sets one off
 		w.readTakes = w.duration(args[0])
-	case "habit": // BUILD is slow | crashes | never-ready | port-in-use | fine, when it is started
+	case "habit": // BUILD is slow | crashes | never-ready | port-in-use | loses-port | fine, when it is started
 		w.habits[args[0]] = args[1]
 	case "disk", "controllers", "keeper": // disk slow | full | fine; controllers down | holding | up; keeper frozen | unresponsive | fine
 		w.set[verb] = args[0]
@@ -131,6 +131,12 @@ func (w *world) do(words []string) {
 		w.ready(w.program(args[0]))
 	case "crash":
 		w.end(w.program(args[0]), api.Program_FAULT_CRASHED, "crashed")
+	case "kill-keeper":
+		w.keeper.Programs = nil
+	case "stop-keeper":
+		for _, p := range w.keeper.Programs {
+			p.Phase, p.Healthy = api.Program_PHASE_DRAINING, false
+		}
 	case "sicken":
 		p := w.program(args[0])
 		p.Healthy, p.HealthySinceNs = false, 0
@@ -300,6 +306,9 @@ func (w *world) obey(order *api.KeeperOrder) {
 			w.end(p, api.Program_FAULT_CRASHED, "crashed")
 		case "never-ready":
 			w.end(p, api.Program_FAULT_NEVER_READY, "was not ready in time")
+		case "loses-port":
+			p.Ran = true
+			w.end(p, api.Program_FAULT_HOST, "lost its port to another process")
 		case "port-in-use":
 			w.end(p, api.Program_FAULT_HOST, "was not started: port in use")
 		default:
@@ -359,10 +368,12 @@ func describe(report *api.ServiceReport) string {
 		return "nothing"
 	}
 	text := fmt.Sprint("epoch ", report.Epoch)
-	for kind := api.Fact_KIND_HOLDS; kind <= api.Fact_KIND_GAVE_UP; kind++ {
+	for kind := api.Fact_KIND_HOLDS; kind <= api.Fact_KIND_FAILURES; kind++ {
 		var subjects []string
 		for _, fact := range report.Facts {
-			if fact.Kind == kind {
+			if fact.Kind == kind && fact.Count > 0 {
+				subjects = append(subjects, fmt.Sprint(fact.Subject, ":", fact.Count))
+			} else if fact.Kind == kind {
 				subjects = append(subjects, fact.Subject)
 			}
 		}

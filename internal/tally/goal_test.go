@@ -70,7 +70,7 @@ func TestARepeatKeepsAReportFreshOrBringsItBack(t *testing.T) {
 	b.pass(ExpireEvery)
 	b.want("after silence", b.present.ToArray(), []int{})
 	repeat(h)
-	b.want("back", b.services[0].sum.facts[fact{api.Fact_KIND_HEALTHY, "new"}].ToArray(), []int{1})
+	b.want("back", b.services[0].sum.facts[fact{kind: api.Fact_KIND_HEALTHY, subject: "new"}].ToArray(), []int{1})
 }
 
 func TestALargeHerdIsAnsweredLessOftenUnlessTheLeaderIsLost(t *testing.T) {

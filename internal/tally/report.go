@@ -42,6 +42,10 @@ func tidy(report *api.Report) error {
 			if _, known := api.Fact_Kind_name[int32(f.Kind)]; !known {
 				f.Kind = api.Fact_KIND_UNSPECIFIED // a newer agent's, or an endless supply
 			}
+			if f.Kind != api.Fact_KIND_FAILURES {
+				f.Count = 0
+			}
+			f.Count = min(f.Count, fleet.MaxFailuresReported)
 			if len(f.Subject) > maxSubjectBytes {
 				return fmt.Errorf("its report on %.128q has a subject of over %d bytes", s.Service, maxSubjectBytes)
 			}
@@ -106,6 +110,7 @@ type sum struct {
 type fact struct {
 	kind    api.Fact_Kind
 	subject string
+	count   uint32
 }
 
 type route struct{ build, region string }
@@ -117,7 +122,7 @@ type flow struct {
 
 type flowBytes [5]int64
 
-func factOf(f *api.Fact) fact { return fact{f.Kind, f.Subject} }
+func factOf(f *api.Fact) fact { return fact{f.Kind, f.Subject, f.Count} }
 
 func bytesOf(f *api.Flow) flowBytes {
 	return flowBytes{f.DoneBytes, f.RackBytes, f.RegionBytes, f.WanBytes, f.StoreBytes}
@@ -187,7 +192,8 @@ func (s sum) tally(goal *api.Goal) *api.Tally {
 		rank[stage.Build] = -1
 	}
 	facts := slices.SortedFunc(maps.Keys(s.facts), func(a, b fact) int {
-		return cmp.Or(rank[a.subject]-rank[b.subject], cmp.Compare(a.kind, b.kind), cmp.Compare(a.subject, b.subject))
+		return cmp.Or(rank[a.subject]-rank[b.subject], cmp.Compare(a.kind, b.kind),
+			cmp.Compare(a.subject, b.subject), cmp.Compare(a.count, b.count))
 	})
 	routes := slices.SortedFunc(maps.Keys(s.flows), func(a, b route) int {
 		return cmp.Or(rank[a.build]-rank[b.build], cmp.Compare(a.build, b.build), cmp.Compare(a.region, b.region))
@@ -196,7 +202,7 @@ func (s sum) tally(goal *api.Goal) *api.Tally {
 	t := &api.Tally{Service: goal.Service}
 	for _, f := range facts[:min(len(facts), maxTallyEntries)] {
 		t.Facts = append(t.Facts, &api.FactSet{
-			Fact: &api.Fact{Kind: f.kind, Subject: f.subject}, Hosts: fleet.EncodeHosts(s.facts[f]),
+			Fact: &api.Fact{Kind: f.kind, Subject: f.subject, Count: f.count}, Hosts: fleet.EncodeHosts(s.facts[f]),
 		})
 	}
 	for _, r := range routes[:min(len(routes), maxTallyEntries)] {

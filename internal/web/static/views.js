@@ -65,7 +65,7 @@ function waiting(status, now) {
 
 const causes = {
   CAUSE_VERDICT: 'by its health verdict', CAUSE_OPERATOR: 'by an operator', CAUSE_DEADLINE: 'at the deadline',
-  CAUSE_OVERTAKEN: 'for a newer rollout', CAUSE_ABORTED: 'on an abort',
+  CAUSE_OVERTAKEN: 'for a newer rollout', CAUSE_ABORTED: 'on an abort', CAUSE_STALLED: 'when it had stalled',
 };
 
 function verdict(r) {
