@@ -24,6 +24,12 @@ const (
 	firstWebhookPause, maxWebhookPause = time.Second, time.Minute
 )
 
+// webhookClient follows no redirect, so a 3xx answer is a failed delivery. Following one could turn the POST into an
+// empty GET, or send the notice to an address that no admin named.
+var webhookClient = &http.Client{
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
 // keepNotifying delivers the oldest notice for each receiver of each service, so that one that is down delays no other.
 func (t *term) keepNotifying() {
 	type queue struct{ service, url string }
@@ -103,7 +109,7 @@ func (t *term) post(notice *api.Notice, body []byte) error {
 		signatures += " " + former.SignWebhook(notice.Id, now, body)
 	}
 	request.Header.Set("Webhook-Signature", signatures)
-	response, err := http.DefaultClient.Do(request)
+	response, err := webhookClient.Do(request)
 	if err != nil {
 		return err
 	}

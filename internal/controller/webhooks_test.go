@@ -94,3 +94,28 @@ func fleetKey(t *testing.T, fleet devtest.Fleet) ed25519.PublicKey {
 	}
 	return root.PublicKey.(ed25519.PublicKey)
 }
+
+func TestARedirectIsNoDelivery(t *testing.T) {
+	fleet := devtest.Start(t)
+	requests := make(chan string, 100)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		requests <- r.Method + " " + r.URL.Path
+		if r.URL.Path == "/hook" {
+			http.Redirect(w, r, "/login", http.StatusFound)
+		}
+	}))
+	defer receiver.Close()
+
+	spec := &api.Service{Name: "s", Run: &api.Run{Command: []string{"sleep", "1000"}}, Notify: []string{receiver.URL + "/hook"}}
+	if _, err := client.New(load(t, fleet.Admin())).ApplyService(t.Context(), &api.ApplyServiceRequest{Service: spec}); err != nil {
+		t.Fatal(err)
+	}
+	build := filepath.Join(t.TempDir(), "one")
+	if err := os.WriteFile(build, []byte("one"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	fleet.Do(t, "ship", build, "--service", "s")
+	if first, second := <-requests, <-requests; first != "POST /hook" || second != first {
+		t.Errorf("the receiver got %q and then %q, want the same POST again", first, second)
+	}
+}
