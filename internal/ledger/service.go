@@ -11,6 +11,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
+// maxServices does not count deleted services, whose records stay so that a host which was away learns to stop them.
 const maxServices = 1000
 
 // A Service is all that the log holds about one service.
@@ -91,7 +92,7 @@ func (s *State) applyService(by string, spec *api.Service) (*Service, error) {
 
 	svc := s.services[spec.Name]
 	switch {
-	case svc == nil && len(s.services) >= maxServices:
+	case (svc == nil || svc.Deleted) && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
 		return nil, reject(Conflict, "the fleet has %d services, which is the limit", maxServices)
 	case svc == nil:
 		svc = newService(&api.ServiceRecord{Spec: spec})

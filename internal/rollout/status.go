@@ -33,10 +33,14 @@ func (l *Leader) Mark(svc *ledger.Service) StatusMark {
 
 // Status says how a service stands, and what it is waiting for. The caller may keep it.
 func (l *Leader) Status(svc *ledger.Service) *api.ServiceStatus {
+	if svc.Deleted {
+		// Nothing limits how many of these there are, and every relay is sent them all.
+		return &api.ServiceStatus{Service: svc.Name(), Epoch: svc.Goal.Epoch, At: l.now, Deleted: true}
+	}
 	waiting := l.lane(svc.Name()).waiting
 	subject := cmp.Or(svc.Running().GetRelease(), svc.Stable())
 	status := &api.ServiceStatus{
-		Service: svc.Name(), Epoch: svc.Goal.Epoch, At: l.now, Deleted: svc.Deleted,
+		Service: svc.Name(), Epoch: svc.Goal.Epoch, At: l.now,
 		StableBuild: svc.Stable().GetBuild(), StableCommit: svc.Stable().GetCommit(),
 		Rollout:    proto.CloneOf(svc.Latest()),
 		WaitingFor: waiting.what, WaitingUntilFleetMs: waiting.ends.Milliseconds(),
