@@ -82,7 +82,7 @@ func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SteerRequest_Action.Descriptor instead.
 func (SteerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17, 0}
+	return file_control_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -140,7 +140,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26, 0}
+	return file_control_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -195,7 +195,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37, 0}
+	return file_control_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type Done struct {
@@ -235,9 +235,11 @@ func (*Done) Descriptor() ([]byte, []int) {
 }
 
 type ApplyServiceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Service       *Service               `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Service *Service               `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	// Lift the bars on the builds that the answer names: the settings were at fault, and not those builds.
+	Retry         bool `protobuf:"varint,3,opt,name=retry,proto3" json:"retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,13 +288,25 @@ func (x *ApplyServiceRequest) GetService() *Service {
 	return nil
 }
 
+func (x *ApplyServiceRequest) GetRetry() bool {
+	if x != nil {
+		return x.Retry
+	}
+	return false
+}
+
 type ApplyServiceResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	HostCount uint32                 `protobuf:"varint,1,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	// The run section differs from what hosts are running. It takes effect with the next rollout.
-	NeedsRollout  bool `protobuf:"varint,2,opt,name=needs_rollout,json=needsRollout,proto3" json:"needs_rollout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsRollout bool `protobuf:"varint,2,opt,name=needs_rollout,json=needsRollout,proto3" json:"needs_rollout,omitempty"`
+	// The builds that were barred under the settings that this order replaces, oldest first. With retry, they are barred no
+	// longer; and if the settings are unchanged, they are those that the last change named.
+	BarredBuilds []string `protobuf:"bytes,10,rep,name=barred_builds,json=barredBuilds,proto3" json:"barred_builds,omitempty"`
+	// If the settings that were applied last had been withdrawn: the rollout that they were withdrawn with.
+	SettingsWithdrawnWith string `protobuf:"bytes,11,opt,name=settings_withdrawn_with,json=settingsWithdrawnWith,proto3" json:"settings_withdrawn_with,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ApplyServiceResponse) Reset() {
@@ -337,6 +351,20 @@ func (x *ApplyServiceResponse) GetNeedsRollout() bool {
 		return x.NeedsRollout
 	}
 	return false
+}
+
+func (x *ApplyServiceResponse) GetBarredBuilds() []string {
+	if x != nil {
+		return x.BarredBuilds
+	}
+	return nil
+}
+
+func (x *ApplyServiceResponse) GetSettingsWithdrawnWith() string {
+	if x != nil {
+		return x.SettingsWithdrawnWith
+	}
+	return ""
 }
 
 type ServiceOrder struct {
@@ -450,10 +478,11 @@ type GetServiceResponse struct {
 	ActiveRollout string                 `protobuf:"bytes,3,opt,name=active_rollout,json=activeRollout,proto3" json:"active_rollout,omitempty"`
 	FrozenBecause string                 `protobuf:"bytes,4,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
 	// The newest commit known.
-	Head          string `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
-	HostCount     uint32 `protobuf:"varint,6,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Head            string           `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
+	HostCount       uint32           `protobuf:"varint,6,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	PendingSettings *PendingSettings `protobuf:"bytes,20,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetServiceResponse) Reset() {
@@ -528,6 +557,77 @@ func (x *GetServiceResponse) GetHostCount() uint32 {
 	return 0
 }
 
+func (x *GetServiceResponse) GetPendingSettings() *PendingSettings {
+	if x != nil {
+		return x.PendingSettings
+	}
+	return nil
+}
+
+// A service's settings are its run section. These have been applied, but neither run nor are rolling out.
+type PendingSettings struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint32                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The keys of the run section that differ, with each variable by itself, as "env.NAME".
+	Changes []string `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The rollout that they were withdrawn with. If this is set, rollouts leave them out until they are applied again.
+	// Otherwise they go out with the next rollout.
+	WithdrawnWith string `protobuf:"bytes,3,opt,name=withdrawn_with,json=withdrawnWith,proto3" json:"withdrawn_with,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingSettings) Reset() {
+	*x = PendingSettings{}
+	mi := &file_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingSettings) ProtoMessage() {}
+
+func (x *PendingSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingSettings.ProtoReflect.Descriptor instead.
+func (*PendingSettings) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PendingSettings) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *PendingSettings) GetChanges() []string {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *PendingSettings) GetWithdrawnWith() string {
+	if x != nil {
+		return x.WithdrawnWith
+	}
+	return ""
+}
+
 type ListServicesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -536,7 +636,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +648,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +661,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 type ListServicesResponse struct {
@@ -573,7 +673,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +685,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +698,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListServicesResponse) GetServices() []*GetServiceResponse {
@@ -624,7 +724,7 @@ type RegisterBuildRequest struct {
 
 func (x *RegisterBuildRequest) Reset() {
 	*x = RegisterBuildRequest{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +736,7 @@ func (x *RegisterBuildRequest) String() string {
 func (*RegisterBuildRequest) ProtoMessage() {}
 
 func (x *RegisterBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +749,7 @@ func (x *RegisterBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterBuildRequest.ProtoReflect.Descriptor instead.
 func (*RegisterBuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegisterBuildRequest) GetService() string {
@@ -700,7 +800,7 @@ type RegisterBuildResponse struct {
 
 func (x *RegisterBuildResponse) Reset() {
 	*x = RegisterBuildResponse{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +812,7 @@ func (x *RegisterBuildResponse) String() string {
 func (*RegisterBuildResponse) ProtoMessage() {}
 
 func (x *RegisterBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +825,7 @@ func (x *RegisterBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterBuildResponse.ProtoReflect.Descriptor instead.
 func (*RegisterBuildResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegisterBuildResponse) GetSeal() *Signed {
@@ -759,7 +859,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +871,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +884,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Seal) GetBuild() string {
@@ -804,7 +904,7 @@ type GetBuildRequest struct {
 
 func (x *GetBuildRequest) Reset() {
 	*x = GetBuildRequest{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +916,7 @@ func (x *GetBuildRequest) String() string {
 func (*GetBuildRequest) ProtoMessage() {}
 
 func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +929,7 @@ func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBuildRequest.ProtoReflect.Descriptor instead.
 func (*GetBuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetBuildRequest) GetBuild() string {
@@ -856,7 +956,7 @@ type StartRolloutRequest struct {
 
 func (x *StartRolloutRequest) Reset() {
 	*x = StartRolloutRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +968,7 @@ func (x *StartRolloutRequest) String() string {
 func (*StartRolloutRequest) ProtoMessage() {}
 
 func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +981,7 @@ func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRolloutRequest.ProtoReflect.Descriptor instead.
 func (*StartRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartRolloutRequest) GetKey() string {
@@ -937,7 +1037,7 @@ type GetRolloutRequest struct {
 
 func (x *GetRolloutRequest) Reset() {
 	*x = GetRolloutRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1049,7 @@ func (x *GetRolloutRequest) String() string {
 func (*GetRolloutRequest) ProtoMessage() {}
 
 func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1062,7 @@ func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRolloutRequest.ProtoReflect.Descriptor instead.
 func (*GetRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRolloutRequest) GetRollout() string {
@@ -990,7 +1090,7 @@ type ListRolloutsRequest struct {
 
 func (x *ListRolloutsRequest) Reset() {
 	*x = ListRolloutsRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1102,7 @@ func (x *ListRolloutsRequest) String() string {
 func (*ListRolloutsRequest) ProtoMessage() {}
 
 func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1115,7 @@ func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsRequest.ProtoReflect.Descriptor instead.
 func (*ListRolloutsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRolloutsRequest) GetService() string {
@@ -1042,7 +1142,7 @@ type ListRolloutsResponse struct {
 
 func (x *ListRolloutsResponse) Reset() {
 	*x = ListRolloutsResponse{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1154,7 @@ func (x *ListRolloutsResponse) String() string {
 func (*ListRolloutsResponse) ProtoMessage() {}
 
 func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1167,7 @@ func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsResponse.ProtoReflect.Descriptor instead.
 func (*ListRolloutsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRolloutsResponse) GetRollouts() []*Rollout {
@@ -1082,7 +1182,8 @@ type RollbackRequest struct {
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// If set, the order is refused unless this is the rollout that it would undo.
+	// If set, the order is refused unless this is a rollout that it would undo. If it is not set, the order is refused
+	// when the newest rollout has been rolled back already.
 	Rollout       string `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1090,7 +1191,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1203,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1216,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RollbackRequest) GetKey() string {
@@ -1146,6 +1247,75 @@ func (x *RollbackRequest) GetRollout() string {
 	return ""
 }
 
+type LiftBarRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Build   string                 `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	// What was at fault instead. It must be given.
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LiftBarRequest) Reset() {
+	*x = LiftBarRequest{}
+	mi := &file_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LiftBarRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LiftBarRequest) ProtoMessage() {}
+
+func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LiftBarRequest.ProtoReflect.Descriptor instead.
+func (*LiftBarRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LiftBarRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *LiftBarRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *LiftBarRequest) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *LiftBarRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type SteerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1158,7 +1328,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1340,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1353,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SteerRequest) GetKey() string {
@@ -1225,7 +1395,7 @@ type GetCommitRequest struct {
 
 func (x *GetCommitRequest) Reset() {
 	*x = GetCommitRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1407,7 @@ func (x *GetCommitRequest) String() string {
 func (*GetCommitRequest) ProtoMessage() {}
 
 func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1420,7 @@ func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetCommitRequest) GetService() string {
@@ -1289,7 +1459,7 @@ type GetCommitResponse struct {
 
 func (x *GetCommitResponse) Reset() {
 	*x = GetCommitResponse{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1471,7 @@ func (x *GetCommitResponse) String() string {
 func (*GetCommitResponse) ProtoMessage() {}
 
 func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1484,7 @@ func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetCommitResponse) GetService() string {
@@ -1414,7 +1584,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1596,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1609,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -1480,7 +1650,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1662,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1675,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -1529,7 +1699,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1711,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1724,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -1603,7 +1773,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1785,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1798,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -1656,7 +1826,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1838,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1851,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -1714,14 +1884,16 @@ type HostService struct {
 	HeldBuilds   []string               `protobuf:"bytes,5,rep,name=held_builds,json=heldBuilds,proto3" json:"held_builds,omitempty"`
 	Trouble      string                 `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// How often the release that the goal assigns has failed here, whoever was at fault. It stops rising at 20.
-	Failures      uint32 `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"`
+	Failures uint32 `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"`
+	// The undone rollout from which the host is not back, although the rollback deadline has passed.
+	OverdueFrom   string `protobuf:"bytes,20,opt,name=overdue_from,json=overdueFrom,proto3" json:"overdue_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1905,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1918,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HostService) GetService() string {
@@ -1798,6 +1970,13 @@ func (x *HostService) GetFailures() uint32 {
 	return 0
 }
 
+func (x *HostService) GetOverdueFrom() string {
+	if x != nil {
+		return x.OverdueFrom
+	}
+	return ""
+}
+
 type ChangeNodeRequest struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Key           string                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1810,7 +1989,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2001,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2014,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -1875,7 +2054,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2066,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2079,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -1923,7 +2102,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2114,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2127,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -1989,7 +2168,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2180,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2193,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -2041,7 +2220,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2232,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2245,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -2092,7 +2271,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2283,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2296,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -2137,7 +2316,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2328,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2341,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -2183,7 +2362,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2374,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2387,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -2240,7 +2419,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2431,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2444,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 type DescribeResponse struct {
@@ -2293,7 +2472,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2484,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2497,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -2421,7 +2600,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2612,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2625,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -2468,7 +2647,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2659,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2672,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -2526,7 +2705,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2717,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2730,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -2569,7 +2748,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2760,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2773,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 type BackupPart struct {
@@ -2608,7 +2787,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2799,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2812,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -2660,7 +2839,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2851,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2864,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -2706,7 +2885,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2897,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2910,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -2766,7 +2945,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2957,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2970,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -2821,7 +3000,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +3012,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +3025,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -2892,14 +3071,17 @@ type ServiceStatus struct {
 	Flow    *Flow           `protobuf:"bytes,14,opt,name=flow,proto3" json:"flow,omitempty"`
 	Deleted bool            `protobuf:"varint,15,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Why new commits may be going unseen or unbuilt, and what to do.
-	SourceTrouble string `protobuf:"bytes,16,opt,name=source_trouble,json=sourceTrouble,proto3" json:"source_trouble,omitempty"`
+	SourceTrouble   string           `protobuf:"bytes,16,opt,name=source_trouble,json=sourceTrouble,proto3" json:"source_trouble,omitempty"`
+	PendingSettings *PendingSettings `protobuf:"bytes,40,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
+	// Absent if no host has missed a rollback deadline.
+	Overdue       *OverdueHosts `protobuf:"bytes,41,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3093,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3106,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -3039,6 +3221,91 @@ func (x *ServiceStatus) GetSourceTrouble() string {
 	return ""
 }
 
+func (x *ServiceStatus) GetPendingSettings() *PendingSettings {
+	if x != nil {
+		return x.PendingSettings
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetOverdue() *OverdueHosts {
+	if x != nil {
+		return x.Overdue
+	}
+	return nil
+}
+
+// The hosts that are not back from a rollback, although its deadline has passed. ListHosts has them all.
+type OverdueHosts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that the leader hears, and up to 10 of their names.
+	Present      uint32   `protobuf:"varint,1,opt,name=present,proto3" json:"present,omitempty"`
+	PresentNames []string `protobuf:"bytes,2,rep,name=present_names,json=presentNames,proto3" json:"present_names,omitempty"`
+	// Those that it does not hear, and which may still serve what was taken back.
+	Silent        uint32   `protobuf:"varint,3,opt,name=silent,proto3" json:"silent,omitempty"`
+	SilentNames   []string `protobuf:"bytes,4,rep,name=silent_names,json=silentNames,proto3" json:"silent_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverdueHosts) Reset() {
+	*x = OverdueHosts{}
+	mi := &file_control_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverdueHosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverdueHosts) ProtoMessage() {}
+
+func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
+func (*OverdueHosts) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *OverdueHosts) GetPresent() uint32 {
+	if x != nil {
+		return x.Present
+	}
+	return 0
+}
+
+func (x *OverdueHosts) GetPresentNames() []string {
+	if x != nil {
+		return x.PresentNames
+	}
+	return nil
+}
+
+func (x *OverdueHosts) GetSilent() uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return 0
+}
+
+func (x *OverdueHosts) GetSilentNames() []string {
+	if x != nil {
+		return x.SilentNames
+	}
+	return nil
+}
+
 type Counts struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Hosts    uint32                 `protobuf:"varint,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
@@ -3055,7 +3322,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3334,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3347,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -3144,7 +3411,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3423,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3436,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -3210,7 +3477,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3489,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3502,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -3270,7 +3537,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3549,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3562,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Flow) GetBuild() string {
@@ -3360,7 +3627,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3639,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3652,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -3419,7 +3686,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3698,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3711,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -3467,7 +3734,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3746,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3759,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -3524,7 +3791,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3803,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3816,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 type ObserveCommitsRequest struct {
@@ -3567,7 +3834,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3846,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3859,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -3640,7 +3907,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3919,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3932,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -3686,7 +3953,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3965,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3978,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -3738,7 +4005,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +4017,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +4030,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -3790,7 +4057,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +4069,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +4082,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -3839,7 +4106,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +4118,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +4131,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -3907,20 +4174,24 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\x06\n" +
-	"\x04Done\"X\n" +
+	"\x04Done\"n\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\aservice\x18\x02 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\"Z\n" +
+	"\aservice\x18\x02 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12\x14\n" +
+	"\x05retry\x18\x03 \x01(\bR\x05retry\"\xb7\x01\n" +
 	"\x14ApplyServiceResponse\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\x01 \x01(\rR\thostCount\x12#\n" +
-	"\rneeds_rollout\x18\x02 \x01(\bR\fneedsRollout\"R\n" +
+	"\rneeds_rollout\x18\x02 \x01(\bR\fneedsRollout\x12#\n" +
+	"\rbarred_builds\x18\n" +
+	" \x03(\tR\fbarredBuilds\x126\n" +
+	"\x17settings_withdrawn_with\x18\v \x01(\tR\x15settingsWithdrawnWith\"R\n" +
 	"\fServiceOrder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"-\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\"\xee\x01\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"\xb8\x02\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12%\n" +
@@ -3928,7 +4199,12 @@ const file_control_proto_rawDesc = "" +
 	"\x0efrozen_because\x18\x04 \x01(\tR\rfrozenBecause\x12\x12\n" +
 	"\x04head\x18\x05 \x01(\tR\x04head\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x06 \x01(\rR\thostCount\"\x15\n" +
+	"host_count\x18\x06 \x01(\rR\thostCount\x12H\n" +
+	"\x10pending_settings\x18\x14 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"n\n" +
+	"\x0fPendingSettings\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
+	"\achanges\x18\x02 \x03(\tR\achanges\x12%\n" +
+	"\x0ewithdrawn_with\x18\x03 \x01(\tR\rwithdrawnWith\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
 	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\x93\x01\n" +
@@ -3966,7 +4242,12 @@ const file_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
-	"\arollout\x18\x04 \x01(\tR\arollout\"\xfa\x01\n" +
+	"\arollout\x18\x04 \x01(\tR\arollout\"j\n" +
+	"\x0eLiftBarRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
+	"\x05build\x18\x03 \x01(\tR\x05build\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xfa\x01\n" +
 	"\fSteerRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x129\n" +
@@ -4018,7 +4299,7 @@ const file_control_proto_rawDesc = "" +
 	"HostStatus\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\bR\apresent\x125\n" +
-	"\bservices\x18\x03 \x03(\v2\x19.fleetwave.v1.HostServiceR\bservices\"\xdc\x01\n" +
+	"\bservices\x18\x03 \x03(\v2\x19.fleetwave.v1.HostServiceR\bservices\"\xff\x01\n" +
 	"\vHostService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -4028,7 +4309,8 @@ const file_control_proto_rawDesc = "" +
 	"\vheld_builds\x18\x05 \x03(\tR\n" +
 	"heldBuilds\x12\x18\n" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1a\n" +
-	"\bfailures\x18\a \x01(\rR\bfailures\"\x81\x02\n" +
+	"\bfailures\x18\a \x01(\rR\bfailures\x12!\n" +
+	"\foverdue_from\x18\x14 \x01(\tR\voverdueFrom\"\x81\x02\n" +
 	"\x11ChangeNodeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
@@ -4113,7 +4395,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xe4\x04\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xe4\x05\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -4132,7 +4414,14 @@ const file_control_proto_rawDesc = "" +
 	"\aregions\x18\r \x03(\v2\x1a.fleetwave.v1.RegionStatusR\aregions\x12&\n" +
 	"\x04flow\x18\x0e \x01(\v2\x12.fleetwave.v1.FlowR\x04flow\x12\x18\n" +
 	"\adeleted\x18\x0f \x01(\bR\adeleted\x12%\n" +
-	"\x0esource_trouble\x18\x10 \x01(\tR\rsourceTrouble\"\xbe\x01\n" +
+	"\x0esource_trouble\x18\x10 \x01(\tR\rsourceTrouble\x12H\n" +
+	"\x10pending_settings\x18( \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x124\n" +
+	"\aoverdue\x18) \x01(\v2\x1a.fleetwave.v1.OverdueHostsR\aoverdue\"\x88\x01\n" +
+	"\fOverdueHosts\x12\x18\n" +
+	"\apresent\x18\x01 \x01(\rR\apresent\x12#\n" +
+	"\rpresent_names\x18\x02 \x03(\tR\fpresentNames\x12\x16\n" +
+	"\x06silent\x18\x03 \x01(\rR\x06silent\x12!\n" +
+	"\fsilent_names\x18\x04 \x03(\tR\vsilentNames\"\xbe\x01\n" +
 	"\x06Counts\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\rR\apresent\x12\x18\n" +
@@ -4198,7 +4487,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x17\n" +
-	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs2\xae\x10\n" +
+	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs2\xeb\x10\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -4213,7 +4502,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"GetRollout\x12\x1f.fleetwave.v1.GetRolloutRequest\x1a\x15.fleetwave.v1.Rollout\x12U\n" +
 	"\fListRollouts\x12!.fleetwave.v1.ListRolloutsRequest\x1a\".fleetwave.v1.ListRolloutsResponse\x12@\n" +
-	"\bRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x15.fleetwave.v1.Rollout\x12:\n" +
+	"\bRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x15.fleetwave.v1.Rollout\x12;\n" +
+	"\aLiftBar\x12\x1c.fleetwave.v1.LiftBarRequest\x1a\x12.fleetwave.v1.Done\x12:\n" +
 	"\x05Steer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x15.fleetwave.v1.Rollout\x12L\n" +
 	"\tGetCommit\x12\x1e.fleetwave.v1.GetCommitRequest\x1a\x1f.fleetwave.v1.GetCommitResponse\x12R\n" +
 	"\vListCommits\x12 .fleetwave.v1.ListCommitsRequest\x1a!.fleetwave.v1.ListCommitsResponse\x12L\n" +
@@ -4261,7 +4551,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -4272,193 +4562,201 @@ var file_control_proto_goTypes = []any{
 	(*ServiceOrder)(nil),                // 6: fleetwave.v1.ServiceOrder
 	(*GetServiceRequest)(nil),           // 7: fleetwave.v1.GetServiceRequest
 	(*GetServiceResponse)(nil),          // 8: fleetwave.v1.GetServiceResponse
-	(*ListServicesRequest)(nil),         // 9: fleetwave.v1.ListServicesRequest
-	(*ListServicesResponse)(nil),        // 10: fleetwave.v1.ListServicesResponse
-	(*RegisterBuildRequest)(nil),        // 11: fleetwave.v1.RegisterBuildRequest
-	(*RegisterBuildResponse)(nil),       // 12: fleetwave.v1.RegisterBuildResponse
-	(*Seal)(nil),                        // 13: fleetwave.v1.Seal
-	(*GetBuildRequest)(nil),             // 14: fleetwave.v1.GetBuildRequest
-	(*StartRolloutRequest)(nil),         // 15: fleetwave.v1.StartRolloutRequest
-	(*GetRolloutRequest)(nil),           // 16: fleetwave.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),         // 17: fleetwave.v1.ListRolloutsRequest
-	(*ListRolloutsResponse)(nil),        // 18: fleetwave.v1.ListRolloutsResponse
-	(*RollbackRequest)(nil),             // 19: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),                // 20: fleetwave.v1.SteerRequest
-	(*GetCommitRequest)(nil),            // 21: fleetwave.v1.GetCommitRequest
-	(*GetCommitResponse)(nil),           // 22: fleetwave.v1.GetCommitResponse
-	(*ListCommitsRequest)(nil),          // 23: fleetwave.v1.ListCommitsRequest
-	(*ListCommitsResponse)(nil),         // 24: fleetwave.v1.ListCommitsResponse
-	(*ListHostsRequest)(nil),            // 25: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 26: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 27: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 28: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 29: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 30: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 31: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 32: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 33: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 34: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 35: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 36: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 37: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 38: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 39: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 40: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 41: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 42: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 43: fleetwave.v1.BackupPart
-	(*RestoreResponse)(nil),             // 44: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 45: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 46: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 47: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 48: fleetwave.v1.ServiceStatus
-	(*Counts)(nil),                      // 49: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 50: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 51: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 52: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 53: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 54: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 55: fleetwave.v1.Credentials
-	(*GetRosterRequest)(nil),            // 56: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 57: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 58: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 59: fleetwave.v1.ClaimCommitResponse
-	(*ExtendClaimRequest)(nil),          // 60: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 61: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 62: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 63: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	(*Service)(nil),                     // 64: fleetwave.v1.Service
-	(*Goal)(nil),                        // 65: fleetwave.v1.Goal
-	(*Signed)(nil),                      // 66: fleetwave.v1.Signed
-	(*Node)(nil),                        // 67: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 68: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 69: fleetwave.v1.Commit
-	(*Selector)(nil),                    // 70: fleetwave.v1.Selector
-	(Role)(0),                           // 71: fleetwave.v1.Role
-	(*Limits)(nil),                      // 72: fleetwave.v1.Limits
-	(*Stamp)(nil),                       // 73: fleetwave.v1.Stamp
-	(*Build)(nil),                       // 74: fleetwave.v1.Build
+	(*PendingSettings)(nil),             // 9: fleetwave.v1.PendingSettings
+	(*ListServicesRequest)(nil),         // 10: fleetwave.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),        // 11: fleetwave.v1.ListServicesResponse
+	(*RegisterBuildRequest)(nil),        // 12: fleetwave.v1.RegisterBuildRequest
+	(*RegisterBuildResponse)(nil),       // 13: fleetwave.v1.RegisterBuildResponse
+	(*Seal)(nil),                        // 14: fleetwave.v1.Seal
+	(*GetBuildRequest)(nil),             // 15: fleetwave.v1.GetBuildRequest
+	(*StartRolloutRequest)(nil),         // 16: fleetwave.v1.StartRolloutRequest
+	(*GetRolloutRequest)(nil),           // 17: fleetwave.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),         // 18: fleetwave.v1.ListRolloutsRequest
+	(*ListRolloutsResponse)(nil),        // 19: fleetwave.v1.ListRolloutsResponse
+	(*RollbackRequest)(nil),             // 20: fleetwave.v1.RollbackRequest
+	(*LiftBarRequest)(nil),              // 21: fleetwave.v1.LiftBarRequest
+	(*SteerRequest)(nil),                // 22: fleetwave.v1.SteerRequest
+	(*GetCommitRequest)(nil),            // 23: fleetwave.v1.GetCommitRequest
+	(*GetCommitResponse)(nil),           // 24: fleetwave.v1.GetCommitResponse
+	(*ListCommitsRequest)(nil),          // 25: fleetwave.v1.ListCommitsRequest
+	(*ListCommitsResponse)(nil),         // 26: fleetwave.v1.ListCommitsResponse
+	(*ListHostsRequest)(nil),            // 27: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 28: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 29: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 30: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 31: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 32: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 33: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 34: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 35: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 36: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 37: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 38: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 39: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 40: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 41: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 42: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 43: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 44: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 45: fleetwave.v1.BackupPart
+	(*RestoreResponse)(nil),             // 46: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 47: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 48: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 49: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 50: fleetwave.v1.ServiceStatus
+	(*OverdueHosts)(nil),                // 51: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 52: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 53: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 54: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 55: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 56: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 57: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 58: fleetwave.v1.Credentials
+	(*GetRosterRequest)(nil),            // 59: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 60: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 61: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 62: fleetwave.v1.ClaimCommitResponse
+	(*ExtendClaimRequest)(nil),          // 63: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 64: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 65: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 66: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	(*Service)(nil),                     // 67: fleetwave.v1.Service
+	(*Goal)(nil),                        // 68: fleetwave.v1.Goal
+	(*Signed)(nil),                      // 69: fleetwave.v1.Signed
+	(*Node)(nil),                        // 70: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 71: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 72: fleetwave.v1.Commit
+	(*Selector)(nil),                    // 73: fleetwave.v1.Selector
+	(Role)(0),                           // 74: fleetwave.v1.Role
+	(*Limits)(nil),                      // 75: fleetwave.v1.Limits
+	(*Stamp)(nil),                       // 76: fleetwave.v1.Stamp
+	(*Build)(nil),                       // 77: fleetwave.v1.Build
 }
 var file_control_proto_depIdxs = []int32{
-	64, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	64, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	65, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
-	8,  // 3: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	66, // 4: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
-	67, // 5: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	68, // 6: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	0,  // 7: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	69, // 8: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	69, // 9: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	70, // 10: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	27, // 11: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	67, // 12: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	28, // 13: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,  // 14: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	71, // 15: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	72, // 16: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	36, // 17: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	73, // 18: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	67, // 19: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	2,  // 20: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	67, // 21: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	48, // 22: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	73, // 23: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	68, // 24: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	49, // 25: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	50, // 26: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	52, // 27: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	49, // 28: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	52, // 29: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	51, // 30: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	49, // 31: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	67, // 32: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	66, // 33: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
-	69, // 34: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	63, // 35: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	64, // 36: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	69, // 37: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	4,  // 38: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	6,  // 39: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	7,  // 40: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	9,  // 41: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	6,  // 42: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	6,  // 43: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	11, // 44: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	14, // 45: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	15, // 46: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	16, // 47: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	17, // 48: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	19, // 49: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	20, // 50: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	21, // 51: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	23, // 52: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	25, // 53: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	29, // 54: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	31, // 55: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	30, // 56: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	33, // 57: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	34, // 58: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	40, // 59: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	42, // 60: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	41, // 61: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	41, // 62: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	37, // 63: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	39, // 64: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	43, // 65: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	45, // 66: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	46, // 67: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	46, // 68: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	53, // 69: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	54, // 70: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	56, // 71: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	57, // 72: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	58, // 73: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	60, // 74: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	62, // 75: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	5,  // 76: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,  // 77: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	8,  // 78: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	10, // 79: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,  // 80: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,  // 81: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	12, // 82: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	74, // 83: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	68, // 84: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	68, // 85: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	18, // 86: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	68, // 87: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	68, // 88: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	22, // 89: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	24, // 90: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	26, // 91: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	67, // 92: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	32, // 93: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,  // 94: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,  // 95: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	35, // 96: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,  // 97: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	43, // 98: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,  // 99: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,  // 100: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	38, // 101: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,  // 102: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	44, // 103: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,  // 104: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	47, // 105: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	47, // 106: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	55, // 107: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	55, // 108: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	66, // 109: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	3,  // 110: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	59, // 111: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	61, // 112: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,  // 113: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	76, // [76:114] is the sub-list for method output_type
-	38, // [38:76] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	67, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	67, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	68, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
+	9,  // 3: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	8,  // 4: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	69, // 5: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
+	70, // 6: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	71, // 7: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	0,  // 8: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	72, // 9: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	72, // 10: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	73, // 11: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	29, // 12: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	70, // 13: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	30, // 14: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,  // 15: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	74, // 16: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	75, // 17: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	38, // 18: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	76, // 19: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	70, // 20: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	2,  // 21: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	70, // 22: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	50, // 23: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	76, // 24: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	71, // 25: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	52, // 26: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	53, // 27: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	55, // 28: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	9,  // 29: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	51, // 30: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	52, // 31: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	55, // 32: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	54, // 33: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	52, // 34: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	70, // 35: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	69, // 36: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
+	72, // 37: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	66, // 38: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	67, // 39: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	72, // 40: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	4,  // 41: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	6,  // 42: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	7,  // 43: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	10, // 44: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	6,  // 45: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	6,  // 46: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	12, // 47: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	15, // 48: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	16, // 49: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	17, // 50: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	18, // 51: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	20, // 52: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	21, // 53: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	22, // 54: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	23, // 55: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	25, // 56: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	27, // 57: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	31, // 58: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	33, // 59: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	32, // 60: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	35, // 61: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	36, // 62: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	42, // 63: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	44, // 64: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	43, // 65: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	43, // 66: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	39, // 67: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	41, // 68: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	45, // 69: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	47, // 70: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	48, // 71: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	48, // 72: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	56, // 73: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	57, // 74: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	59, // 75: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	60, // 76: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	61, // 77: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	63, // 78: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	65, // 79: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	5,  // 80: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,  // 81: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	8,  // 82: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	11, // 83: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,  // 84: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,  // 85: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	13, // 86: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	77, // 87: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	71, // 88: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	71, // 89: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	19, // 90: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	71, // 91: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,  // 92: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	71, // 93: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	24, // 94: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	26, // 95: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	28, // 96: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	70, // 97: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	34, // 98: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,  // 99: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,  // 100: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	37, // 101: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,  // 102: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	45, // 103: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,  // 104: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,  // 105: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	40, // 106: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,  // 107: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	46, // 108: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,  // 109: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	49, // 110: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	49, // 111: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	58, // 112: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	58, // 113: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	69, // 114: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	3,  // 115: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	62, // 116: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	64, // 117: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,  // 118: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	80, // [80:119] is the sub-list for method output_type
+	41, // [41:80] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4473,7 +4771,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   61,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -1998,9 +1998,13 @@ type Rollout struct {
 	// Why the train took this build.
 	ChosenBecause string `protobuf:"bytes,16,opt,name=chosen_because,json=chosenBecause,proto3" json:"chosen_because,omitempty"`
 	// Time that the fleet's clock lost with some entries of the log, and that counts against the deadline all the same.
-	LostMs        int64 `protobuf:"varint,30,opt,name=lost_ms,json=lostMs,proto3" json:"lost_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostMs int64 `protobuf:"varint,30,opt,name=lost_ms,json=lostMs,proto3" json:"lost_ms,omitempty"`
+	// The revision of the service's settings when the rollout was accepted. If that revision had been withdrawn, the
+	// release has the settings of the stable one instead.
+	SettingsRevision uint32 `protobuf:"varint,50,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	SettingsWithheld bool   `protobuf:"varint,51,opt,name=settings_withheld,json=settingsWithheld,proto3" json:"settings_withheld,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Rollout) Reset() {
@@ -2150,6 +2154,20 @@ func (x *Rollout) GetLostMs() int64 {
 		return x.LostMs
 	}
 	return 0
+}
+
+func (x *Rollout) GetSettingsRevision() uint32 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
+func (x *Rollout) GetSettingsWithheld() bool {
+	if x != nil {
+		return x.SettingsWithheld
+	}
+	return false
 }
 
 type Wave struct {
@@ -2865,7 +2883,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
 	"\adeleted\x18\v \x01(\bR\adeleted\x12\x16\n" +
-	"\x06drafts\x18\x14 \x03(\tR\x06drafts\"\xfa\x04\n" +
+	"\x06drafts\x18\x14 \x03(\tR\x06drafts\"\xd4\x05\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -2888,7 +2906,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfrom_seq\x18\x0e \x01(\x04R\afromSeq\x12\x15\n" +
 	"\x06to_seq\x18\x0f \x01(\x04R\x05toSeq\x12%\n" +
 	"\x0echosen_because\x18\x10 \x01(\tR\rchosenBecause\x12\x17\n" +
-	"\alost_ms\x18\x1e \x01(\x03R\x06lostMs\"\xdc\x01\n" +
+	"\alost_ms\x18\x1e \x01(\x03R\x06lostMs\x12+\n" +
+	"\x11settings_revision\x182 \x01(\rR\x10settingsRevision\x12+\n" +
+	"\x11settings_withheld\x183 \x01(\bR\x10settingsWithheld\"\xdc\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +

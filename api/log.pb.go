@@ -38,6 +38,12 @@ type Command struct {
 	DrainedEpoch uint64 `protobuf:"varint,6,opt,name=drained_epoch,json=drainedEpoch,proto3" json:"drained_epoch,omitempty"`
 	// Who ordered it, if the log did not know that key then. A rotation that gets into the log first refuses the command.
 	Stranger *Node `protobuf:"bytes,7,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	// The leader sets these two on a rollback or a verdict that takes back more than one release: the success that the
+	// running rollout repeats, and the service's newest settings.
+	WithdrawStable   bool `protobuf:"varint,80,opt,name=withdraw_stable,json=withdrawStable,proto3" json:"withdraw_stable,omitempty"`
+	WithdrawSettings bool `protobuf:"varint,81,opt,name=withdraw_settings,json=withdrawSettings,proto3" json:"withdraw_settings,omitempty"`
+	// With apply_service: the builds whose bars are lifted, because the settings that it replaces were at fault.
+	LiftBars []string `protobuf:"bytes,82,rep,name=lift_bars,json=liftBars,proto3" json:"lift_bars,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -72,6 +78,7 @@ type Command struct {
 	//	*Command_Rollback
 	//	*Command_Steer
 	//	*Command_Notified
+	//	*Command_LiftBar
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -152,6 +159,27 @@ func (x *Command) GetDrainedEpoch() uint64 {
 func (x *Command) GetStranger() *Node {
 	if x != nil {
 		return x.Stranger
+	}
+	return nil
+}
+
+func (x *Command) GetWithdrawStable() bool {
+	if x != nil {
+		return x.WithdrawStable
+	}
+	return false
+}
+
+func (x *Command) GetWithdrawSettings() bool {
+	if x != nil {
+		return x.WithdrawSettings
+	}
+	return false
+}
+
+func (x *Command) GetLiftBars() []string {
+	if x != nil {
+		return x.LiftBars
 	}
 	return nil
 }
@@ -451,6 +479,15 @@ func (x *Command) GetNotified() string {
 	return ""
 }
 
+func (x *Command) GetLiftBar() *LiftBarRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_LiftBar); ok {
+			return x.LiftBar
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -588,6 +625,10 @@ type Command_Notified struct {
 	Notified string `protobuf:"bytes,47,opt,name=notified,proto3,oneof"`
 }
 
+type Command_LiftBar struct {
+	LiftBar *LiftBarRequest `protobuf:"bytes,83,opt,name=lift_bar,json=liftBar,proto3,oneof"`
+}
+
 func (*Command_BeginTerm) isCommand_Kind() {}
 
 func (*Command_Enrol) isCommand_Kind() {}
@@ -651,6 +692,8 @@ func (*Command_Rollback) isCommand_Kind() {}
 func (*Command_Steer) isCommand_Kind() {}
 
 func (*Command_Notified) isCommand_Kind() {}
+
+func (*Command_LiftBar) isCommand_Kind() {}
 
 // A leader's first command.
 type BeginTerm struct {
@@ -1466,7 +1509,13 @@ type ServiceRecord struct {
 	// The drafts that hosts were told to fetch, oldest first.
 	StagedDrafts []*Build `protobuf:"bytes,21,rep,name=staged_drafts,json=stagedDrafts,proto3" json:"staged_drafts,omitempty"`
 	// The webhooks that have yet to be delivered, oldest first.
-	Outbox        []*Notice `protobuf:"bytes,17,rep,name=outbox,proto3" json:"outbox,omitempty"`
+	Outbox []*Notice `protobuf:"bytes,17,rep,name=outbox,proto3" json:"outbox,omitempty"`
+	// Counts the changes to the run section of spec.
+	SettingsRevision uint32 `protobuf:"varint,40,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	// The rollout that this revision was withdrawn with, if it was.
+	SettingsWithdrawnWith string `protobuf:"bytes,41,opt,name=settings_withdrawn_with,json=settingsWithdrawnWith,proto3" json:"settings_withdrawn_with,omitempty"`
+	// The most recent rollbacks that hosts had to follow, oldest first.
+	Recalls       []*Recall `protobuf:"bytes,42,rep,name=recalls,proto3" json:"recalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1634,6 +1683,107 @@ func (x *ServiceRecord) GetOutbox() []*Notice {
 	return nil
 }
 
+func (x *ServiceRecord) GetSettingsRevision() uint32 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetSettingsWithdrawnWith() string {
+	if x != nil {
+		return x.SettingsWithdrawnWith
+	}
+	return ""
+}
+
+func (x *ServiceRecord) GetRecalls() []*Recall {
+	if x != nil {
+		return x.Recalls
+	}
+	return nil
+}
+
+// A release that has been taken away from hosts, by a rollback or a withdrawal.
+type Recall struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Release string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	// The hosts that had been told to run it.
+	Hosts []byte `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// The rollback deadline.
+	DueFleetMs int64 `protobuf:"varint,4,opt,name=due_fleet_ms,json=dueFleetMs,proto3" json:"due_fleet_ms,omitempty"`
+	// A later rollout has succeeded.
+	Superseded    bool `protobuf:"varint,5,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Recall) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *Recall) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Recall) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Recall) GetDueFleetMs() int64 {
+	if x != nil {
+		return x.DueFleetMs
+	}
+	return 0
+}
+
+func (x *Recall) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1646,7 +1796,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1808,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1821,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Notice) GetId() string {
@@ -1704,18 +1854,20 @@ func (x *Notice) GetRollout() string {
 
 // A rejected build. If the fleet's stable release has the same bytes, only that way of running them is barred.
 type Bar struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
-	OnlyRelease   string                 `protobuf:"bytes,2,opt,name=only_release,json=onlyRelease,proto3" json:"only_release,omitempty"`
-	Cause         Cause                  `protobuf:"varint,3,opt,name=cause,proto3,enum=fleetwave.v1.Cause" json:"cause,omitempty"`
-	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Build       string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	OnlyRelease string                 `protobuf:"bytes,2,opt,name=only_release,json=onlyRelease,proto3" json:"only_release,omitempty"`
+	Cause       Cause                  `protobuf:"varint,3,opt,name=cause,proto3,enum=fleetwave.v1.Cause" json:"cause,omitempty"`
+	Reason      string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// That of the rollout in which it was rejected.
+	SettingsRevision uint32 `protobuf:"varint,10,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1879,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1892,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Bar) GetBuild() string {
@@ -1771,6 +1923,13 @@ func (x *Bar) GetReason() string {
 	return ""
 }
 
+func (x *Bar) GetSettingsRevision() uint32 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
 type OrderReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
@@ -1784,7 +1943,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1955,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1968,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -1851,7 +2010,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xee\x0f\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\x9c\x11\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -1859,7 +2018,10 @@ const file_log_proto_rawDesc = "" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12-\n" +
 	"\adecided\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x12#\n" +
 	"\rdrained_epoch\x18\x06 \x01(\x04R\fdrainedEpoch\x12.\n" +
-	"\bstranger\x18\a \x01(\v2\x12.fleetwave.v1.NodeR\bstranger\x128\n" +
+	"\bstranger\x18\a \x01(\v2\x12.fleetwave.v1.NodeR\bstranger\x12'\n" +
+	"\x0fwithdraw_stable\x18P \x01(\bR\x0ewithdrawStable\x12+\n" +
+	"\x11withdraw_settings\x18Q \x01(\bR\x10withdrawSettings\x12\x1b\n" +
+	"\tlift_bars\x18R \x03(\tR\bliftBars\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x120\n" +
@@ -1901,7 +2063,8 @@ const file_log_proto_rawDesc = "" +
 	"\x04fail\x18, \x01(\v2\x12.fleetwave.v1.FailH\x00R\x04fail\x12;\n" +
 	"\brollback\x18- \x01(\v2\x1d.fleetwave.v1.RollbackRequestH\x00R\brollback\x122\n" +
 	"\x05steer\x18. \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steer\x12\x1c\n" +
-	"\bnotified\x18/ \x01(\tH\x00R\bnotifiedB\x06\n" +
+	"\bnotified\x18/ \x01(\tH\x00R\bnotified\x129\n" +
+	"\blift_bar\x18S \x01(\v2\x1c.fleetwave.v1.LiftBarRequestH\x00R\aliftBarB\x06\n" +
 	"\x04kind\"\xa2\x01\n" +
 	"\tBeginTerm\x12\x18\n" +
 	"\aamnesic\x18\x01 \x01(\bR\aamnesic\x12\x1d\n" +
@@ -1968,7 +2131,7 @@ const file_log_proto_rawDesc = "" +
 	" \x03(\v2\x1b.fleetwave.v1.ServiceRecordR\bservices\x126\n" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
 	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12,\n" +
-	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xf8\x05\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\x8d\a\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -1992,17 +2155,31 @@ const file_log_proto_rawDesc = "" +
 	"\x04next\x18\x0f \x01(\v2\x12.fleetwave.v1.PickR\x04next\x12)\n" +
 	"\x05draft\x18\x14 \x01(\v2\x13.fleetwave.v1.BuildR\x05draft\x128\n" +
 	"\rstaged_drafts\x18\x15 \x03(\v2\x13.fleetwave.v1.BuildR\fstagedDrafts\x12,\n" +
-	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\"X\n" +
+	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x12+\n" +
+	"\x11settings_revision\x18( \x01(\rR\x10settingsRevision\x126\n" +
+	"\x17settings_withdrawn_with\x18) \x01(\tR\x15settingsWithdrawnWith\x12.\n" +
+	"\arecalls\x18* \x03(\v2\x14.fleetwave.v1.RecallR\arecalls\"\x94\x01\n" +
+	"\x06Recall\x12\x18\n" +
+	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
+	"\x05hosts\x18\x03 \x01(\fR\x05hosts\x12 \n" +
+	"\fdue_fleet_ms\x18\x04 \x01(\x03R\n" +
+	"dueFleetMs\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x05 \x01(\bR\n" +
+	"superseded\"X\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x18\n" +
-	"\arollout\x18\x04 \x01(\tR\arollout\"\x81\x01\n" +
+	"\arollout\x18\x04 \x01(\tR\arollout\"\xae\x01\n" +
 	"\x03Bar\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
 	"\fonly_release\x18\x02 \x01(\tR\vonlyRelease\x12)\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x8f\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12+\n" +
+	"\x11settings_revision\x18\n" +
+	" \x01(\rR\x10settingsRevision\"\x8f\x01\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -2022,7 +2199,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: fleetwave.v1.Command
 	(*BeginTerm)(nil),               // 1: fleetwave.v1.BeginTerm
@@ -2037,99 +2214,103 @@ var file_log_proto_goTypes = []any{
 	(*Fail)(nil),                    // 10: fleetwave.v1.Fail
 	(*Ledger)(nil),                  // 11: fleetwave.v1.Ledger
 	(*ServiceRecord)(nil),           // 12: fleetwave.v1.ServiceRecord
-	(*Notice)(nil),                  // 13: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 14: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 15: fleetwave.v1.OrderReceipt
-	nil,                             // 16: fleetwave.v1.Succeed.ReasonsEntry
-	(*Stamp)(nil),                   // 17: fleetwave.v1.Stamp
-	(*Node)(nil),                    // 18: fleetwave.v1.Node
-	(*ChangeNodeRequest)(nil),       // 19: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 20: fleetwave.v1.Limits
-	(*ChangeControllerRequest)(nil), // 21: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 22: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 23: fleetwave.v1.Keys
-	(*Service)(nil),                 // 24: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 25: fleetwave.v1.ServiceOrder
-	(*RegisterBuildRequest)(nil),    // 26: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 27: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 28: fleetwave.v1.FinishCommitRequest
-	(*StartRolloutRequest)(nil),     // 29: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 30: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 31: fleetwave.v1.SteerRequest
-	(*Roster)(nil),                  // 32: fleetwave.v1.Roster
-	(Role)(0),                       // 33: fleetwave.v1.Role
-	(Cause)(0),                      // 34: fleetwave.v1.Cause
-	(*AuditRecord)(nil),             // 35: fleetwave.v1.AuditRecord
-	(*Goal)(nil),                    // 36: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 37: fleetwave.v1.Rollout
-	(*Release)(nil),                 // 38: fleetwave.v1.Release
-	(*Build)(nil),                   // 39: fleetwave.v1.Build
-	(*Commit)(nil),                  // 40: fleetwave.v1.Commit
+	(*Recall)(nil),                  // 13: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 14: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 15: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 16: fleetwave.v1.OrderReceipt
+	nil,                             // 17: fleetwave.v1.Succeed.ReasonsEntry
+	(*Stamp)(nil),                   // 18: fleetwave.v1.Stamp
+	(*Node)(nil),                    // 19: fleetwave.v1.Node
+	(*ChangeNodeRequest)(nil),       // 20: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 21: fleetwave.v1.Limits
+	(*ChangeControllerRequest)(nil), // 22: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 23: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 24: fleetwave.v1.Keys
+	(*Service)(nil),                 // 25: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 26: fleetwave.v1.ServiceOrder
+	(*RegisterBuildRequest)(nil),    // 27: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 28: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 29: fleetwave.v1.FinishCommitRequest
+	(*StartRolloutRequest)(nil),     // 30: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 31: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 32: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 33: fleetwave.v1.LiftBarRequest
+	(*Roster)(nil),                  // 34: fleetwave.v1.Roster
+	(Role)(0),                       // 35: fleetwave.v1.Role
+	(Cause)(0),                      // 36: fleetwave.v1.Cause
+	(*AuditRecord)(nil),             // 37: fleetwave.v1.AuditRecord
+	(*Goal)(nil),                    // 38: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 39: fleetwave.v1.Rollout
+	(*Release)(nil),                 // 40: fleetwave.v1.Release
+	(*Build)(nil),                   // 41: fleetwave.v1.Build
+	(*Commit)(nil),                  // 42: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
-	17, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	17, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	18, // 2: fleetwave.v1.Command.stranger:type_name -> fleetwave.v1.Node
+	18, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	18, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	19, // 2: fleetwave.v1.Command.stranger:type_name -> fleetwave.v1.Node
 	1,  // 3: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
 	2,  // 4: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	18, // 5: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	18, // 6: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	19, // 7: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	19, // 5: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	19, // 6: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	20, // 7: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	4,  // 8: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	20, // 9: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	21, // 10: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	22, // 11: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	23, // 12: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	24, // 13: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	25, // 14: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	25, // 15: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	25, // 16: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	26, // 17: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	21, // 9: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	22, // 10: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	23, // 11: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	24, // 12: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	25, // 13: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	26, // 14: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	26, // 15: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	26, // 16: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	27, // 17: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	5,  // 18: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	27, // 19: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	28, // 20: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	28, // 19: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	29, // 20: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	6,  // 21: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
 	6,  // 22: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	29, // 23: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	30, // 23: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	7,  // 24: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	8,  // 25: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	9,  // 26: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	10, // 27: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	30, // 28: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	31, // 29: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	18, // 30: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	32, // 31: fleetwave.v1.BeginTerm.roster:type_name -> fleetwave.v1.Roster
-	3,  // 32: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	18, // 33: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	33, // 34: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	17, // 35: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	17, // 36: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	16, // 37: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	34, // 38: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	17, // 39: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
-	18, // 40: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
-	4,  // 41: fleetwave.v1.Ledger.tokens:type_name -> fleetwave.v1.Token
-	32, // 42: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
-	12, // 43: fleetwave.v1.Ledger.services:type_name -> fleetwave.v1.ServiceRecord
-	15, // 44: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
-	35, // 45: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
-	24, // 46: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	36, // 47: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	37, // 48: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	38, // 49: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	39, // 50: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	14, // 51: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	40, // 52: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 53: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	39, // 54: fleetwave.v1.ServiceRecord.draft:type_name -> fleetwave.v1.Build
-	39, // 55: fleetwave.v1.ServiceRecord.staged_drafts:type_name -> fleetwave.v1.Build
-	13, // 56: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	34, // 57: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	31, // 28: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	32, // 29: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	33, // 30: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	19, // 31: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	34, // 32: fleetwave.v1.BeginTerm.roster:type_name -> fleetwave.v1.Roster
+	3,  // 33: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	19, // 34: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	35, // 35: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	18, // 36: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	18, // 37: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	17, // 38: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	36, // 39: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	18, // 40: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
+	19, // 41: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
+	4,  // 42: fleetwave.v1.Ledger.tokens:type_name -> fleetwave.v1.Token
+	34, // 43: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
+	12, // 44: fleetwave.v1.Ledger.services:type_name -> fleetwave.v1.ServiceRecord
+	16, // 45: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
+	37, // 46: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
+	25, // 47: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	38, // 48: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	39, // 49: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	40, // 50: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	41, // 51: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	15, // 52: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	42, // 53: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 54: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	41, // 55: fleetwave.v1.ServiceRecord.draft:type_name -> fleetwave.v1.Build
+	41, // 56: fleetwave.v1.ServiceRecord.staged_drafts:type_name -> fleetwave.v1.Build
+	14, // 57: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	13, // 58: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	36, // 59: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2172,6 +2353,7 @@ func file_log_proto_init() {
 		(*Command_Rollback)(nil),
 		(*Command_Steer)(nil),
 		(*Command_Notified)(nil),
+		(*Command_LiftBar)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2179,7 +2361,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

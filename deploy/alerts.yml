@@ -38,6 +38,22 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the hosts of {{ $labels.service }} are silent or unhealthy."
           runbook: docs/RUNBOOK.md#hosts-are-silent-or-unhealthy
 
+      - alert: FleetwaveRollbackOverdue
+        expr: fleetwave_rollback_overdue_hosts{state="present"} > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} hosts of {{ $labels.service }} missed the rollback deadline. `fleetwave status` names them."
+          runbook: docs/RUNBOOK.md#hosts-missed-a-rollback
+
+      - alert: FleetwaveRollbackUnconfirmed
+        expr: fleetwave_rollback_overdue_hosts{state="silent"} > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} silent hosts of {{ $labels.service }} may still serve a build that was rolled back."
+          runbook: docs/RUNBOOK.md#hosts-missed-a-rollback
+
       - alert: FleetwaveCommitsLate
         expr: fleetwave_queue_age_seconds > 1800 and on (service) fleetwave_service_frozen == 0
         labels: {severity: ticket}

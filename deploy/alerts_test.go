@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -97,4 +98,24 @@ func TestAlertsAreAboutWhatARealFleetReports(t *testing.T) {
 	fleet.Halt(controllers[0])
 	fleet.Halt(controllers[1])
 	awaitHealth(t, fleet, "no leader", fleet.Nodes[2:]...)
+}
+
+func TestAHostThatMissesTheRollbackDeadlineIsCounted(t *testing.T) {
+	t.Parallel()
+	fleet, dir := devtest.Start(t), t.TempDir()
+	write(t, filepath.Join(dir, "nap.yaml"), "name: nap\nrun: {command: sleep 600}\nrollout: {rollback_deadline: 1s}\n")
+	fleet.Do(t, "apply", filepath.Join(dir, "nap.yaml"))
+	for _, version := range []string{"one", "two"} {
+		write(t, filepath.Join(dir, "build"), version)
+		fleet.Do(t, "ship", filepath.Join(dir, "build"), "--service", "nap")
+	}
+	fleet.Halt(fleet.Of(api.Role_ROLE_HOST)[0])
+	fleet.Do(t, "rollback", "nap")
+
+	const want = `fleetwave_rollback_overdue_hosts{service="nap",state="silent"} 1` + "\n"
+	keepertest.Eventually(t, want, func() bool {
+		return slices.ContainsFunc(fleet.Of(api.Role_ROLE_CONTROLLER), func(n *api.Node) bool {
+			return strings.Contains(keepertest.Get(fleet.MetricsAddress(n), "/metrics"), want)
+		})
+	})
 }

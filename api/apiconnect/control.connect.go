@@ -69,6 +69,8 @@ const (
 	ControlListRolloutsProcedure = "/fleetwave.v1.Control/ListRollouts"
 	// ControlRollbackProcedure is the fully-qualified name of the Control's Rollback RPC.
 	ControlRollbackProcedure = "/fleetwave.v1.Control/Rollback"
+	// ControlLiftBarProcedure is the fully-qualified name of the Control's LiftBar RPC.
+	ControlLiftBarProcedure = "/fleetwave.v1.Control/LiftBar"
 	// ControlSteerProcedure is the fully-qualified name of the Control's Steer RPC.
 	ControlSteerProcedure = "/fleetwave.v1.Control/Steer"
 	// ControlGetCommitProcedure is the fully-qualified name of the Control's GetCommit RPC.
@@ -139,8 +141,11 @@ type ControlClient interface {
 	StartRollout(context.Context, *api.StartRolloutRequest) (*api.Rollout, error)
 	GetRollout(context.Context, *api.GetRolloutRequest) (*api.Rollout, error)
 	ListRollouts(context.Context, *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error)
-	// Ends the running rollout or, if there is none, withdraws the last success. Either way the build is barred.
+	// Ends the running rollout or, if there is none, withdraws the last success. Either way the build is barred. If the
+	// running rollout only repeats the last success, it does both, and answers with the success.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error)
+	// An admin's word that a barred build was not at fault. The build runs again only through a new rollout.
+	LiftBar(context.Context, *api.LiftBarRequest) (*api.Done, error)
 	Steer(context.Context, *api.SteerRequest) (*api.Rollout, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
 	ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error)
@@ -251,6 +256,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			httpClient,
 			baseURL+ControlRollbackProcedure,
 			connect.WithSchema(controlMethods.ByName("Rollback")),
+			connect.WithClientOptions(opts...),
+		),
+		liftBar: connect.NewClient[api.LiftBarRequest, api.Done](
+			httpClient,
+			baseURL+ControlLiftBarProcedure,
+			connect.WithSchema(controlMethods.ByName("LiftBar")),
 			connect.WithClientOptions(opts...),
 		),
 		steer: connect.NewClient[api.SteerRequest, api.Rollout](
@@ -372,6 +383,7 @@ type controlClient struct {
 	getRollout       *connect.Client[api.GetRolloutRequest, api.Rollout]
 	listRollouts     *connect.Client[api.ListRolloutsRequest, api.ListRolloutsResponse]
 	rollback         *connect.Client[api.RollbackRequest, api.Rollout]
+	liftBar          *connect.Client[api.LiftBarRequest, api.Done]
 	steer            *connect.Client[api.SteerRequest, api.Rollout]
 	getCommit        *connect.Client[api.GetCommitRequest, api.GetCommitResponse]
 	listCommits      *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
@@ -493,6 +505,15 @@ func (c *controlClient) ListRollouts(ctx context.Context, req *api.ListRolloutsR
 // Rollback calls fleetwave.v1.Control.Rollback.
 func (c *controlClient) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Rollout, error) {
 	response, err := c.rollback.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// LiftBar calls fleetwave.v1.Control.LiftBar.
+func (c *controlClient) LiftBar(ctx context.Context, req *api.LiftBarRequest) (*api.Done, error) {
+	response, err := c.liftBar.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -659,8 +680,11 @@ type ControlHandler interface {
 	StartRollout(context.Context, *api.StartRolloutRequest) (*api.Rollout, error)
 	GetRollout(context.Context, *api.GetRolloutRequest) (*api.Rollout, error)
 	ListRollouts(context.Context, *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error)
-	// Ends the running rollout or, if there is none, withdraws the last success. Either way the build is barred.
+	// Ends the running rollout or, if there is none, withdraws the last success. Either way the build is barred. If the
+	// running rollout only repeats the last success, it does both, and answers with the success.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error)
+	// An admin's word that a barred build was not at fault. The build runs again only through a new rollout.
+	LiftBar(context.Context, *api.LiftBarRequest) (*api.Done, error)
 	Steer(context.Context, *api.SteerRequest) (*api.Rollout, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
 	ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error)
@@ -767,6 +791,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		ControlRollbackProcedure,
 		svc.Rollback,
 		connect.WithSchema(controlMethods.ByName("Rollback")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlLiftBarHandler := connect.NewUnaryHandlerSimple(
+		ControlLiftBarProcedure,
+		svc.LiftBar,
+		connect.WithSchema(controlMethods.ByName("LiftBar")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlSteerHandler := connect.NewUnaryHandlerSimple(
@@ -897,6 +927,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlListRolloutsHandler.ServeHTTP(w, r)
 		case ControlRollbackProcedure:
 			controlRollbackHandler.ServeHTTP(w, r)
+		case ControlLiftBarProcedure:
+			controlLiftBarHandler.ServeHTTP(w, r)
 		case ControlSteerProcedure:
 			controlSteerHandler.ServeHTTP(w, r)
 		case ControlGetCommitProcedure:
@@ -986,6 +1018,10 @@ func (UnimplementedControlHandler) ListRollouts(context.Context, *api.ListRollou
 
 func (UnimplementedControlHandler) Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Rollback is not implemented"))
+}
+
+func (UnimplementedControlHandler) LiftBar(context.Context, *api.LiftBarRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.LiftBar is not implemented"))
 }
 
 func (UnimplementedControlHandler) Steer(context.Context, *api.SteerRequest) (*api.Rollout, error) {

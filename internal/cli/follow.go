@@ -171,6 +171,9 @@ func describeEnding(r *api.Rollout) string {
 	}
 	text := fmt.Sprintf("Succeeded in %s: %d of %s healthy on %s.",
 		took, r.Ending.HealthyCount, count(r.HostCount, "host"), describeRelease(r.Release))
+	if r.SettingsWithheld {
+		text += fmt.Sprintf("\nIt kept the earlier settings, because revision %d had been withdrawn.", r.SettingsRevision)
+	}
 	if w := r.Withdrawal; w != nil {
 		text += fmt.Sprintf("\nWithdrawn since, by %s: %s", w.OrderedBy, w.Reason)
 	}

@@ -134,6 +134,9 @@ func describeHostService(s *api.HostService) string {
 	} else if s.Failures > 0 {
 		text += ", after " + count(s.Failures, "failure")
 	}
+	if s.OverdueFrom != "" {
+		text += ", and missed the deadline for rolling back " + s.OverdueFrom
+	}
 	if s.Trouble != "" {
 		text += " (" + s.Trouble + ")"
 	}

@@ -80,8 +80,9 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		StopFirst:     next.Run.Replace == api.Run_REPLACE_STOP_FIRST,
 	}
 	if now := current.GetService(); now != nil {
+		withdrawn := current.PendingSettings.GetWithdrawnWith() != "" // Applying them again brings them back.
 		for section, same := range map[string]bool{
-			"source": proto.Equal(now.Source, next.Source), "run": proto.Equal(now.Run, next.Run),
+			"source": proto.Equal(now.Source, next.Source), "run": proto.Equal(now.Run, next.Run) && !withdrawn,
 			"hosts": proto.Equal(now.Hosts, next.Hosts), "rollout": proto.Equal(now.Policy, next.Policy),
 			"notify": slices.Equal(now.Notify, next.Notify),
 		} {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -104,30 +105,76 @@ func (a *app) rollbackCommand() *cobra.Command {
 			if err != nil {
 				return fateOf(err, key)
 			}
-			return a.show(r, func() {
-				if r.GetEnding().GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
-					a.say("Rolled back rollout %s. Hosts are returning to %s.", r.Id, describeRelease(r.Previous))
-				} else {
-					a.say("Withdrew %s, from rollout %s. Hosts are returning to %s.",
-						describeRelease(r.Release), r.Id, describeRelease(r.Previous))
-				}
-				a.sayIfFrozen(ctx, r.Service)
-			})
+			return a.show(r, func() { a.sayUndone(r, a.serviceNow(ctx, r.Service)) })
 		})
 	reasonFlag(c, &request.Reason)
 	c.Flags().StringVar(&request.Rollout, "rollout", "", "refuse unless this is the `rollout` that would be undone")
 	return a.onService(c)
 }
 
-// sayIfFrozen tells an operator who has stopped a train, perhaps unawares, how it starts again.
-func (a *app) sayIfFrozen(ctx context.Context, service string) {
-	a.briefly(ctx, func(ctx context.Context) error {
-		found, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service})
-		if found.GetFrozenBecause() != "" {
-			a.say("%s is frozen, so that no commit brings the fault back. Once it is fixed, run `fleetwave thaw %[1]s`.", service)
-		}
+// serviceNow returns how a service stands, for the remarks that follow an order. It is nil if that cannot be had quickly.
+func (a *app) serviceNow(ctx context.Context, service string) (found *api.GetServiceResponse) {
+	a.briefly(ctx, func(ctx context.Context) (err error) {
+		found, err = a.client.GetService(ctx, &api.GetServiceRequest{Service: service})
 		return err
 	})
+	return found
+}
+
+func (a *app) sayUndone(r *api.Rollout, now *api.GetServiceResponse) {
+	// A release that succeeded twice in a row is its own predecessor, so only the goal says where hosts are going.
+	back := cmp.Or(now.GetGoal().GetStable(), r.Previous)
+	switch {
+	case back.GetBuild() == r.Release.Build && back.GetId() != r.Release.Id:
+		a.say("Undid rollout %s, which changed only the settings. Hosts stay on %s, and are returning to its earlier settings.",
+			r.Id, describeRelease(back))
+		a.say("If the build is bad too, run `fleetwave rollback %s --rollout %s`.", r.Service, back.Rollout)
+	case r.Withdrawal != nil:
+		a.say("Withdrew %s, from rollout %s. Hosts are returning to %s.", describeRelease(r.Release), r.Id, describeRelease(back))
+	default:
+		a.say("Rolled back rollout %s. Hosts are returning to %s.", r.Id, describeRelease(back))
+	}
+	if pending := now.GetPendingSettings(); pending != nil {
+		a.say("%s has %s.", r.Service, describePending(pending))
+	}
+	a.sayIfFrozen(now)
+}
+
+// sayIfFrozen tells an operator who has stopped a train, perhaps unawares, how it starts again.
+func (a *app) sayIfFrozen(now *api.GetServiceResponse) {
+	if now.GetFrozenBecause() != "" {
+		a.say("%s is frozen, so that no commit brings the fault back. Once it is fixed, run `fleetwave thaw %[1]s`.",
+			now.Service.GetName())
+	}
+}
+
+func (a *app) unbarCommand() *cobra.Command {
+	var request api.LiftBarRequest
+	c := a.order("unbar SERVICE BUILD", "Put on record that a barred build was not at fault, so that it can ship again",
+		func(ctx context.Context, key string, args []string) error {
+			request.Key, request.Service, request.Build = key, args[0], args[1]
+			done, err := a.client.LiftBar(ctx, &request)
+			if err != nil {
+				return fateOf(err, key)
+			}
+			return a.show(done, func() {
+				a.say("Lifted the bar on build %s.", short(request.Build))
+				a.sayHowToRetry(a.serviceNow(ctx, request.Service))
+			})
+		})
+	reasonFlag(c, &request.Reason)
+	return a.onService(required(c, "reason"))
+}
+
+// sayHowToRetry follows the lifting of a bar, which by itself puts nothing on a host.
+func (a *app) sayHowToRetry(now *api.GetServiceResponse) {
+	name := cmp.Or(now.GetService().GetName(), "SERVICE")
+	a.say("A build runs again only through a new rollout: `fleetwave ship --build BUILD --service %s`.", name)
+	if now.GetFrozenBecause() != "" {
+		a.say("%s is frozen until `fleetwave thaw %[1]s`.", name)
+	} else if now.GetService().GetSource() != nil {
+		a.say("Commits that were held back go out with the train.")
+	}
 }
 
 func (a *app) steerCommands() []*cobra.Command {
@@ -145,7 +192,7 @@ func (a *app) steerCommands() []*cobra.Command {
 			}
 			return a.show(r, func() {
 				if a.say(outcome, r.Id); action == api.SteerRequest_ACTION_ABORT {
-					a.sayIfFrozen(ctx, r.Service)
+					a.sayIfFrozen(a.serviceNow(ctx, r.Service))
 				}
 			})
 		})

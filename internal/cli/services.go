@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -39,12 +40,13 @@ func (a *app) initCommand() *cobra.Command {
 }
 
 func (a *app) applyCommand() *cobra.Command {
-	return a.order("apply FILE", "Create or change a service", func(ctx context.Context, key string, args []string) error {
+	var retry bool
+	c := a.order("apply FILE", "Create or change a service", func(ctx context.Context, key string, args []string) error {
 		service, err := servicefile.Read(args[0])
 		if err != nil {
 			return err
 		}
-		applied, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key, Service: service})
+		applied, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key, Service: service, Retry: retry})
 		if err != nil {
 			return fateOf(err, key)
 		}
@@ -55,9 +57,41 @@ func (a *app) applyCommand() *cobra.Command {
 			}
 			if applied.NeedsRollout {
 				a.say("The run section has changed. Hosts take it up with the next rollout.")
+				if applied.SettingsWithdrawnWith != "" {
+					a.say("The settings that were applied last were withdrawn with rollout %s: "+
+						"make sure that this file does not bring their fault back.", applied.SettingsWithdrawnWith)
+				}
+			}
+			switch builds := applied.BarredBuilds; {
+			case len(builds) > 0 && retry:
+				a.say("Lifted the bars that were set under the earlier settings, on %s:", count(len(builds), "build"))
+				a.sayBuilds(builds)
+				a.sayHowToRetry(a.serviceNow(ctx, service.Name))
+			case len(builds) > 0:
+				a.say("Under the settings that these replace, Fleetwave or an operator barred %s:", count(len(builds), "build"))
+				a.sayBuilds(builds)
+				a.say("If the settings were at fault, run `fleetwave apply %s --retry` to lift all of these bars, "+
+					"or `fleetwave unbar` to lift one.", args[0])
+			case retry:
+				a.say("No build is barred under the earlier settings, so no bar was lifted.")
 			}
 		})
 	})
+	c.Flags().BoolVar(&retry, "retry", false, "lift the bars that were set under the settings that the file replaces")
+	return c
+}
+
+// maxBuildsShown bounds the list that apply prints. With --json it is whole.
+const maxBuildsShown = 20
+
+func (a *app) sayBuilds(oldestFirst []string) {
+	hidden := max(0, len(oldestFirst)-maxBuildsShown)
+	for _, build := range slices.Backward(oldestFirst[hidden:]) {
+		a.say("  %s", short(build))
+	}
+	if hidden > 0 {
+		a.say("  and %d older ones", hidden)
+	}
 }
 
 type serviceCall func(context.Context, *api.ServiceOrder) (*api.Done, error)

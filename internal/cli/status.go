@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -71,10 +72,35 @@ func serviceState(s *api.ServiceStatus) string {
 	if s.SourceTrouble != "" {
 		parts = append(parts, s.SourceTrouble)
 	}
+	if s.PendingSettings != nil {
+		parts = append(parts, describePending(s.PendingSettings))
+	}
+	if s.Overdue != nil {
+		parts = append(parts, describeOverdue(s.Overdue))
+	}
 	if len(parts) == 0 {
 		return "idle"
 	}
 	return strings.Join(parts, "; ")
+}
+
+func describePending(p *api.PendingSettings) string {
+	fate := "go out with the next rollout"
+	if p.WithdrawnWith != "" {
+		fate = "were withdrawn with rollout " + p.WithdrawnWith + " and stay out until they are applied again"
+	}
+	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), fate)
+}
+
+func describeOverdue(o *api.OverdueHosts) string {
+	names := slices.Clone(o.PresentNames)
+	for _, name := range o.SilentNames {
+		names = append(names, name+" (silent)")
+	}
+	if more := int(o.Present+o.Silent) - len(names); more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return count(o.Present+o.Silent, "host") + " missed the rollback deadline: " + strings.Join(names, ", ")
 }
 
 func (a *app) sayService(s *api.ServiceStatus) {

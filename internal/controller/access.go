@@ -59,6 +59,7 @@ var mayCall = map[string][]api.Role{
 	// A service file says what builders run and as which user programs do, so it is more than a deployment.
 	apiconnect.ControlApplyServiceProcedure:  admins,
 	apiconnect.ControlDeleteServiceProcedure: admins,
+	apiconnect.ControlLiftBarProcedure:       admins,
 	apiconnect.ControlChangeNodeProcedure:    admins,
 	apiconnect.ControlCreateTokenProcedure:   admins,
 	apiconnect.ControlRevokeTokensProcedure:  admins,

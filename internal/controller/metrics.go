@@ -151,6 +151,13 @@ func (t *term) measureService(p *metrics.Page, svc *ledger.Service, s *api.Servi
 	hosts("present", uint64(s.Counts.GetPresent()))
 	hosts("troubled", t.leader.Troubled(svc).GetCardinality())
 
+	overdue := func(state string, count uint32) {
+		p.Gauge("rollback_overdue_hosts", "Hosts that are not back from a rollback, although its deadline has passed.",
+			float64(count), of("state", state)...)
+	}
+	overdue("present", s.Overdue.GetPresent())
+	overdue("silent", s.Overdue.GetSilent())
+
 	received := func(source string, bytes int64) {
 		p.Gauge("service_received_bytes", "How the running or else the stable build reached the hosts.",
 			float64(bytes), of("source", source)...)

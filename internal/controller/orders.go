@@ -11,7 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/ledger"
 	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
@@ -44,17 +46,38 @@ func orderThenLook[T any](
 
 func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (*api.ApplyServiceResponse, error) {
 	spec := cmp.Or(req.Service, &api.Service{})
+	answer, err := peek(ctx, func(t *term) (*api.ApplyServiceResponse, uint64, error) {
+		return replacedSettings(t.state, spec, req.Retry), 0, nil
+	})
+	if failed, ok := err.(*connect.Error); ok {
+		return nil, refusal(failed.Unwrap())
+	}
 	cmd := &api.Command{Key: req.Key, Service: spec.Name, Kind: &api.Command_ApplyService{ApplyService: spec}}
+	if req.Retry {
+		cmd.LiftBars = answer.BarredBuilds
+	}
 	return orderThenLook(ctx, cmd, func(t *term, _ string) (*api.ApplyServiceResponse, uint64, error) {
 		svc, err := t.state.Service(spec.Name)
 		if err != nil {
 			return nil, 0, err
 		}
-		return &api.ApplyServiceResponse{
-			HostCount:    uint32(t.state.Members(svc).GetCardinality()),
-			NeedsRollout: svc.Stable() != nil && !proto.Equal(svc.Stable().Run, svc.Spec.Run),
-		}, 0, nil
+		answer.HostCount = uint32(t.state.Members(svc).GetCardinality())
+		answer.NeedsRollout = svc.Stable() != nil && !proto.Equal(svc.Stable().Run, svc.Spec.Run)
+		return answer, 0, nil
 	})
+}
+
+// replacedSettings says what became of the settings that a service file is about to replace.
+func replacedSettings(state *ledger.State, spec *api.Service, retry bool) *api.ApplyServiceResponse {
+	svc, err := state.Service(spec.Name)
+	if err != nil {
+		return &api.ApplyServiceResponse{}
+	}
+	spec = proto.CloneOf(spec)
+	fleet.FillDefaults(spec)
+	return &api.ApplyServiceResponse{
+		BarredBuilds: svc.BarredUnderReplaced(spec.Run, retry), SettingsWithdrawnWith: svc.SettingsWithdrawnWith,
+	}
 }
 
 func (control) DeleteService(ctx context.Context, req *api.ServiceOrder) (*api.Done, error) {
@@ -91,6 +114,10 @@ func (control) StartRollout(ctx context.Context, req *api.StartRolloutRequest) (
 func (control) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Rollout, error) {
 	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Rollback{Rollback: req}}
 	return orderThenLook(ctx, cmd, lookAtRollout)
+}
+
+func (control) LiftBar(ctx context.Context, req *api.LiftBarRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_LiftBar{LiftBar: req}})
 }
 
 func (c control) Steer(ctx context.Context, req *api.SteerRequest) (*api.Rollout, error) {

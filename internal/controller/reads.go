@@ -60,7 +60,7 @@ func servicesNamed(t *term, name string) ([]*ledger.Service, error) {
 func describeService(t *term, svc *ledger.Service) *api.GetServiceResponse {
 	return &api.GetServiceResponse{
 		Service: svc.Spec, Goal: svc.Goal, ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
-		Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()),
+		Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
 	}
 }
 

@@ -12,8 +12,6 @@ import (
 // ReadyRegions is how many regions must have a build in a store before it may run.
 const ReadyRegions = 2
 
-type barKey struct{ build, onlyRelease string }
-
 // Build returns one of the service's builds, or nil.
 func (svc *Service) Build(id string) *api.Build {
 	for _, b := range slices.Backward(svc.Builds) {
@@ -37,35 +35,6 @@ func findBuild(prefix string, services ...*Service) (*api.Build, error) {
 		}
 	}
 	return search.result()
-}
-
-// Barred returns the reason why a build may not be rolled out as the service now runs it, or nil.
-func (svc *Service) Barred(build string) *api.Bar {
-	if bar := svc.bars[barKey{build: build}]; bar != nil || build != svc.Stable().GetBuild() {
-		return bar
-	}
-	return svc.bars[barKey{build, fleet.ReleaseID(build, svc.Spec.Run)}]
-}
-
-// bar rejects a release for good. Its build goes with it, unless those are the very bytes that the fleet returns to.
-func (svc *Service) bar(release *api.Release, cause api.Cause, reason string) {
-	bar := &api.Bar{Build: release.Build, Cause: cause, Reason: reason}
-	switch stable := svc.Stable(); {
-	case stable.GetId() == release.Id:
-		return
-	case stable.GetBuild() == release.Build:
-		bar.OnlyRelease = release.Id
-	case cause == api.Cause_CAUSE_OPERATOR || slices.ContainsFunc(svc.Good, withBuild(release.Build)):
-		// Hosts may remember it as a good build to start when they are cut off.
-		svc.Withdrawn = newest(append(svc.Withdrawn, release.Build), keptWithdrawals)
-		svc.Good = slices.DeleteFunc(svc.Good, withBuild(release.Build))
-	}
-	svc.Bars = append(svc.Bars, bar)
-	svc.bars[barKey{bar.Build, bar.OnlyRelease}] = bar
-}
-
-func withBuild(build string) func(*api.Release) bool {
-	return func(r *api.Release) bool { return r.Build == build }
 }
 
 func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildRequest) error {

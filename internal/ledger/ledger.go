@@ -191,7 +191,7 @@ func (s *State) changeService(cmd *api.Command) Result {
 	var rollout *api.Rollout
 	var err error
 	if spec := cmd.GetApplyService(); spec != nil {
-		svc, err = s.applyService(cmd.By, spec)
+		svc, err = s.applyService(cmd, spec)
 	} else if svc, err = s.Service(cmd.Service); err == nil {
 		rollout, err = s.dispatch(svc, cmd)
 	}
@@ -240,6 +240,8 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.fail(svc, cmd, kind.Fail)
 	case *api.Command_Rollback:
 		return s.rollback(svc, cmd, kind.Rollback)
+	case *api.Command_LiftBar:
+		return nil, s.liftBarOnOrder(svc, cmd.By, kind.LiftBar)
 	case *api.Command_Steer:
 		return s.steer(svc, cmd, kind.Steer)
 	case *api.Command_Notified:

@@ -328,6 +328,7 @@ func TestNothingGrowsWithoutBound(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	f.Add([]byte{0, 1, 2, 3, 4, 16, 17, 2, 3, 4, 7, 32, 33, 2, 5, 9, 10, 11, 2, 4, 12, 13, 8, 14, 15})
 	f.Add([]byte{9, 10, 11, 2, 4, 25, 26, 27, 2, 5, 41, 42, 43, 1, 6, 8, 6, 7, 7})
+	f.Add([]byte{0, 1, 2, 4, 16, 17, 2, 4, 17, 7, 17, 151, 17, 2, 4, 32, 33, 2, 5, 167, 33})
 	f.Fuzz(func(t *testing.T, script []byte) {
 		l, twin := New(t, 4, nil), New(t, 4, nil)
 		endings, last := map[string]*api.Ending{}, l.Svc().Goal
@@ -384,7 +385,11 @@ func play(l *Log, step byte) {
 	case 6:
 		l.Do(fail(id, api.Cause_CAUSE_DEADLINE))
 	case 7:
-		l.Do(rollback())
+		if step > 127 {
+			l.Do(liftBar(word))
+		} else {
+			l.Do(rollback())
+		}
 	case 8:
 		l.Time += time.Duration(step) * time.Minute
 	case 9:

@@ -17,6 +17,8 @@ const (
 	// keptNotices is how many webhooks can wait for receivers that are down.
 	keptNotices = 1000
 	keptBars    = 10_000
+	// keptRecalls is for how many rollbacks the hosts that missed the deadline can be named.
+	keptRecalls = 64
 
 	// keptSpareBuilds are the newest builds, whatever became of them.
 	keptSpareBuilds = 10

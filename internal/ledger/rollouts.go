@@ -125,7 +125,8 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 // newRollout counts the hosts and fixes the release and the policy. It changes nothing.
 func (s *State) newRollout(svc *Service, by string, build *api.Build, commit *api.Commit) (*api.Rollout, error) {
 	if bar := svc.Barred(build.Id); bar != nil {
-		return nil, reject(Conflict, "build %s is barred (%s): ship a different one", fleet.Short(build.Id), bar.Reason)
+		return nil, reject(Conflict, "build %[1]s is barred (%[2]s): ship a different one or, if the build was not at fault, "+
+			"have an admin run `fleetwave unbar %[3]s %[1]s --reason ...`", fleet.Short(build.Id), bar.Reason, svc.Name())
 	}
 	counted := s.Counted(svc)
 	if counted.IsEmpty() {
@@ -137,11 +138,12 @@ func (s *State) newRollout(svc *Service, by string, build *api.Build, commit *ap
 	return &api.Rollout{
 		Id: id, Service: svc.Name(), Previous: svc.Stable(), Policy: svc.Spec.Policy, OrderedBy: by, Accepted: s.data.Now,
 		Release: &api.Release{
-			Id: fleet.ReleaseID(build.Id, svc.Spec.Run), Build: build.Id, Run: svc.Spec.Run,
+			Id: fleet.ReleaseID(build.Id, svc.settings()), Build: build.Id, Run: svc.settings(),
 			SizeBytes: build.SizeBytes, Rollout: id, Commit: commit.GetId(),
 		},
 		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()),
 		FromSeq: min(svc.ShippedSeq, commit.GetSeq()), ToSeq: commit.GetSeq(),
+		SettingsRevision: svc.SettingsRevision, SettingsWithheld: svc.SettingsWithdrawnWith != "",
 	}, nil
 }
 
@@ -259,6 +261,11 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 	s.end(svc, ending)
 	svc.Good = slices.DeleteFunc(svc.Good, func(old *api.Release) bool { return old.Id == r.Release.Id })
 	svc.Good = slices.Insert(svc.Good, 0, r.Release)
+	// A build whose bar was lifted becomes one that hosts may fall back on only now.
+	svc.Withdrawn = slices.DeleteFunc(svc.Withdrawn, func(build string) bool { return build == r.Release.Build })
+	for _, recall := range svc.Recalls {
+		recall.Superseded = true
+	}
 	svc.markShipped(r)
 	return nil
 }
@@ -276,14 +283,19 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		return reject(Conflict, "rollout %s has given no grounds for %v", r.Id, failure.Cause)
 	}
 	s.rollBack(svc, cmd.Decided, failure.Cause, failure.Reason)
+	if cmd.WithdrawSettings {
+		svc.SettingsWithdrawnWith = r.Id
+	}
 	return nil
 }
 
 // rollBack ends the running rollout. The goal that follows has no candidate, and so returns every host at once.
 func (s *State) rollBack(svc *Service, decided *api.Stamp, cause api.Cause, reason string) {
+	r := svc.Running()
 	if cause == api.Cause_CAUSE_VERDICT || cause == api.Cause_CAUSE_OPERATOR {
-		svc.bar(svc.Running().Release, cause, reason)
+		svc.bar(r, cause, reason)
 	}
+	s.recall(svc, r, decided)
 	s.end(svc, &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: cause, Reason: reason, Decided: decided})
 	svc.Next = nil
 }
@@ -307,39 +319,6 @@ func (svc *Service) notify(r *api.Rollout, event string) {
 		id := fmt.Sprintf("%s-%s-%d", r.Id, strings.TrimPrefix(event, "rollout."), i)
 		svc.Outbox = newest(append(svc.Outbox, &api.Notice{Id: id, Url: url, Type: event, Rollout: r.Id}), keptNotices)
 	}
-}
-
-// rollback is the operator's order: it ends the running rollout or, if there is none, takes back the last success.
-func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
-	r := svc.Running()
-	if r == nil {
-		if len(svc.Good) < 2 {
-			return nil, reject(Conflict, "%s has no earlier good build to return to: ship one", svc.Name())
-		}
-		if _, r, _ = s.FindRollout(svc.Stable().Rollout); r == nil {
-			return nil, reject(NotFound, "the rollout of the stable build is no longer kept: ship the build that you want")
-		}
-	}
-	if _, meant, _ := s.FindRollout(req.Rollout); req.Rollout != "" && meant != r {
-		return nil, reject(Conflict, "a rollback now would undo rollout %s, not %s: see `fleetwave history %s`",
-			r.Id, req.Rollout, svc.Name())
-	}
-
-	reason := "rolled back by " + cmd.By + suffix(": ", req.Reason)
-	if r.Ending == nil {
-		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_OPERATOR, reason)
-	} else {
-		r.Withdrawal = &api.Withdrawal{
-			Ordered: cmp.Or(cmd.Decided, s.data.Now), Committed: s.data.Now, OrderedBy: cmd.By, Reason: req.Reason,
-		}
-		svc.Good, svc.Next = svc.Good[1:], nil
-		svc.bar(r.Release, api.Cause_CAUSE_OPERATOR, reason)
-		svc.markWithdrawn(r.Release)
-		svc.notify(r, "rollout.withdrawn")
-	}
-	svc.stopTrain(r, reason)
-	s.record(cmd.By, "rolled back rollout %s of %s%s", r.Id, svc.Name(), suffix(": ", req.Reason))
-	return r, nil
 }
 
 // stopTrain keeps the next train from bringing back what an operator has just taken away.

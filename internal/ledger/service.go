@@ -83,7 +83,7 @@ func (s *State) Service(name string) (*Service, error) {
 	return svc, nil
 }
 
-func (s *State) applyService(by string, spec *api.Service) (*Service, error) {
+func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, error) {
 	spec = proto.CloneOf(spec)
 	fleet.FillDefaults(spec)
 	if err := fleet.CheckService(spec); err != nil {
@@ -91,6 +91,7 @@ func (s *State) applyService(by string, spec *api.Service) (*Service, error) {
 	}
 
 	svc := s.services[spec.Name]
+	revised := svc == nil || svc.revisedBy(spec.Run)
 	switch {
 	case (svc == nil || svc.Deleted) && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
 		return nil, reject(Conflict, "the fleet has %d services, which is the limit", maxServices)
@@ -108,7 +109,13 @@ func (s *State) applyService(by string, spec *api.Service) (*Service, error) {
 	}
 	svc.Spec, svc.Deleted = spec, false
 	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
-	s.record(by, "applied service %s", spec.Name)
+	if revised {
+		svc.SettingsRevision, svc.SettingsWithdrawnWith = svc.SettingsRevision+1, ""
+	}
+	s.record(cmd.By, "applied service %s", spec.Name)
+	for _, build := range cmd.LiftBars {
+		s.liftBar(svc, cmd.By, build, "the settings that it ran under have been replaced")
+	}
 	return svc, nil
 }
 
@@ -119,6 +126,7 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	svc.Deleted, svc.Good, svc.Builds, svc.FrozenBecause = true, nil, nil, ""
 	svc.Commits, svc.Head, svc.ShippedSeq, svc.Next = nil, "", 0, nil
 	svc.Outbox, svc.Draft, svc.StagedDrafts = nil, nil, nil
+	svc.SettingsWithdrawnWith, svc.Recalls = "", nil
 	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
 }
 
@@ -206,8 +214,10 @@ func (s *State) Revokes(cmd *api.Command) []string {
 			taken = svc.takenByRollBack()
 		}
 	case *api.Command_Rollback:
-		if taken = svc.takenByRollBack(); svc.Running() == nil {
+		if success, err := s.checkRollback(svc, cmd); success != nil {
 			taken = []*api.Release{goal.Stable, goal.Fallback}
+		} else if err == nil {
+			taken = svc.takenByRollBack()
 		}
 	case *api.Command_ApplyService:
 		if !proto.Equal(svc.Spec.Hosts, cmp.Or(kind.ApplyService.GetHosts(), &api.Selector{})) {

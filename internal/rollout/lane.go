@@ -29,6 +29,7 @@ type lane struct {
 	underWay *api.Pick
 
 	complaint complaint
+	returns   returns
 }
 
 func (l *Leader) lane(service string) *lane {

@@ -138,6 +138,7 @@ func (l *Leader) Step(now *api.Stamp) Effects {
 			out.Goals = append(out.Goals, svc.Goal)
 		}
 		l.stepService(&out, svc, lane)
+		l.followRecalls(svc, &lane.returns)
 	}
 	if l.time()-fleet.Millis(l.state.Now().FleetMs) >= l.tickEvery() {
 		l.propose(&out, &l.clock, &api.Command{})
@@ -182,6 +183,7 @@ func (l *Leader) stepService(out *Effects, svc *ledger.Service, lane *lane) {
 	}
 
 	p.Command.Service = svc.Name()
+	l.state.Complete(p.Command)
 	lane.held = l.state.Revokes(p.Command)
 	if drained := lane.drainedAt(l.began); l.time() < drained {
 		lane.waiting = waitf("permits to run out, before the goal changes").until(drained)
@@ -243,9 +245,11 @@ func (l *Leader) Order(at *api.Stamp, cmd *api.Command) (p *Proposal, atOnce boo
 	if err != nil || !mayRevoke(cmd) {
 		return p, true, nil
 	}
-	// If the rollout were to end while the order waits, the order would otherwise take back the success before it.
-	if rollback := cmd.GetRollback(); rollback != nil {
-		rollback.Rollout = cmp.Or(rollback.Rollout, svc.Running().GetId())
+	// Whoever names no rollout means the newest. If that is rolled back just before the order comes, or while it waits,
+	// the order must not take back the success before it.
+	if rollback, newest := cmd.GetRollback(), svc.Latest(); rollback != nil &&
+		newest.GetEnding().GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+		rollback.Rollout = cmp.Or(rollback.Rollout, newest.GetId())
 	}
 	lane := l.lane(cmd.Service)
 	if len(lane.orders) >= maxQueuedOrders {

@@ -19,6 +19,7 @@ const maxMissingInStatus = 20
 type StatusMark struct {
 	changed, news, presence, hosts uint64
 	waiting                        wait
+	overdue                        *roaring.Bitmap
 	sourceTrouble                  string
 }
 
@@ -27,7 +28,7 @@ func (l *Leader) Mark(svc *ledger.Service) StatusMark {
 	return StatusMark{
 		changed: svc.ChangedIndex, news: l.census.changes[svc.Name()], presence: l.census.changes[""],
 		hosts: l.state.Members(svc).GetCardinality(), waiting: l.lane(svc.Name()).waiting,
-		sourceTrouble: l.sourceTrouble(svc),
+		sourceTrouble: l.sourceTrouble(svc), overdue: l.lane(svc.Name()).returns.overdue,
 	}
 }
 
@@ -46,6 +47,8 @@ func (l *Leader) Status(svc *ledger.Service) *api.ServiceStatus {
 		WaitingFor: waiting.what, WaitingUntilFleetMs: waiting.ends.Milliseconds(),
 		FrozenBecause: svc.FrozenBecause, SourceTrouble: l.sourceTrouble(svc), Build: subject.GetBuild(),
 		Flow: l.census.flow(svc.Name(), subject.GetBuild(), ""),
+
+		PendingSettings: svc.PendingSettings(), Overdue: l.overdueHosts(svc),
 	}
 	if status.Rollout != nil {
 		status.Rollout.CountedHosts = nil
@@ -134,7 +137,7 @@ func (l *Leader) HostStatus(host *api.Node, services []*ledger.Service) *api.Hos
 		goal := fleet.Assign(svc.Goal, host).Release
 		hs := &api.HostService{
 			Service: svc.Name(), GoalBuild: goal.GetBuild(), Trouble: l.census.trouble(svc.Name(), host.Number),
-			Failures: l.census.failures(svc.Name(), goal.GetRollout()).of(host.Number),
+			Failures: l.census.failures(svc.Name(), goal.GetRollout()).of(host.Number), OverdueFrom: l.overdueFrom(svc, host.Number),
 		}
 		for _, release := range append([]*api.Release{svc.Latest().GetRelease()}, svc.Good...) {
 			if release != nil && says(api.Fact_KIND_SERVES, release.Id) {

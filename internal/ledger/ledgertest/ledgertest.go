@@ -65,6 +65,7 @@ func (l *Log) Svc() *ledger.Service { return l.Services()[0] }
 func (l *Log) Do(cmd *api.Command) ledger.Result {
 	cmd.At, cmd.Service = l.Stamp(), ServiceName
 	if len(l.Services()) > 0 {
+		l.Complete(cmd)
 		cmd.DrainedEpoch = l.Svc().Goal.Epoch
 	}
 	return l.Apply(l.Index()+1, cmd)

@@ -19,8 +19,10 @@ function standing(r) {
 }
 
 // undoable is the rollout that the button would undo, if any: the running one, or else the success that is in force.
+// A running rollout that only repeats that success is undone with it.
+const repeats = r => r.release.id && r.release.id === r.previous?.id;
 export const undoable = (status, history) => [status.rollout, ...history].find(r => r && !r.withdrawal &&
-  (r.ending ? succeeded(r) && r.release.build === status.stableBuild : r === status.rollout));
+  (r.ending ? succeeded(r) && r.release.build === status.stableBuild : r === status.rollout && !repeats(r)));
 
 export const serviceList = (services, chosen) => services.map(s =>
   h('a', {href: link(s.service), 'aria-current': s.service === chosen && 'page'},
