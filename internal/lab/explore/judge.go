@@ -117,7 +117,7 @@ func (j *judge) committed(cmd *api.Command, result ledger.Result) {
 		}
 		seen.waves = len(r.Waves)
 	case *api.Command_Rollback:
-		if svc.EndedIndex != svc.ChangedIndex && svc.ChangedIndex == w.log.truth.Index() {
+		if (cmd.WithdrawStable || svc.EndedIndex != svc.ChangedIndex) && svc.ChangedIndex == w.log.truth.Index() {
 			w.counts.Withdrawals++
 		}
 	}

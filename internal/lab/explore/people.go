@@ -169,7 +169,11 @@ func (w *world) keepOrdering() {
 			}})
 		})
 	case roll < 16:
-		p.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
+		order := &api.RollbackRequest{}
+		if svc := w.log.service(); svc.Latest().GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK {
+			order.Rollout = svc.Stable().GetRollout() // Without this, the order would be refused.
+		}
+		p.order(&api.Command{Kind: &api.Command_Rollback{Rollback: order}})
 	case roll < 18:
 		action := pick(w, []api.SteerRequest_Action{
 			api.SteerRequest_ACTION_PAUSE, api.SteerRequest_ACTION_PROMOTE, api.SteerRequest_ACTION_ABORT,

@@ -1,10 +1,13 @@
 package play
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/client"
@@ -30,13 +33,13 @@ type rollback struct {
 func (s *rollback) act(ctx context.Context) {
 	limited, cancel := context.WithTimeout(ctx, s.service.RollbackDeadline.Duration()+slack)
 	defer cancel()
-	id, refused, err := testbed.Order(limited, func(key string) (*api.Rollout, error) {
-		r, err := s.API.Rollback(limited, &api.RollbackRequest{Key: key, Service: s.service.Name, Reason: "the scenario says so"})
-		if err == nil {
-			s.service.Saw(r)
+	id, refused, err := s.order(limited, "")
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		// After a rollout that was rolled back, the success before it is withdrawn only if the order names it.
+		if meant := s.inForce(limited); meant != "" {
+			id, refused, err = s.order(limited, meant)
 		}
-		return r, err
-	})
+	}
 	s.mu.Lock()
 	if s.undone, s.refused = id, refused; err != nil {
 		s.reason = client.Message(err)
@@ -51,6 +54,27 @@ func (s *rollback) act(ctx context.Context) {
 		})
 	}
 	s.thaw(ctx)
+}
+
+func (s *rollback) order(ctx context.Context, rollout string) (undone string, refused bool, err error) {
+	return testbed.Order(ctx, func(key string) (*api.Rollout, error) {
+		r, err := s.API.Rollback(ctx,
+			&api.RollbackRequest{Key: key, Service: s.service.Name, Rollout: rollout, Reason: "the scenario says so"})
+		if err == nil {
+			s.service.Saw(r)
+		}
+		return r, err
+	})
+}
+
+// inForce returns the running rollout, or else that of the stable release. It returns nothing if no controller will say.
+func (s *rollback) inForce(ctx context.Context) (rollout string) {
+	testbed.Await(ctx, func() bool {
+		found, err := s.API.GetService(ctx, &api.GetServiceRequest{Service: s.service.Name})
+		rollout = cmp.Or(found.GetActiveRollout(), found.GetGoal().GetStable().GetRollout())
+		return err == nil
+	})
+	return rollout
 }
 
 func (s *rollback) thaw(ctx context.Context) (err error) {

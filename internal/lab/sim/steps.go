@@ -129,6 +129,9 @@ func (st *step) start() {
 	case st.Rollback != nil:
 		st.giveUpAt = st.began + svc.RollbackDeadline.Duration() + slack
 		order := &api.RollbackRequest{Service: svc.Name, Reason: "the scenario says so"}
+		if record, _ := w.state.Service(svc.Name); record.Running() == nil {
+			order.Rollout = record.Stable().GetRollout() // The step means it, even just after an automatic rollback.
+		}
 		w.operator.order(&api.Command{Key: svc.key(), Service: svc.Name, Kind: &api.Command_Rollback{Rollback: order}},
 			func(r ledger.Result) { answered(r.Rollout, r.Err) })
 	case st.Commits != nil:
