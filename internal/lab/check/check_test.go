@@ -38,6 +38,25 @@ func TestStories(t *testing.T) {
 		st := s().ship(10, "bad").rollsBack(12, "bad", cause)
 		return st.call(20, "StartRollout", ok, &api.StartRolloutRequest{Key: "k", Build: "bad"}, st.accepts(20, "again", "bad")).timesOut(30, "again")
 	}
+	lifted := func(t float64, build string, fate history.Fate) *story {
+		return again(api.Cause_CAUSE_VERDICT).
+			call(t, "LiftBar", fate, &api.LiftBarRequest{Key: "lift", Service: "web", Build: build}, nil)
+	}
+	applied := func(retry bool, named string) *story {
+		request := &api.ApplyServiceRequest{Key: "fix", Service: &api.Service{Name: "web"}, Retry: retry}
+		return again(api.Cause_CAUSE_VERDICT).
+			call(15, "ApplyService", ok, request, &api.ApplyServiceResponse{BarredBuilds: []string{named}})
+	}
+	// An operator ends a rollout that repeats the last success, and the success is withdrawn at 20 s.
+	repeated := func(ended float64) *story {
+		st := shipped()
+		st.previous = &api.Release{Build: "new", Rollout: "new"}
+		st.call(16, "StartRollout", ok, &api.StartRolloutRequest{Key: "k", Build: "new"}, st.accepts(16, "again", "new"))
+		return st.withdraws(20, "new").runs(21, "old", h1, h2).shows(20, "again", func(r *api.Rollout) {
+			r.Ending = &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_OPERATOR,
+				Reason: "because", Decided: stamp(ended), Ended: stamp(ended)}
+		})
+	}
 	twice := func() *story {
 		st := shipped()
 		st.call(16, "StartRollout", ok, &api.StartRolloutRequest{Key: "k", Build: "new"}, st.accepts(16, "again", "new"))
@@ -150,6 +169,19 @@ func TestStories(t *testing.T) {
 		"late from a rejected one":           {rejectedAndBack(100), "P5.*due back"},
 		"a rejected build again":             {again(api.Cause_CAUSE_VERDICT), "P5.*accepted again"},
 		"a build that timed out":             {again(api.Cause_CAUSE_DEADLINE), ""},
+
+		"a bar that was lifted":            {lifted(15, "bad", ok), ""},
+		"one that may have been lifted":    {lifted(5, "bad", unknown), ""},
+		"a lift that was refused":          {lifted(15, "bad", refused), "P5.*accepted again"},
+		"a lift before the bar":            {lifted(5, "bad", ok), "P5.*accepted again"},
+		"a lift after the new rollout":     {lifted(25, "bad", ok), "P5.*accepted again"},
+		"the lift of another bar":          {lifted(15, "new", ok), "P5.*accepted again"},
+		"a start on the lift alone":        {lifted(15, "bad", ok).logs(17, history.Started, "bad", h1), "P5.*started"},
+		"a retry with new settings":        {applied(true, "bad"), ""},
+		"new settings without a retry":     {applied(false, "bad"), "P5.*accepted again"},
+		"a retry that names another build": {applied(true, "new"), "P5.*accepted again"},
+		"a repeat undone with its success": {repeated(20), ""},
+		"a repeat undone by nobody":        {repeated(18), "P8.*again was undone"},
 
 		"a host that never ran it":  {trying("new").succeeds(15, "new"), "P6.*without naming west.*\nP6.*at most 1"},
 		"a bake that was cut short": {trying("new").runs(14, "new", h2).succeeds(15, "new"), "P6.*without naming west.*\nP6"},

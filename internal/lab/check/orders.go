@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
@@ -65,10 +66,16 @@ func (r *record) onlyOrdersAreCarriedOut() {
 		func(o *rollout) bool { return o.Release.GetCommit() == "" },
 		func(o *rollout, c *call) bool { return c.request.(*api.StartRolloutRequest).Build == o.build() })
 	r.explain("Rollback", "was undone by an operator",
-		func(o *rollout) bool { return o.Withdrawal != nil || o.Ending.GetCause() == api.Cause_CAUSE_OPERATOR },
+		func(o *rollout) bool {
+			return o.Withdrawal != nil || o.Ending.GetCause() == api.Cause_CAUSE_OPERATOR &&
+				!slices.ContainsFunc(r.rollouts, o.endedWith)
+		},
 		func(o *rollout, c *call) bool {
 			request := c.request.(*api.RollbackRequest)
-			return request.Service == o.Service && (request.Rollout == "" || request.Rollout == o.Id)
+			return request.Service == o.Service && (request.Rollout == "" || request.Rollout == o.Id ||
+				slices.ContainsFunc(r.rollouts, func(repeat *rollout) bool {
+					return repeat.Id == request.Rollout && repeat.endedWith(o)
+				}))
 		})
 	r.explain("Steer", "was aborted",
 		func(o *rollout) bool { return o.Ending.GetCause() == api.Cause_CAUSE_ABORTED },
@@ -81,6 +88,13 @@ func (r *record) onlyOrdersAreCarriedOut() {
 			}
 		}
 	}
+}
+
+// endedWith reports whether a rollout only repeated a success, and ended at the very instant when that was withdrawn. One
+// order does both.
+func (o *rollout) endedWith(success *rollout) bool {
+	return success.Withdrawal != nil && success.Id == o.Previous.GetRollout() && success.Release.GetId() == o.Release.GetId() &&
+		proto.Equal(success.Withdrawal.Committed, o.Ending.GetEnded())
 }
 
 func (r *record) explain(method, what string, needs func(*rollout) bool, fits func(*rollout, *call) bool) {

@@ -118,6 +118,7 @@ var messages = map[string][2]proto.Message{
 	"GetRollout":   {&api.GetRolloutRequest{}, &api.Rollout{}},
 	"ListRollouts": {&api.ListRolloutsRequest{}, &api.ListRolloutsResponse{}},
 	"Rollback":     {&api.RollbackRequest{}, &api.Rollout{}},
+	"LiftBar":      {&api.LiftBarRequest{}, &api.Done{}},
 	"Steer":        {&api.SteerRequest{}, &api.Rollout{}},
 	"ListCommits":  {&api.ListCommitsRequest{}, &api.ListCommitsResponse{}},
 	"ListHosts":    {&api.ListHostsRequest{}, &api.ListHostsResponse{}},

@@ -3,10 +3,12 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -193,7 +195,7 @@ func (r *record) endingsComeInTime() {
 	}
 }
 
-// P5: a build that a verdict or an operator rejected is in no later rollout.
+// P5: a build that a verdict or an operator rejected is in no later rollout, unless an admin lifted its bar in between.
 func (r *record) rejectedBuildsStayBarred() {
 	for _, o := range r.rollouts {
 		since := o.Withdrawal.GetCommitted()
@@ -205,12 +207,32 @@ func (r *record) rejectedBuildsStayBarred() {
 			continue
 		}
 		for _, later := range r.rolloutsOf(o.Service) {
-			if later != o && later.build() == o.build() && later.Accepted.GetFleetMs() >= since.FleetMs {
+			if later != o && later.build() == o.build() && later.Accepted.GetFleetMs() >= since.FleetMs &&
+				!r.mayBeLifted(o, later) {
 				r.broken("P5", "build %s was rejected in rollout %s, and accepted again as rollout %s",
 					short(o.build()), o.Id, later.Id)
 			}
 		}
 	}
+}
+
+// mayBeLifted reports whether some order can have lifted the bar that one rollout set, before a later one was accepted.
+func (r *record) mayBeLifted(o, later *rollout) bool {
+	return slices.ContainsFunc(slices.Concat(r.orders("LiftBar"), r.orders("ApplyService")), func(order *order) bool {
+		if order.invoked > later.seen || order.done != nil && order.done.returned < max(o.ordered, o.running) {
+			return false
+		}
+		switch request := order.attempts[0].request.(type) {
+		case *api.LiftBarRequest:
+			return request.Service == o.Service && strings.HasPrefix(o.build(), request.Build)
+		case *api.ApplyServiceRequest:
+			// The answer to a repeat no longer names what the first attempt lifted.
+			answer := order.attempts[0]
+			return request.Retry && request.Service.GetName() == o.Service && (answer.Fate != history.OK ||
+				slices.Contains(answer.response.(*api.ApplyServiceResponse).BarredBuilds, o.build()))
+		}
+		return false
+	})
 }
 
 // P10: a fault must not get a sound build barred.
