@@ -14,6 +14,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [proofs-of-health](proofs-of-health.md) | A success rests on a roll call, because a relay can say anything. |
 | [fleet-clock](fleet-clock.md) | Keeping a deadline across failovers, with wall clocks that are hours wrong. |
 | [refused-or-unknown](refused-or-unknown.md) | When a client may say that an order will never run. |
+| [undoing](undoing.md) | What a rollback takes back, how settings go with it, and how a bar is lifted. |
 
 ## Keeping the log
 
