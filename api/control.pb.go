@@ -140,7 +140,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28, 0}
+	return file_control_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -195,7 +195,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39, 0}
+	return file_control_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type Done struct {
@@ -1448,11 +1448,14 @@ type GetCommitResponse struct {
 	LiveHosts   uint32 `protobuf:"varint,6,opt,name=live_hosts,json=liveHosts,proto3" json:"live_hosts,omitempty"`
 	HostCount   uint32 `protobuf:"varint,7,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	// How its time divides, so far.
-	QueueMs       int64 `protobuf:"varint,8,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`
-	BuildMs       int64 `protobuf:"varint,9,opt,name=build_ms,json=buildMs,proto3" json:"build_ms,omitempty"`
-	TransferMs    int64 `protobuf:"varint,10,opt,name=transfer_ms,json=transferMs,proto3" json:"transfer_ms,omitempty"`
-	StartMs       int64 `protobuf:"varint,11,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
-	BakeMs        int64 `protobuf:"varint,12,opt,name=bake_ms,json=bakeMs,proto3" json:"bake_ms,omitempty"`
+	QueueMs    int64 `protobuf:"varint,8,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`
+	BuildMs    int64 `protobuf:"varint,9,opt,name=build_ms,json=buildMs,proto3" json:"build_ms,omitempty"`
+	TransferMs int64 `protobuf:"varint,10,opt,name=transfer_ms,json=transferMs,proto3" json:"transfer_ms,omitempty"`
+	StartMs    int64 `protobuf:"varint,11,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	BakeMs     int64 `protobuf:"varint,12,opt,name=bake_ms,json=bakeMs,proto3" json:"bake_ms,omitempty"`
+	// The commit in every other service that has it, if the request named none. The fields above are about the service in
+	// which it has fared worst, so their stage is live only if it is live everywhere.
+	Others        []*GetCommitResponse `protobuf:"bytes,13,rep,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1571,6 +1574,73 @@ func (x *GetCommitResponse) GetBakeMs() int64 {
 	return 0
 }
 
+func (x *GetCommitResponse) GetOthers() []*GetCommitResponse {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+type RebuildRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Service       string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Commit        string                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebuildRequest) Reset() {
+	*x = RebuildRequest{}
+	mi := &file_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuildRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuildRequest) ProtoMessage() {}
+
+func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
+func (*RebuildRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RebuildRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RebuildRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *RebuildRequest) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
 type ListCommitsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Service  string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -1584,7 +1654,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1666,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1679,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -1650,7 +1720,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1732,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1745,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -1699,7 +1769,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1781,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1794,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -1773,7 +1843,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1855,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1868,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -1826,7 +1896,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1908,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1921,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -1893,7 +1963,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1975,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1988,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HostService) GetService() string {
@@ -1989,7 +2059,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2071,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2084,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -2054,7 +2124,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2136,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2149,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -2102,7 +2172,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2184,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2197,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -2168,7 +2238,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2250,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2263,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -2220,7 +2290,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2302,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2315,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -2271,7 +2341,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2353,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2366,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -2316,7 +2386,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2398,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2411,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -2362,7 +2432,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2444,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2457,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -2419,7 +2489,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2501,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2514,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 type DescribeResponse struct {
@@ -2472,7 +2542,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2554,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2567,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -2600,7 +2670,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2682,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2695,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -2647,7 +2717,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2729,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2742,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -2705,7 +2775,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2787,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2800,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -2748,7 +2818,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2830,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2843,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 type BackupPart struct {
@@ -2787,7 +2857,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2869,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2882,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -2839,7 +2909,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2921,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2934,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -2885,7 +2955,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +2967,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +2980,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -2945,7 +3015,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3027,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3040,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -3000,7 +3070,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3082,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3095,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -3071,7 +3141,9 @@ type ServiceStatus struct {
 	Flow    *Flow           `protobuf:"bytes,14,opt,name=flow,proto3" json:"flow,omitempty"`
 	Deleted bool            `protobuf:"varint,15,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Why new commits may be going unseen or unbuilt, and what to do.
-	SourceTrouble   string           `protobuf:"bytes,16,opt,name=source_trouble,json=sourceTrouble,proto3" json:"source_trouble,omitempty"`
+	SourceTrouble string `protobuf:"bytes,16,opt,name=source_trouble,json=sourceTrouble,proto3" json:"source_trouble,omitempty"`
+	// Set while so many of its hosts are silent that no rollout could succeed. It names them.
+	LacksHosts      string           `protobuf:"bytes,30,opt,name=lacks_hosts,json=lacksHosts,proto3" json:"lacks_hosts,omitempty"`
 	PendingSettings *PendingSettings `protobuf:"bytes,40,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
 	// Absent if no host has missed a rollback deadline.
 	Overdue       *OverdueHosts `protobuf:"bytes,41,opt,name=overdue,proto3" json:"overdue,omitempty"`
@@ -3081,7 +3153,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3165,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3178,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -3221,6 +3293,13 @@ func (x *ServiceStatus) GetSourceTrouble() string {
 	return ""
 }
 
+func (x *ServiceStatus) GetLacksHosts() string {
+	if x != nil {
+		return x.LacksHosts
+	}
+	return ""
+}
+
 func (x *ServiceStatus) GetPendingSettings() *PendingSettings {
 	if x != nil {
 		return x.PendingSettings
@@ -3250,7 +3329,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3341,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3354,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -3322,7 +3401,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3413,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3426,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -3411,7 +3490,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3502,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3515,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -3477,7 +3556,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3568,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3581,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -3537,7 +3616,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3628,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3641,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Flow) GetBuild() string {
@@ -3627,7 +3706,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3718,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3731,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -3686,7 +3765,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3777,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3790,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -3734,7 +3813,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3746,7 +3825,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +3838,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -3791,7 +3870,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +3882,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +3895,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 type ObserveCommitsRequest struct {
@@ -3834,7 +3913,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3925,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3938,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -3907,7 +3986,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +3998,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4011,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -3945,15 +4024,17 @@ func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
 type ClaimCommitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if there was nothing to do.
-	Service       *Service `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Commit        *Commit  `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	Service *Service `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Commit  *Commit  `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The commit has failed on this builder before, so nothing that earlier builds left in a checkout is to be used.
+	CleanCheckout bool `protobuf:"varint,3,opt,name=clean_checkout,json=cleanCheckout,proto3" json:"clean_checkout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4046,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4059,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -3995,6 +4076,13 @@ func (x *ClaimCommitResponse) GetCommit() *Commit {
 	return nil
 }
 
+func (x *ClaimCommitResponse) GetCleanCheckout() bool {
+	if x != nil {
+		return x.CleanCheckout
+	}
+	return false
+}
+
 type ExtendClaimRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -4005,7 +4093,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4105,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4118,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -4057,7 +4145,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4157,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4170,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -4094,19 +4182,22 @@ func (x *ExtendClaimResponse) GetLost() bool {
 
 // Sent once the output is whole in a store, or the build has failed.
 type FinishCommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Commit        string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	Build         string                 `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
-	Failure       string                 `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
-	TookMs        int64                  `protobuf:"varint,5,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Commit  string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	Build   string                 `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	Failure string                 `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	TookMs  int64                  `protobuf:"varint,5,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
+	// One more than the commit's rebuilds when it was claimed. A failure counts only if this is still so, which keeps a
+	// repeated or late report from counting twice. Older builders send 0, and their first failure is final.
+	Attempt       uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4118,7 +4209,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4131,7 +4222,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -4165,6 +4256,13 @@ func (x *FinishCommitRequest) GetFailure() string {
 func (x *FinishCommitRequest) GetTookMs() int64 {
 	if x != nil {
 		return x.TookMs
+	}
+	return 0
+}
+
+func (x *FinishCommitRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
 	}
 	return 0
 }
@@ -4261,7 +4359,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xf6\x02\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xaf\x03\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -4278,7 +4376,12 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"transferMs\x12\x19\n" +
 	"\bstart_ms\x18\v \x01(\x03R\astartMs\x12\x17\n" +
-	"\abake_ms\x18\f \x01(\x03R\x06bakeMs\"y\n" +
+	"\abake_ms\x18\f \x01(\x03R\x06bakeMs\x127\n" +
+	"\x06others\x18\r \x03(\v2\x1f.fleetwave.v1.GetCommitResponseR\x06others\"T\n" +
+	"\x0eRebuildRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\tR\x06commit\"y\n" +
 	"\x12ListCommitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x14\n" +
@@ -4395,7 +4498,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xe4\x05\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x85\x06\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -4414,7 +4517,9 @@ const file_control_proto_rawDesc = "" +
 	"\aregions\x18\r \x03(\v2\x1a.fleetwave.v1.RegionStatusR\aregions\x12&\n" +
 	"\x04flow\x18\x0e \x01(\v2\x12.fleetwave.v1.FlowR\x04flow\x12\x18\n" +
 	"\adeleted\x18\x0f \x01(\bR\adeleted\x12%\n" +
-	"\x0esource_trouble\x18\x10 \x01(\tR\rsourceTrouble\x12H\n" +
+	"\x0esource_trouble\x18\x10 \x01(\tR\rsourceTrouble\x12\x1f\n" +
+	"\vlacks_hosts\x18\x1e \x01(\tR\n" +
+	"lacksHosts\x12H\n" +
 	"\x10pending_settings\x18( \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x124\n" +
 	"\aoverdue\x18) \x01(\v2\x1a.fleetwave.v1.OverdueHostsR\aoverdue\"\x88\x01\n" +
 	"\fOverdueHosts\x12\x18\n" +
@@ -4473,21 +4578,23 @@ const file_control_proto_rawDesc = "" +
 	"unreadable\x1a=\n" +
 	"\x0fUnreadableEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"t\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9b\x01\n" +
 	"\x13ClaimCommitResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12,\n" +
-	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\"F\n" +
+	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12%\n" +
+	"\x0eclean_checkout\x18\x03 \x01(\bR\rcleanCheckout\"F\n" +
 	"\x12ExtendClaimRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\")\n" +
 	"\x13ExtendClaimResponse\x12\x12\n" +
-	"\x04lost\x18\x01 \x01(\bR\x04lost\"\x90\x01\n" +
+	"\x04lost\x18\x01 \x01(\bR\x04lost\"\xaa\x01\n" +
 	"\x13FinishCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x17\n" +
-	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs2\xeb\x10\n" +
+	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs\x12\x18\n" +
+	"\aattempt\x18\x06 \x01(\rR\aattempt2\xa8\x11\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -4506,7 +4613,8 @@ const file_control_proto_rawDesc = "" +
 	"\aLiftBar\x12\x1c.fleetwave.v1.LiftBarRequest\x1a\x12.fleetwave.v1.Done\x12:\n" +
 	"\x05Steer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x15.fleetwave.v1.Rollout\x12L\n" +
 	"\tGetCommit\x12\x1e.fleetwave.v1.GetCommitRequest\x1a\x1f.fleetwave.v1.GetCommitResponse\x12R\n" +
-	"\vListCommits\x12 .fleetwave.v1.ListCommitsRequest\x1a!.fleetwave.v1.ListCommitsResponse\x12L\n" +
+	"\vListCommits\x12 .fleetwave.v1.ListCommitsRequest\x1a!.fleetwave.v1.ListCommitsResponse\x12;\n" +
+	"\aRebuild\x12\x1c.fleetwave.v1.RebuildRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12A\n" +
 	"\n" +
 	"ChangeNode\x12\x1f.fleetwave.v1.ChangeNodeRequest\x1a\x12.fleetwave.v1.Node\x12R\n" +
@@ -4551,7 +4659,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -4578,185 +4686,189 @@ var file_control_proto_goTypes = []any{
 	(*SteerRequest)(nil),                // 22: fleetwave.v1.SteerRequest
 	(*GetCommitRequest)(nil),            // 23: fleetwave.v1.GetCommitRequest
 	(*GetCommitResponse)(nil),           // 24: fleetwave.v1.GetCommitResponse
-	(*ListCommitsRequest)(nil),          // 25: fleetwave.v1.ListCommitsRequest
-	(*ListCommitsResponse)(nil),         // 26: fleetwave.v1.ListCommitsResponse
-	(*ListHostsRequest)(nil),            // 27: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 28: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 29: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 30: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 31: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 32: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 33: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 34: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 35: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 36: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 37: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 38: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 39: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 40: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 41: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 42: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 43: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 44: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 45: fleetwave.v1.BackupPart
-	(*RestoreResponse)(nil),             // 46: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 47: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 48: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 49: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 50: fleetwave.v1.ServiceStatus
-	(*OverdueHosts)(nil),                // 51: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 52: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 53: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 54: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 55: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 56: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 57: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 58: fleetwave.v1.Credentials
-	(*GetRosterRequest)(nil),            // 59: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 60: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 61: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 62: fleetwave.v1.ClaimCommitResponse
-	(*ExtendClaimRequest)(nil),          // 63: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 64: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 65: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 66: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	(*Service)(nil),                     // 67: fleetwave.v1.Service
-	(*Goal)(nil),                        // 68: fleetwave.v1.Goal
-	(*Signed)(nil),                      // 69: fleetwave.v1.Signed
-	(*Node)(nil),                        // 70: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 71: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 72: fleetwave.v1.Commit
-	(*Selector)(nil),                    // 73: fleetwave.v1.Selector
-	(Role)(0),                           // 74: fleetwave.v1.Role
-	(*Limits)(nil),                      // 75: fleetwave.v1.Limits
-	(*Stamp)(nil),                       // 76: fleetwave.v1.Stamp
-	(*Build)(nil),                       // 77: fleetwave.v1.Build
+	(*RebuildRequest)(nil),              // 25: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 26: fleetwave.v1.ListCommitsRequest
+	(*ListCommitsResponse)(nil),         // 27: fleetwave.v1.ListCommitsResponse
+	(*ListHostsRequest)(nil),            // 28: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 29: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 30: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 31: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 32: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 33: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 34: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 35: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 36: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 37: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 38: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 39: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 40: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 41: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 42: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 43: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 44: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 45: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 46: fleetwave.v1.BackupPart
+	(*RestoreResponse)(nil),             // 47: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 48: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 49: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 50: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 51: fleetwave.v1.ServiceStatus
+	(*OverdueHosts)(nil),                // 52: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 53: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 54: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 55: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 56: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 57: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 58: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 59: fleetwave.v1.Credentials
+	(*GetRosterRequest)(nil),            // 60: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 61: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 62: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 63: fleetwave.v1.ClaimCommitResponse
+	(*ExtendClaimRequest)(nil),          // 64: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 65: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 66: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 67: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	(*Service)(nil),                     // 68: fleetwave.v1.Service
+	(*Goal)(nil),                        // 69: fleetwave.v1.Goal
+	(*Signed)(nil),                      // 70: fleetwave.v1.Signed
+	(*Node)(nil),                        // 71: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 72: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 73: fleetwave.v1.Commit
+	(*Selector)(nil),                    // 74: fleetwave.v1.Selector
+	(Role)(0),                           // 75: fleetwave.v1.Role
+	(*Limits)(nil),                      // 76: fleetwave.v1.Limits
+	(*Stamp)(nil),                       // 77: fleetwave.v1.Stamp
+	(*Build)(nil),                       // 78: fleetwave.v1.Build
 }
 var file_control_proto_depIdxs = []int32{
-	67, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	67, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	68, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
+	68, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	68, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	69, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
 	9,  // 3: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	8,  // 4: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	69, // 5: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
-	70, // 6: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	71, // 7: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	70, // 5: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
+	71, // 6: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	72, // 7: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,  // 8: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	72, // 9: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	72, // 10: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	73, // 11: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	29, // 12: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	70, // 13: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	30, // 14: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,  // 15: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	74, // 16: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	75, // 17: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	38, // 18: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	76, // 19: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	70, // 20: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	2,  // 21: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	70, // 22: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	50, // 23: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	76, // 24: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	71, // 25: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	52, // 26: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	53, // 27: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	55, // 28: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	9,  // 29: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	51, // 30: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	52, // 31: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	55, // 32: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	54, // 33: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	52, // 34: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	70, // 35: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	69, // 36: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
-	72, // 37: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	66, // 38: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	67, // 39: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	72, // 40: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	4,  // 41: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	6,  // 42: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	7,  // 43: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	10, // 44: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	6,  // 45: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	6,  // 46: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	12, // 47: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	15, // 48: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	16, // 49: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	17, // 50: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	18, // 51: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	20, // 52: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	21, // 53: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	22, // 54: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	23, // 55: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	25, // 56: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	27, // 57: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	31, // 58: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	33, // 59: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	32, // 60: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	35, // 61: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	36, // 62: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	42, // 63: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	44, // 64: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	43, // 65: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	43, // 66: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	39, // 67: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	41, // 68: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	45, // 69: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	47, // 70: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	48, // 71: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	48, // 72: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	56, // 73: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	57, // 74: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	59, // 75: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	60, // 76: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	61, // 77: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	63, // 78: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	65, // 79: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	5,  // 80: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,  // 81: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	8,  // 82: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	11, // 83: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,  // 84: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,  // 85: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	13, // 86: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	77, // 87: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	71, // 88: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	71, // 89: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	19, // 90: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	71, // 91: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,  // 92: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	71, // 93: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	24, // 94: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	26, // 95: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	28, // 96: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	70, // 97: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	34, // 98: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,  // 99: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,  // 100: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	37, // 101: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,  // 102: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	45, // 103: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,  // 104: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,  // 105: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	40, // 106: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,  // 107: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	46, // 108: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,  // 109: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	49, // 110: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	49, // 111: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	58, // 112: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	58, // 113: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	69, // 114: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	3,  // 115: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	62, // 116: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	64, // 117: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,  // 118: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	80, // [80:119] is the sub-list for method output_type
-	41, // [41:80] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	73, // 9: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	24, // 10: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	73, // 11: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	74, // 12: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	30, // 13: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	71, // 14: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	31, // 15: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,  // 16: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	75, // 17: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	76, // 18: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	39, // 19: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	77, // 20: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	71, // 21: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	2,  // 22: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	71, // 23: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	51, // 24: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	77, // 25: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	72, // 26: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	53, // 27: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	54, // 28: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	56, // 29: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	9,  // 30: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	52, // 31: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	53, // 32: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	56, // 33: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	55, // 34: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	53, // 35: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	71, // 36: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	70, // 37: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
+	73, // 38: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	67, // 39: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	68, // 40: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	73, // 41: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	4,  // 42: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	6,  // 43: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	7,  // 44: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	10, // 45: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	6,  // 46: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	6,  // 47: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	12, // 48: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	15, // 49: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	16, // 50: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	17, // 51: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	18, // 52: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	20, // 53: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	21, // 54: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	22, // 55: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	23, // 56: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	26, // 57: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	25, // 58: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	28, // 59: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	32, // 60: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	34, // 61: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	33, // 62: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	36, // 63: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	37, // 64: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	43, // 65: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	45, // 66: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	44, // 67: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	44, // 68: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	40, // 69: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	42, // 70: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	46, // 71: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	48, // 72: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	49, // 73: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	49, // 74: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	57, // 75: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	58, // 76: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	60, // 77: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	61, // 78: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	62, // 79: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	64, // 80: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	66, // 81: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	5,  // 82: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,  // 83: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	8,  // 84: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	11, // 85: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,  // 86: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,  // 87: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	13, // 88: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	78, // 89: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	72, // 90: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	72, // 91: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	19, // 92: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	72, // 93: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,  // 94: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	72, // 95: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	24, // 96: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	27, // 97: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,  // 98: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	29, // 99: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	71, // 100: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	35, // 101: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,  // 102: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,  // 103: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	38, // 104: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,  // 105: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	46, // 106: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,  // 107: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,  // 108: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	41, // 109: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,  // 110: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	47, // 111: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,  // 112: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	50, // 113: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	50, // 114: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	59, // 115: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	59, // 116: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	70, // 117: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	3,  // 118: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	63, // 119: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	65, // 120: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,  // 121: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	82, // [82:122] is the sub-list for method output_type
+	42, // [42:82] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4771,7 +4883,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   64,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

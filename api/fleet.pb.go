@@ -2552,7 +2552,15 @@ type Commit struct {
 	// The commits that a merge commit brought in.
 	Merged []string `protobuf:"bytes,15,rep,name=merged,proto3" json:"merged,omitempty"`
 	// Until it has been built: the build that a builder has last begun to put in a store.
-	Storing       string `protobuf:"bytes,16,opt,name=storing,proto3" json:"storing,omitempty"`
+	Storing string `protobuf:"bytes,16,opt,name=storing,proto3" json:"storing,omitempty"`
+	// The builders on which its build has failed, in order. After the first failure it is built again, and only the second
+	// sets build_failure.
+	FailedOn []string `protobuf:"bytes,17,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"`
+	// What the first of them said, and when.
+	FirstFailure string `protobuf:"bytes,18,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
+	FirstFailed  *Stamp `protobuf:"bytes,20,opt,name=first_failed,json=firstFailed,proto3" json:"first_failed,omitempty"`
+	// How many times it has been sent back to the builders: by a first failure, a change of source, or an operator.
+	Rebuilds      uint32 `protobuf:"varint,19,opt,name=rebuilds,proto3" json:"rebuilds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2697,6 +2705,34 @@ func (x *Commit) GetStoring() string {
 		return x.Storing
 	}
 	return ""
+}
+
+func (x *Commit) GetFailedOn() []string {
+	if x != nil {
+		return x.FailedOn
+	}
+	return nil
+}
+
+func (x *Commit) GetFirstFailure() string {
+	if x != nil {
+		return x.FirstFailure
+	}
+	return ""
+}
+
+func (x *Commit) GetFirstFailed() *Stamp {
+	if x != nil {
+		return x.FirstFailed
+	}
+	return nil
+}
+
+func (x *Commit) GetRebuilds() uint32 {
+	if x != nil {
+		return x.Rebuilds
+	}
+	return 0
 }
 
 var File_fleet_proto protoreflect.FileDescriptor
@@ -2937,7 +2973,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\tcommitted\x12\x1d\n" +
 	"\n" +
 	"ordered_by\x18\x03 \x01(\tR\torderedBy\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xec\x03\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x82\x05\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -2956,7 +2992,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fculprit_because\x18\r \x01(\tR\x0eculpritBecause\x12\x18\n" +
 	"\adropped\x18\x0e \x01(\bR\adropped\x12\x16\n" +
 	"\x06merged\x18\x0f \x03(\tR\x06merged\x12\x18\n" +
-	"\astoring\x18\x10 \x01(\tR\astoring*\xa2\x01\n" +
+	"\astoring\x18\x10 \x01(\tR\astoring\x12\x1b\n" +
+	"\tfailed_on\x18\x11 \x03(\tR\bfailedOn\x12#\n" +
+	"\rfirst_failure\x18\x12 \x01(\tR\ffirstFailure\x126\n" +
+	"\ffirst_failed\x18\x14 \x01(\v2\x13.fleetwave.v1.StampR\vfirstFailed\x12\x1a\n" +
+	"\brebuilds\x18\x13 \x01(\rR\brebuilds*\xa2\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROLE_CONTROLLER\x10\x01\x12\x0e\n" +
@@ -3081,12 +3121,13 @@ var file_fleet_proto_depIdxs = []int32{
 	6,  // 43: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
 	6,  // 44: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
 	6,  // 45: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	18, // 46: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	6,  // 46: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	18, // 47: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }

@@ -68,6 +68,7 @@ type Command struct {
 	//	*Command_FinishCommit
 	//	*Command_StageNext
 	//	*Command_Depart
+	//	*Command_Rebuild
 	//	*Command_StageDraft
 	//	*Command_DropDraft
 	//	*Command_StartRollout
@@ -389,6 +390,15 @@ func (x *Command) GetDepart() *Pick {
 	return nil
 }
 
+func (x *Command) GetRebuild() *RebuildRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Rebuild); ok {
+			return x.Rebuild
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetStageDraft() string {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_StageDraft); ok {
@@ -582,6 +592,10 @@ type Command_Depart struct {
 	Depart *Pick `protobuf:"bytes,35,opt,name=depart,proto3,oneof"`
 }
 
+type Command_Rebuild struct {
+	Rebuild *RebuildRequest `protobuf:"bytes,36,opt,name=rebuild,proto3,oneof"`
+}
+
 type Command_StageDraft struct {
 	// The id of the service's draft, for its hosts to fetch.
 	StageDraft string `protobuf:"bytes,38,opt,name=stage_draft,json=stageDraft,proto3,oneof"`
@@ -672,6 +686,8 @@ func (*Command_FinishCommit) isCommand_Kind() {}
 func (*Command_StageNext) isCommand_Kind() {}
 
 func (*Command_Depart) isCommand_Kind() {}
+
+func (*Command_Rebuild) isCommand_Kind() {}
 
 func (*Command_StageDraft) isCommand_Kind() {}
 
@@ -1504,6 +1520,8 @@ type ServiceRecord struct {
 	ShippedSeq uint64 `protobuf:"varint,14,opt,name=shipped_seq,json=shippedSeq,proto3" json:"shipped_seq,omitempty"`
 	// The commit that hosts are fetching for the next rollout.
 	Next *Pick `protobuf:"bytes,15,opt,name=next,proto3" json:"next,omitempty"`
+	// The newest commit at the time of the last thaw.
+	ThawedSeq uint64 `protobuf:"varint,35,opt,name=thawed_seq,json=thawedSeq,proto3" json:"thawed_seq,omitempty"`
 	// The newest draft of a build that is still being hashed. Stores fetch it.
 	Draft *Build `protobuf:"bytes,20,opt,name=draft,proto3" json:"draft,omitempty"`
 	// The drafts that hosts were told to fetch, oldest first.
@@ -1660,6 +1678,13 @@ func (x *ServiceRecord) GetNext() *Pick {
 		return x.Next
 	}
 	return nil
+}
+
+func (x *ServiceRecord) GetThawedSeq() uint64 {
+	if x != nil {
+		return x.ThawedSeq
+	}
+	return 0
 }
 
 func (x *ServiceRecord) GetDraft() *Build {
@@ -2010,7 +2035,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\x9c\x11\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xd6\x11\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -2050,7 +2075,8 @@ const file_log_proto_rawDesc = "" +
 	"\rfinish_commit\x18! \x01(\v2!.fleetwave.v1.FinishCommitRequestH\x00R\ffinishCommit\x123\n" +
 	"\n" +
 	"stage_next\x18\" \x01(\v2\x12.fleetwave.v1.PickH\x00R\tstageNext\x12,\n" +
-	"\x06depart\x18# \x01(\v2\x12.fleetwave.v1.PickH\x00R\x06depart\x12!\n" +
+	"\x06depart\x18# \x01(\v2\x12.fleetwave.v1.PickH\x00R\x06depart\x128\n" +
+	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x12!\n" +
 	"\vstage_draft\x18& \x01(\tH\x00R\n" +
 	"stageDraft\x12\x1f\n" +
 	"\n" +
@@ -2131,7 +2157,7 @@ const file_log_proto_rawDesc = "" +
 	" \x03(\v2\x1b.fleetwave.v1.ServiceRecordR\bservices\x126\n" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
 	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12,\n" +
-	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\x8d\a\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xac\a\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -2152,7 +2178,9 @@ const file_log_proto_rawDesc = "" +
 	"\x04head\x18\r \x01(\tR\x04head\x12\x1f\n" +
 	"\vshipped_seq\x18\x0e \x01(\x04R\n" +
 	"shippedSeq\x12&\n" +
-	"\x04next\x18\x0f \x01(\v2\x12.fleetwave.v1.PickR\x04next\x12)\n" +
+	"\x04next\x18\x0f \x01(\v2\x12.fleetwave.v1.PickR\x04next\x12\x1d\n" +
+	"\n" +
+	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12)\n" +
 	"\x05draft\x18\x14 \x01(\v2\x13.fleetwave.v1.BuildR\x05draft\x128\n" +
 	"\rstaged_drafts\x18\x15 \x03(\v2\x13.fleetwave.v1.BuildR\fstagedDrafts\x12,\n" +
 	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x12+\n" +
@@ -2231,19 +2259,20 @@ var file_log_proto_goTypes = []any{
 	(*RegisterBuildRequest)(nil),    // 27: fleetwave.v1.RegisterBuildRequest
 	(*ObserveCommitsRequest)(nil),   // 28: fleetwave.v1.ObserveCommitsRequest
 	(*FinishCommitRequest)(nil),     // 29: fleetwave.v1.FinishCommitRequest
-	(*StartRolloutRequest)(nil),     // 30: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 31: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 32: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 33: fleetwave.v1.LiftBarRequest
-	(*Roster)(nil),                  // 34: fleetwave.v1.Roster
-	(Role)(0),                       // 35: fleetwave.v1.Role
-	(Cause)(0),                      // 36: fleetwave.v1.Cause
-	(*AuditRecord)(nil),             // 37: fleetwave.v1.AuditRecord
-	(*Goal)(nil),                    // 38: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 39: fleetwave.v1.Rollout
-	(*Release)(nil),                 // 40: fleetwave.v1.Release
-	(*Build)(nil),                   // 41: fleetwave.v1.Build
-	(*Commit)(nil),                  // 42: fleetwave.v1.Commit
+	(*RebuildRequest)(nil),          // 30: fleetwave.v1.RebuildRequest
+	(*StartRolloutRequest)(nil),     // 31: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 32: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 33: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 34: fleetwave.v1.LiftBarRequest
+	(*Roster)(nil),                  // 35: fleetwave.v1.Roster
+	(Role)(0),                       // 36: fleetwave.v1.Role
+	(Cause)(0),                      // 37: fleetwave.v1.Cause
+	(*AuditRecord)(nil),             // 38: fleetwave.v1.AuditRecord
+	(*Goal)(nil),                    // 39: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 40: fleetwave.v1.Rollout
+	(*Release)(nil),                 // 41: fleetwave.v1.Release
+	(*Build)(nil),                   // 42: fleetwave.v1.Build
+	(*Commit)(nil),                  // 43: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
 	18, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -2269,48 +2298,49 @@ var file_log_proto_depIdxs = []int32{
 	29, // 20: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	6,  // 21: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
 	6,  // 22: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	30, // 23: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	7,  // 24: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	8,  // 25: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	9,  // 26: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	10, // 27: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	31, // 28: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	32, // 29: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	33, // 30: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	19, // 31: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	34, // 32: fleetwave.v1.BeginTerm.roster:type_name -> fleetwave.v1.Roster
-	3,  // 33: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	19, // 34: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	35, // 35: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	18, // 36: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	18, // 37: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	17, // 38: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	36, // 39: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	18, // 40: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
-	19, // 41: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
-	4,  // 42: fleetwave.v1.Ledger.tokens:type_name -> fleetwave.v1.Token
-	34, // 43: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
-	12, // 44: fleetwave.v1.Ledger.services:type_name -> fleetwave.v1.ServiceRecord
-	16, // 45: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
-	37, // 46: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
-	25, // 47: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	38, // 48: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	39, // 49: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	40, // 50: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	41, // 51: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	15, // 52: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	42, // 53: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 54: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	41, // 55: fleetwave.v1.ServiceRecord.draft:type_name -> fleetwave.v1.Build
-	41, // 56: fleetwave.v1.ServiceRecord.staged_drafts:type_name -> fleetwave.v1.Build
-	14, // 57: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	13, // 58: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	36, // 59: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	30, // 23: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	31, // 24: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	7,  // 25: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	8,  // 26: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	9,  // 27: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	10, // 28: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	32, // 29: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	33, // 30: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	34, // 31: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	19, // 32: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	35, // 33: fleetwave.v1.BeginTerm.roster:type_name -> fleetwave.v1.Roster
+	3,  // 34: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	19, // 35: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	36, // 36: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	18, // 37: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	18, // 38: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	17, // 39: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	37, // 40: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	18, // 41: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
+	19, // 42: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
+	4,  // 43: fleetwave.v1.Ledger.tokens:type_name -> fleetwave.v1.Token
+	35, // 44: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
+	12, // 45: fleetwave.v1.Ledger.services:type_name -> fleetwave.v1.ServiceRecord
+	16, // 46: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
+	38, // 47: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
+	25, // 48: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	39, // 49: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	40, // 50: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	41, // 51: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	42, // 52: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	15, // 53: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	43, // 54: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 55: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	42, // 56: fleetwave.v1.ServiceRecord.draft:type_name -> fleetwave.v1.Build
+	42, // 57: fleetwave.v1.ServiceRecord.staged_drafts:type_name -> fleetwave.v1.Build
+	14, // 58: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	13, // 59: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	37, // 60: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2343,6 +2373,7 @@ func file_log_proto_init() {
 		(*Command_FinishCommit)(nil),
 		(*Command_StageNext)(nil),
 		(*Command_Depart)(nil),
+		(*Command_Rebuild)(nil),
 		(*Command_StageDraft)(nil),
 		(*Command_DropDraft)(nil),
 		(*Command_StartRollout)(nil),

@@ -77,6 +77,8 @@ const (
 	ControlGetCommitProcedure = "/fleetwave.v1.Control/GetCommit"
 	// ControlListCommitsProcedure is the fully-qualified name of the Control's ListCommits RPC.
 	ControlListCommitsProcedure = "/fleetwave.v1.Control/ListCommits"
+	// ControlRebuildProcedure is the fully-qualified name of the Control's Rebuild RPC.
+	ControlRebuildProcedure = "/fleetwave.v1.Control/Rebuild"
 	// ControlListHostsProcedure is the fully-qualified name of the Control's ListHosts RPC.
 	ControlListHostsProcedure = "/fleetwave.v1.Control/ListHosts"
 	// ControlChangeNodeProcedure is the fully-qualified name of the Control's ChangeNode RPC.
@@ -149,6 +151,8 @@ type ControlClient interface {
 	Steer(context.Context, *api.SteerRequest) (*api.Rollout, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
 	ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error)
+	// Builds a commit again whose build failed, or was rejected by a health verdict.
+	Rebuild(context.Context, *api.RebuildRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
 	ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error)
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
@@ -282,6 +286,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("ListCommits")),
 			connect.WithClientOptions(opts...),
 		),
+		rebuild: connect.NewClient[api.RebuildRequest, api.Done](
+			httpClient,
+			baseURL+ControlRebuildProcedure,
+			connect.WithSchema(controlMethods.ByName("Rebuild")),
+			connect.WithClientOptions(opts...),
+		),
 		listHosts: connect.NewClient[api.ListHostsRequest, api.ListHostsResponse](
 			httpClient,
 			baseURL+ControlListHostsProcedure,
@@ -387,6 +397,7 @@ type controlClient struct {
 	steer            *connect.Client[api.SteerRequest, api.Rollout]
 	getCommit        *connect.Client[api.GetCommitRequest, api.GetCommitResponse]
 	listCommits      *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
+	rebuild          *connect.Client[api.RebuildRequest, api.Done]
 	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
 	changeNode       *connect.Client[api.ChangeNodeRequest, api.Node]
 	createToken      *connect.Client[api.CreateTokenRequest, api.CreateTokenResponse]
@@ -547,6 +558,15 @@ func (c *controlClient) ListCommits(ctx context.Context, req *api.ListCommitsReq
 	return nil, err
 }
 
+// Rebuild calls fleetwave.v1.Control.Rebuild.
+func (c *controlClient) Rebuild(ctx context.Context, req *api.RebuildRequest) (*api.Done, error) {
+	response, err := c.rebuild.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListHosts calls fleetwave.v1.Control.ListHosts.
 func (c *controlClient) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
 	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
@@ -688,6 +708,8 @@ type ControlHandler interface {
 	Steer(context.Context, *api.SteerRequest) (*api.Rollout, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
 	ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error)
+	// Builds a commit again whose build failed, or was rejected by a health verdict.
+	Rebuild(context.Context, *api.RebuildRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
 	ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error)
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
@@ -817,6 +839,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("ListCommits")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlRebuildHandler := connect.NewUnaryHandlerSimple(
+		ControlRebuildProcedure,
+		svc.Rebuild,
+		connect.WithSchema(controlMethods.ByName("Rebuild")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlListHostsHandler := connect.NewUnaryHandlerSimple(
 		ControlListHostsProcedure,
 		svc.ListHosts,
@@ -935,6 +963,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlGetCommitHandler.ServeHTTP(w, r)
 		case ControlListCommitsProcedure:
 			controlListCommitsHandler.ServeHTTP(w, r)
+		case ControlRebuildProcedure:
+			controlRebuildHandler.ServeHTTP(w, r)
 		case ControlListHostsProcedure:
 			controlListHostsHandler.ServeHTTP(w, r)
 		case ControlChangeNodeProcedure:
@@ -1034,6 +1064,10 @@ func (UnimplementedControlHandler) GetCommit(context.Context, *api.GetCommitRequ
 
 func (UnimplementedControlHandler) ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListCommits is not implemented"))
+}
+
+func (UnimplementedControlHandler) Rebuild(context.Context, *api.RebuildRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Rebuild is not implemented"))
 }
 
 func (UnimplementedControlHandler) ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error) {

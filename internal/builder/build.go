@@ -35,8 +35,8 @@ const (
 
 var errClaimLost = errors.New("the claim has passed to another builder, or the commit is no longer needed")
 
-// A commitError is a failure that any builder would meet, and is reported as the commit's. Every other error is this
-// builder's own, and only lets the claim lapse: blaming a sound commit would keep it from the fleet.
+// A commitError is a failure that may be the commit's. It is reported, and the commit is blamed if a second attempt fails
+// too. Every other error is this builder's own, and only lets the claim lapse.
 type commitError struct{ error }
 
 func badCommit(format string, args ...any) error { return commitError{fmt.Errorf(format, args...)} }
@@ -55,7 +55,7 @@ func (b *builder) work(ctx context.Context) {
 		log := b.log.With("service", claim.Service.GetName(), "commit", fleet.Short(claim.Commit.Id))
 		log.Info("building")
 		b.figures.running.Add(1)
-		result, err := b.fulfil(ctx, claim.Service, claim.Commit.Id)
+		result, err := b.fulfil(ctx, claim)
 		b.figures.running.Add(-1)
 		switch {
 		case err == nil:
@@ -79,7 +79,8 @@ func (b *builder) work(ctx context.Context) {
 }
 
 // fulfil sees one claim through, and returns what it told the controllers.
-func (b *builder) fulfil(ctx context.Context, service *api.Service, commit string) (*api.FinishCommitRequest, error) {
+func (b *builder) fulfil(ctx context.Context, job *api.ClaimCommitResponse) (*api.FinishCommitRequest, error) {
+	service, commit := job.Service, job.Commit.Id
 	var background sync.WaitGroup
 	defer background.Wait()
 	claim := &api.ExtendClaimRequest{Service: service.Name, Commit: commit}
@@ -95,7 +96,7 @@ func (b *builder) fulfil(ctx context.Context, service *api.Service, commit strin
 
 	log := b.stores.openLog(service.Name, commit)
 	began := time.Now()
-	build, err := b.build(building, service, commit, log)
+	build, err := b.build(building, job, log)
 	if building.Err() != nil && err != nil {
 		err = context.Cause(building)
 	}
@@ -107,6 +108,7 @@ func (b *builder) fulfil(ctx context.Context, service *api.Service, commit strin
 
 	result := &api.FinishCommitRequest{
 		Service: service.Name, Commit: commit, Build: build, TookMs: time.Since(began).Milliseconds(),
+		Attempt: job.Commit.Rebuilds + 1,
 	}
 	if _, blamed := errors.AsType[commitError](err); blamed {
 		// A builder that was frozen wakes to a timeout that is not the commit's fault.
@@ -128,7 +130,8 @@ func (b *builder) hasLost(ctx context.Context, claim *api.ExtendClaimRequest) bo
 }
 
 // build takes a commit from the repository to a store, and returns the name of the result.
-func (b *builder) build(ctx context.Context, service *api.Service, commit string, log io.Writer) (string, error) {
+func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, log io.Writer) (string, error) {
+	service, commit := job.Service, job.Commit.Id
 	space, release := b.workspace(service.Name)
 	defer release()
 	account, err := b.account(space)
@@ -136,6 +139,9 @@ func (b *builder) build(ctx context.Context, service *api.Service, commit string
 		return "", err
 	}
 	tree, free := space.take(account)
+	if job.CleanCheckout {
+		tree.markSuspect()
+	}
 	output, err := makeOutput(ctx, space, tree, service, commit, log)
 	if err != nil {
 		free()

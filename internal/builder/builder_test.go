@@ -189,7 +189,7 @@ func (w *world) Write(p []byte) (int, error) {
 
 // outcome builds a commit, and says how that went.
 func (w *world) outcome(b *builder, commit string) string {
-	result, err := b.fulfil(w.t.Context(), w.service, commit)
+	result, err := b.fulfil(w.t.Context(), &api.ClaimCommitResponse{Service: w.service, Commit: &api.Commit{Id: commit}})
 	switch {
 	case err != nil:
 		return "let go: " + err.Error()

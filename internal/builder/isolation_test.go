@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 // isolatingBuilder returns a builder that was given --build-user.
@@ -26,7 +28,7 @@ func (w *world) isolatingBuilder(data string) *builder {
 func (w *world) buildAs(b *builder, name, commit string) string {
 	service := proto.CloneOf(w.service)
 	service.Name = name
-	result, err := b.fulfil(w.t.Context(), service, commit)
+	result, err := b.fulfil(w.t.Context(), &api.ClaimCommitResponse{Service: service, Commit: &api.Commit{Id: commit}})
 	if err != nil || result.Failure != "" {
 		return fmt.Sprint("failed: ", err, result.GetFailure())
 	}

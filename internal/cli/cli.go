@@ -106,7 +106,7 @@ func (a *app) root() *cobra.Command {
 	group("Look:", a.statusCommand(), a.dashboardCommand(), a.whereCommand(), a.historyCommand(), a.showCommand(),
 		a.commitsCommand(), a.hostsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
 	group("Step in:", slices.Concat([]*cobra.Command{a.rollbackCommand()}, a.steerCommands(),
-		[]*cobra.Command{a.freezeCommand(), a.thawCommand(), a.unbarCommand(), a.deleteCommand()})...)
+		[]*cobra.Command{a.rebuildCommand(), a.freezeCommand(), a.thawCommand(), a.unbarCommand(), a.deleteCommand()})...)
 	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.loginCommand(), a.contextCommand(),
 		a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand())
 	group("Be a node:", a.roleCommands()...)

@@ -39,7 +39,7 @@ func (a *app) whereCommand() *cobra.Command {
 		}))
 	a.serviceFlag(c, &request.Service, "look in this `service` only")
 	c.Flags().DurationVar(&patience, "wait",
-		0, "follow it for up to this long, until it is live (exit code 0) or has failed (3)")
+		0, "follow it for up to this long, until it is live in every service (exit code 0) or has failed in one (3)")
 	return c
 }
 
@@ -61,6 +61,9 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, pa
 		case err == nil && stage != lastStage:
 			if lastStage = stage; !a.json {
 				gist, _, _ := strings.Cut(found.Explanation, "\n")
+				if len(found.Others) > 0 {
+					gist += " (" + found.Service + ")"
+				}
 				a.say("%6.1fs  %s: %s", time.Since(began).Seconds(), stageName(stage), gist)
 			}
 		}
@@ -72,7 +75,16 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, pa
 
 func stageName(stage string) string { return strings.ReplaceAll(stage, "_", " ") }
 
+// sayCommit prints where a commit is in each service that has it.
 func (a *app) sayCommit(found *api.GetCommitResponse) {
+	a.sayCommitIn(found, len(found.Others) > 0)
+	for _, other := range found.Others {
+		a.say("")
+		a.sayCommitIn(other, true)
+	}
+}
+
+func (a *app) sayCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	commit := found.Commit
 	t := newTable()
 	t.addf("Commit", "%s of %s: %s (%s)", short(commit.GetId()), found.Service, commit.GetSubject(), commit.GetAuthor())
@@ -89,8 +101,34 @@ func (a *app) sayCommit(found *api.GetCommitResponse) {
 		millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
 	a.say("%s", t)
 	if commit.GetBuildFailure() != "" && found.Stage != "live" {
-		a.say("\nSee `fleetwave logs build %s`.", short(commit.Id))
+		which := short(commit.Id)
+		if oneOfSeveral {
+			which += " --service " + found.Service
+		}
+		a.say("\nSee `fleetwave logs build %[1]s`. If the commit is not at fault, run `fleetwave rebuild %[1]s`.", which)
 	}
+}
+
+func (a *app) rebuildCommand() *cobra.Command {
+	var service string
+	c := a.order("rebuild COMMIT", "Build a commit again whose build failed",
+		func(ctx context.Context, key string, args []string) error {
+			found, err := a.client.GetCommit(ctx, &api.GetCommitRequest{Service: service, Commit: args[0]})
+			if err != nil {
+				return err
+			}
+			if service == "" && len(found.Others) > 0 {
+				return usageError("several services have that commit: choose one with --service")
+			}
+			done, err := a.client.Rebuild(ctx, &api.RebuildRequest{Key: key, Service: found.Service, Commit: found.Commit.GetId()})
+			if err != nil {
+				return fateOf(err, key)
+			}
+			return a.tell(done, "Commit %[1]s of %[2]s will be built again. Follow it with `fleetwave where %[1]s --wait 30m`.",
+				short(found.Commit.GetId()), found.Service)
+		})
+	a.serviceFlag(c, &service, "the `service`, if several have the commit")
+	return c
 }
 
 func (a *app) commitsCommand() *cobra.Command {
@@ -123,6 +161,8 @@ func commitState(c *api.Commit) string {
 		return "did not build"
 	case c.Build != "":
 		return "built"
+	case len(c.FailedOn) > 0:
+		return "failed once on " + c.FailedOn[0] + ", and is being built again"
 	default:
 		return "not built yet"
 	}

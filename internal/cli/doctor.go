@@ -68,8 +68,9 @@ func (a *app) doctorCommand() *cobra.Command {
 			}
 			if leader := c.controllers(ctx); leader != nil {
 				c.servers(ctx, leader)
-				c.sources(ctx)
-				c.hosts(ctx, leader)
+				status, _ := c.client.GetStatus(ctx, &api.StatusRequest{})
+				c.services(status.GetServices())
+				c.hosts(ctx, leader, status.GetServices())
 			}
 
 			t := newTable()
@@ -219,21 +220,25 @@ func (c *checkup) servers(ctx context.Context, leader *api.DescribeResponse) {
 	}
 }
 
-func (c *checkup) sources(ctx context.Context) {
-	status, _ := c.client.GetStatus(ctx, &api.StatusRequest{})
-	for _, s := range status.GetServices() {
+func (c *checkup) services(services []*api.ServiceStatus) {
+	for _, s := range services {
 		if s.SourceTrouble != "" {
 			c.find(warning, s.Service, "%s", s.SourceTrouble)
+		}
+		if s.LacksHosts != "" {
+			c.find(problem, s.Service, "%s: start them, or see `fleetwave hosts exclude`", s.LacksHosts)
 		}
 	}
 }
 
-func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse) {
+func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse, services []*api.ServiceStatus) {
+	// Silent hosts stop nothing if they are excluded, or belong to no service.
+	harmless := len(services) > 0 && !slices.ContainsFunc(services, func(s *api.ServiceStatus) bool { return s.LacksHosts != "" })
 	switch silent := int(leader.HostCount) - int(leader.PresentHostCount); {
 	case leader.HostCount == 0:
 		c.find(warning, "hosts", "none has enrolled: run `fleetwave agent` on each")
-	case silent > fleet.MayBeMissing(int(leader.HostCount)):
-		c.find(warning, "hosts", "%d of %d are silent, too many for a rollout to them to succeed: start them, "+
+	case silent > fleet.MayBeMissing(int(leader.HostCount)) && !harmless:
+		c.find(problem, "hosts", "%d of %d are silent, too many for a rollout to them to succeed: start them, "+
 			"or see `fleetwave hosts exclude`",
 			silent, leader.HostCount)
 	default:

@@ -52,6 +52,7 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlRegisterBuildProcedure: slices.Concat(deployers, builders),
 	apiconnect.ControlStartRolloutProcedure:  deployers,
 	apiconnect.ControlRollbackProcedure:      deployers,
+	apiconnect.ControlRebuildProcedure:       deployers,
 	apiconnect.ControlSteerProcedure:         deployers,
 	apiconnect.ControlFreezeProcedure:        deployers,
 	apiconnect.ControlThawProcedure:          deployers,

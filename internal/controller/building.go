@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,6 +34,7 @@ func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*
 		svc, commit := t.leader.Claim(t.machine.now(), caller(ctx).Name)
 		if commit != nil {
 			claim.Service, claim.Commit = svc.Spec, proto.CloneOf(commit)
+			claim.CleanCheckout = slices.Contains(commit.FailedOn, caller(ctx).Name)
 		}
 		return commit != nil
 	})

@@ -92,6 +92,10 @@ func (control) Thaw(ctx context.Context, req *api.ServiceOrder) (*api.Done, erro
 	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Thaw{Thaw: req}})
 }
 
+func (control) Rebuild(ctx context.Context, req *api.RebuildRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Rebuild{Rebuild: req}})
+}
+
 func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
 	cmd := &api.Command{Service: req.Service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}
 	return orderThenLook(ctx, cmd, func(t *term, _ string) (*api.RegisterBuildResponse, uint64, error) {

@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -138,17 +137,14 @@ func (control) ListRollouts(ctx context.Context, req *api.ListRolloutsRequest) (
 func (control) GetCommit(ctx context.Context, req *api.GetCommitRequest) (*api.GetCommitResponse, error) {
 	return read(ctx, func(t *term) (*api.GetCommitResponse, uint64, error) {
 		services, err := servicesNamed(t, req.Service)
-		for _, svc := range services {
-			var commit *api.Commit
-			if commit, err = svc.FindCommit(req.Commit); err == nil {
-				return t.leader.Where(t.machine.now(), svc, commit), restsOn(t, svc), nil
-			}
-			if rejection, _ := errors.AsType[*ledger.Rejection](err); rejection.Kind != ledger.NotFound {
-				break
-			}
+		if err != nil {
+			return nil, t.state.DecidedIndex(), err
 		}
-		return nil, t.state.DecidedIndex(),
-			cmp.Or[error](err, &ledger.Rejection{Kind: ledger.NotFound, Message: "there are no services yet"})
+		where, err := t.leader.WhereInAll(t.machine.now(), services, req.Commit)
+		if err != nil {
+			return nil, t.state.DecidedIndex(), err
+		}
+		return where, restsOn(t, services...), nil
 	})
 }
 

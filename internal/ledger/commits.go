@@ -12,6 +12,9 @@ const (
 	maxSubjectBytes  = 200
 	maxFailureBytes  = 2000
 	maxMergedCommits = 500
+
+	// failuresToBlame is how often a commit's build must fail before the commit is taken not to build.
+	failuresToBlame = 2
 )
 
 // Commit returns the commit with that number, or nil.
@@ -127,8 +130,21 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 		// Another builder was first. Only a success overrules a failure.
 		return nil
 	}
+	if done.Failure != "" && done.Attempt != 0 {
+		if done.Attempt != c.Rebuilds+1 {
+			return nil
+		}
+		if c.FailedOn = append(c.FailedOn, builder); len(c.FailedOn) < failuresToBlame {
+			c.FirstFailure, c.FirstFailed = fleet.Clip(done.Failure, maxFailureBytes), s.data.Now
+			svc.sendBack(c)
+			return nil
+		}
+	}
 	c.Build, c.BuildFailure, c.CulpritBecause = done.Build, fleet.Clip(done.Failure, maxFailureBytes), ""
 	c.Builder, c.BuildTookMs, c.Built, c.Storing = builder, done.TookMs, s.data.Now, ""
+	if c.Build != "" {
+		c.FailedOn, c.FirstFailure, c.FirstFailed = nil, "", nil
+	}
 
 	// Builds finish in any order, so this may settle the question for the next commit too.
 	for _, suspect := range []*api.Commit{c, svc.neighbour(c, 1)} {
@@ -139,6 +155,55 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 			suspect.CulpritBecause = "it broke the build"
 		}
 	}
+	return nil
+}
+
+// sendBack makes a commit wait for a builder again. Failures of the attempts that are under way will not count.
+func (svc *Service) sendBack(c *api.Commit) {
+	c.Build, c.BuildFailure, c.CulpritBecause, c.Storing = "", "", "", ""
+	c.Builder, c.BuildTookMs, c.Built = "", 0, nil
+	c.Rebuilds++
+	if svc.Next.GetSeq() == c.Seq {
+		svc.Next = nil
+	}
+}
+
+// startAfresh sends a commit back to the builders with no failure held against it.
+func (svc *Service) startAfresh(c *api.Commit) {
+	c.FailedOn, c.FirstFailure, c.FirstFailed = nil, "", nil
+	svc.sendBack(c)
+}
+
+// mayBuildBetter reports whether another build could turn a commit's fortune: it has none, or one that a health verdict
+// rejected. What an operator has rejected stays on record, because the train must keep away from that commit.
+func (svc *Service) mayBuildBetter(c *api.Commit) bool {
+	return !c.Dropped && (c.Build == "" || c.Seq > svc.ShippedSeq && svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_VERDICT)
+}
+
+// sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings.
+func (svc *Service) sourceChanged() {
+	for _, c := range svc.Queue() {
+		if svc.mayBuildBetter(c) {
+			svc.startAfresh(c)
+		}
+	}
+}
+
+func (s *State) rebuild(svc *Service, by string, req *api.RebuildRequest) error {
+	c, err := svc.FindCommit(req.Commit)
+	switch {
+	case err != nil:
+		return err
+	case c.Dropped:
+		return reject(Conflict, "a force push took commit %s off the branch: push it again", fleet.Short(c.Id))
+	case svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_OPERATOR:
+		return reject(Conflict, "the build of commit %s was %s: merge a fix", fleet.Short(c.Id), svc.Barred(c.Build).Reason)
+	case !svc.mayBuildBetter(c):
+		return reject(Conflict, "commit %[1]s has been built, and nothing is wrong with its build: see `fleetwave where %[1]s`",
+			fleet.Short(c.Id))
+	}
+	svc.startAfresh(c)
+	s.record(by, "asked for commit %s of %s to be built again", fleet.Short(c.Id), svc.Name())
 	return nil
 }
 

@@ -113,6 +113,9 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 	switch {
 	case err != nil:
 		return nil, nil, err
+	case c.BuildFailure != "":
+		return nil, nil, reject(Conflict, "commit %[1]s did not build: see `fleetwave where %[1]s`, "+
+			"or try again with `fleetwave rebuild %[1]s`", fleet.Short(c.Id))
 	case c.Build == "":
 		return nil, nil, reject(Conflict, "commit %[1]s has no build: see `fleetwave where %[1]s`", fleet.Short(c.Id))
 	case svc.Build(c.Build) == nil:

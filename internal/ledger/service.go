@@ -107,6 +107,9 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 		}
 		svc.members, svc.membersVersion = roaring.New(), 0
 	}
+	if !proto.Equal(svc.Spec.Source, spec.Source) {
+		svc.sourceChanged()
+	}
 	svc.Spec, svc.Deleted = spec, false
 	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
 	if revised {
@@ -124,7 +127,8 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, cmd.By+" deleted the service")
 	}
 	svc.Deleted, svc.Good, svc.Builds, svc.FrozenBecause = true, nil, nil, ""
-	svc.Commits, svc.Head, svc.ShippedSeq, svc.Next = nil, "", 0, nil
+	svc.Commits, svc.Head, svc.Next = nil, "", nil
+	svc.ShippedSeq, svc.ThawedSeq = 0, 0
 	svc.Outbox, svc.Draft, svc.StagedDrafts = nil, nil, nil
 	svc.SettingsWithdrawnWith, svc.Recalls = "", nil
 	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
@@ -140,6 +144,9 @@ func (s *State) freeze(svc *Service, by, reason string) error {
 }
 
 func (s *State) thaw(svc *Service, by string) {
+	if svc.FrozenBecause != "" {
+		svc.ThawedSeq = at(svc.Commits, len(svc.Commits)-1).GetSeq()
+	}
 	svc.FrozenBecause = ""
 	s.record(by, "thawed %s", svc.Name())
 }

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,8 +29,9 @@ type claims struct {
 	// served is when each service last got a builder, and calledOff when one was last taken off a backlog.
 	served    map[string]time.Duration
 	calledOff time.Duration
-	// heard is when any builder last asked for a commit or extended a claim.
-	heard time.Duration
+	// heard is when any builder last asked for a commit or extended a claim, and heardFrom when each did.
+	heard     time.Duration
+	heardFrom map[string]time.Duration
 }
 
 type claimKey struct{ service, commit string }
@@ -39,6 +41,8 @@ type claim struct {
 	since   time.Duration
 	expires time.Duration
 	backlog bool
+	// rebuilds is the commit's count when it was claimed. Once that has risen, the claim is for an attempt that is over.
+	rebuilds uint32
 }
 
 // A job is a commit that needs a builder.
@@ -48,7 +52,8 @@ type job struct {
 	urgency int
 }
 
-// How urgent a job is: the head of a branch, a commit that has yet to ship, or one that is built only for the record.
+// How urgent a job is: the head of a branch that has not failed to build, another commit that has yet to ship, or one
+// that is built only for the record.
 const (
 	head = iota
 	queued
@@ -56,33 +61,39 @@ const (
 )
 
 func newClaims() *claims {
-	return &claims{held: map[claimKey]*claim{}, served: map[string]time.Duration{}}
+	return &claims{held: map[claimKey]*claim{}, served: map[string]time.Duration{}, heardFrom: map[string]time.Duration{}}
+}
+
+// hear notes that a builder is at work.
+func (c *claims) hear(builder string, now time.Duration) {
+	c.heard, c.heardFrom[builder] = now, now
+	maps.DeleteFunc(c.heardFrom, func(_ string, at time.Duration) bool { return now >= at+claimLife })
 }
 
 // Claim gives a builder the most urgent commit that nobody is building, or nothing. Services take turns.
 func (l *Leader) Claim(now *api.Stamp, builder string) (*ledger.Service, *api.Commit) {
 	l.now = now
-	l.claims.heard = l.time()
+	l.claims.hear(builder, l.time())
 	for key, c := range l.claims.held {
 		if c.expires <= l.time() {
 			delete(l.claims.held, key)
 		}
 	}
-	j, ok := l.nextJob()
+	j, ok := l.nextJob(builder)
 	if !ok {
 		return nil, nil
 	}
 	l.claims.served[j.svc.Name()] = l.time()
 	l.claims.held[claimKey{j.svc.Name(), j.commit.Id}] = &claim{
-		builder: builder, since: l.time(), expires: l.time() + claimLife, backlog: j.urgency != head,
+		builder: builder, since: l.time(), expires: l.time() + claimLife, backlog: j.urgency != head, rebuilds: j.commit.Rebuilds,
 	}
 	return j.svc, j.commit
 }
 
-func (l *Leader) nextJob() (job, bool) {
+func (l *Leader) nextJob(builder string) (job, bool) {
 	var jobs []job
 	for _, svc := range l.state.Services() {
-		if j, ok := l.newestJob(svc); ok {
+		if j, ok := l.newestJob(svc, builder); ok {
 			jobs = append(jobs, j)
 		}
 	}
@@ -95,17 +106,17 @@ func (l *Leader) nextJob() (job, bool) {
 	}), true
 }
 
-func (l *Leader) newestJob(svc *ledger.Service) (job, bool) {
+func (l *Leader) newestJob(svc *ledger.Service, builder string) (job, bool) {
 	if svc.Spec.Source == nil {
 		return job{}, false
 	}
 	for _, c := range slices.Backward(svc.Commits) {
 		inherited := fleet.Millis(c.Seen.FleetMs) < l.began && l.time() < l.began+reclaimTime
-		if !l.needsBuilding(svc, c) || inherited || l.claimOn(svc, c) != nil {
+		if !l.needsBuilding(svc, c) || inherited || l.claimOn(svc, c) != nil || l.keptForAnother(svc, c, builder) {
 			continue
 		}
 		switch {
-		case c.Id == svc.Head:
+		case c.Id == svc.Head && len(c.FailedOn) == 0:
 			return job{svc, c, head}, true
 		case c.Seq > svc.ShippedSeq:
 			return job{svc, c, queued}, true
@@ -124,8 +135,25 @@ func (l *Leader) needsBuilding(svc *ledger.Service, c *api.Commit) bool {
 		l.time() > max(fleet.Millis(c.Built.FleetMs), l.began)+lostAfter && l.stores.anyLinked() && !l.stores.anyHolds(c.Build)
 }
 
+// keptForAnother reports whether a commit has failed on this builder, and another is at work that could give a second
+// opinion. A busy one is waited for, up to the time that one build may take: otherwise a builder that fails everything
+// at once would always be the first to ask, and would confirm its own failures.
+func (l *Leader) keptForAnother(svc *ledger.Service, c *api.Commit, builder string) bool {
+	if !slices.Contains(c.FailedOn, builder) ||
+		l.time() > fleet.Millis(c.FirstFailed.GetFleetMs()+svc.Spec.Source.BuildTimeoutMs) {
+		return false
+	}
+	for other := range l.claims.heardFrom {
+		if !slices.Contains(c.FailedOn, other) {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *Leader) claimOn(svc *ledger.Service, c *api.Commit) *claim {
-	if held := l.claims.held[claimKey{svc.Name(), c.Id}]; held != nil && held.expires > l.time() {
+	if held := l.claims.held[claimKey{svc.Name(), c.Id}]; held != nil && held.expires > l.time() &&
+		held.rebuilds == c.Rebuilds {
 		return held
 	}
 	return nil
@@ -140,7 +168,7 @@ func (l *Leader) arriving(svc *ledger.Service, c *api.Commit) bool {
 // ExtendClaim reports whether a builder should go on with a commit.
 func (l *Leader) ExtendClaim(now *api.Stamp, builder, service, commit string) bool {
 	l.now = now
-	l.claims.heard = l.time()
+	l.claims.hear(builder, l.time())
 	svc, err := l.state.Service(service)
 	if err != nil {
 		return false
@@ -150,11 +178,14 @@ func (l *Leader) ExtendClaim(now *api.Stamp, builder, service, commit string) bo
 		return false
 	}
 	key := claimKey{service, commit}
-	held := cmp.Or(l.claimOn(svc, c), &claim{builder: builder, since: l.time()})
+	if old := l.claims.held[key]; old != nil && old.builder == builder && old.rebuilds != c.Rebuilds {
+		return false
+	}
+	held := cmp.Or(l.claimOn(svc, c), &claim{builder: builder, since: l.time(), rebuilds: c.Rebuilds})
 	if held.builder != builder {
 		return false
 	}
-	if held.backlog && l.headIsWaiting() {
+	if held.backlog && l.headIsWaiting(builder) {
 		l.claims.calledOff = l.time()
 		delete(l.claims.held, key)
 		return false
@@ -164,7 +195,7 @@ func (l *Leader) ExtendClaim(now *api.Stamp, builder, service, commit string) bo
 	return true
 }
 
-func (l *Leader) headIsWaiting() bool {
-	j, ok := l.nextJob()
+func (l *Leader) headIsWaiting(builder string) bool {
+	j, ok := l.nextJob(builder)
 	return ok && j.urgency == head && l.time() > max(fleet.Millis(j.commit.Seen.FleetMs), l.claims.calledOff)+headPatience
 }

@@ -20,7 +20,7 @@ type StatusMark struct {
 	changed, news, presence, hosts uint64
 	waiting                        wait
 	overdue                        *roaring.Bitmap
-	sourceTrouble                  string
+	sourceTrouble, lacksHosts      string
 }
 
 // Mark returns the present StatusMark of a service.
@@ -28,7 +28,7 @@ func (l *Leader) Mark(svc *ledger.Service) StatusMark {
 	return StatusMark{
 		changed: svc.ChangedIndex, news: l.census.changes[svc.Name()], presence: l.census.changes[""],
 		hosts: l.state.Members(svc).GetCardinality(), waiting: l.lane(svc.Name()).waiting,
-		sourceTrouble: l.sourceTrouble(svc), overdue: l.lane(svc.Name()).returns.overdue,
+		sourceTrouble: l.sourceTrouble(svc), overdue: l.lane(svc.Name()).returns.overdue, lacksHosts: l.lackedHosts(svc),
 	}
 }
 
@@ -48,7 +48,7 @@ func (l *Leader) Status(svc *ledger.Service) *api.ServiceStatus {
 		FrozenBecause: svc.FrozenBecause, SourceTrouble: l.sourceTrouble(svc), Build: subject.GetBuild(),
 		Flow: l.census.flow(svc.Name(), subject.GetBuild(), ""),
 
-		PendingSettings: svc.PendingSettings(), Overdue: l.overdueHosts(svc),
+		PendingSettings: svc.PendingSettings(), Overdue: l.overdueHosts(svc), LacksHosts: l.lackedHosts(svc),
 	}
 	if status.Rollout != nil {
 		status.Rollout.CountedHosts = nil

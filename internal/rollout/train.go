@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -16,6 +19,8 @@ const (
 	firstStagingGuess = 3 * time.Second
 	// retryPause separates two attempts at the same release.
 	retryPause = 5 * time.Second
+	// maxHostsNamed bounds the silent hosts that a status names.
+	maxHostsNamed = 10
 )
 
 // depart starts the train's next rollout, if a commit is ready for one.
@@ -33,6 +38,10 @@ func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
 	pick := choose(svc, waiting)
 	if pick == nil {
 		return decision{wait: whyNoTrain(svc, waiting)}
+	}
+	// The hosts that are left would only switch, wait for the deadline, and switch back.
+	if lacked := l.lackedHosts(svc); lacked != "" {
+		return decision{wait: waitf("hosts to return or be excluded: %s", lacked)}
 	}
 	// A staged build leaves at once, where another would keep every commit waiting for its bytes.
 	if c := svc.Commit(svc.Next.GetSeq()); svc.Stageable(c) {
@@ -55,51 +64,23 @@ func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
 	return decision{command: &api.Command{Kind: &api.Command_Depart{Depart: pick}}}
 }
 
-// choose returns the commit to take next: the newest that is ready, unless one of those waiting is known to be bad.
-//
-// Then two things are wanted. The commits before the fault should ship and the culprit be named, which halving the
-// suspects does. And the fix should go out as soon as it merges, though nothing marks it out from any other new commit.
-// The two take turns, halving first, because once a later commit has shipped the suspects can never be told apart.
-//
-// There is no halving after an operator's rollback. Health checks may not see that fault, and would let it through.
-func choose(svc *ledger.Service, waiting []*api.Commit) *api.Pick {
-	firstBad, lastBad := badRange(svc, waiting)
-	unready := func(c *api.Commit) bool { return !svc.Shippable(c) }
-	suspects := slices.DeleteFunc(slices.Clone(waiting[:max(firstBad, 0)]), unready)
-	later := slices.DeleteFunc(slices.Clone(waiting[lastBad+1:]), unready)
-	byOperator := func(c *api.Commit) bool { return svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_OPERATOR }
-	if slices.ContainsFunc(waiting, byOperator) {
-		suspects = nil
+// lackedHosts says which silent hosts put a success out of reach, or nothing if enough are heard.
+func (l *Leader) lackedHosts(svc *ledger.Service) string {
+	counted := l.state.Counted(svc)
+	silent, spare := roaring.AndNot(counted, l.census.present()), fleet.MayBeMissing(count(counted))
+	if svc.Deleted || count(silent) <= spare {
+		return ""
 	}
-
-	justHalved := firstBad >= 0 && svc.Latest().GetToSeq() != 0 && svc.Latest().ToSeq < waiting[lastBad].Seq
-	switch {
-	case len(suspects) > 0 && !(justHalved && len(later) > 0):
-		return &api.Pick{Seq: suspects[len(suspects)/2].Seq, Because: fmt.Sprintf(
-			"halves the %d commits that may have broken %s", firstBad+1, fleet.Short(waiting[firstBad].Id))}
-	case len(later) == 0:
-		return nil
-	case lastBad >= 0:
-		return &api.Pick{
-			Seq:     later[len(later)-1].Seq,
-			Because: "the newest ready commit, which may fix " + fleet.Short(waiting[lastBad].Id),
+	var names []string
+	for host := range roaring.Values(silent) {
+		if len(names) == maxHostsNamed {
+			names = append(names, fmt.Sprintf("and %d more", count(silent)-maxHostsNamed))
+			break
 		}
-	default:
-		return &api.Pick{Seq: later[len(later)-1].Seq, Because: "the newest ready commit"}
+		names = append(names, l.state.Host(host).Name)
 	}
-}
-
-// badRange returns the positions of the first and last commits whose builds are barred, or -1 and -1.
-func badRange(svc *ledger.Service, commits []*api.Commit) (first, last int) {
-	first, last = -1, -1
-	for i, c := range commits {
-		if c.Build != "" && svc.Barred(c.Build) != nil {
-			if last = i; first < 0 {
-				first = i
-			}
-		}
-	}
-	return first, last
+	return fmt.Sprintf("a success needs %d of the %d hosts, and only %d are heard (silent: %s)",
+		count(counted)-spare, count(counted), count(counted)-count(silent), strings.Join(names, ", "))
 }
 
 func whyNoTrain(svc *ledger.Service, waiting []*api.Commit) wait {
@@ -147,7 +128,8 @@ func (l *Leader) stageNext(svc *ledger.Service, r *api.Rollout, lane *lane) *api
 	}
 
 	queue := svc.Queue()
-	if firstBad, _ := badRange(svc, queue); firstBad >= 0 && queue[firstBad].Seq > r.ToSeq {
+	// With a rejected commit ahead, the next choice depends on how this rollout ends.
+	if slices.ContainsFunc(queue, func(c *api.Commit) bool { return c.Seq > r.ToSeq && !c.Dropped && barOn(svc, c) != nil }) {
 		return nil
 	}
 	for _, c := range slices.Backward(queue) {

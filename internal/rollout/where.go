@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,68 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/ledger"
 )
+
+// WhereInAll finds a commit in each of the services, by the start of its id. The answer is about the service in which
+// the commit has fared worst, and lists the others.
+func (l *Leader) WhereInAll(now *api.Stamp, services []*ledger.Service, prefix string) (*api.GetCommitResponse, error) {
+	var all []*api.GetCommitResponse
+	var having, lacking []*ledger.Service
+	notFound := &ledger.Rejection{Kind: ledger.NotFound, Message: "there are no services yet"}
+	for _, svc := range services {
+		c, err := svc.FindCommit(prefix)
+		if err == nil {
+			all, having = append(all, l.Where(now, svc, c)), append(having, svc)
+		} else if rejection, ok := errors.AsType[*ledger.Rejection](err); ok && rejection.Kind == ledger.NotFound {
+			notFound, lacking = rejection, append(lacking, svc)
+		} else {
+			return nil, err
+		}
+	}
+	if len(all) == 0 {
+		return nil, notFound
+	}
+
+	for _, svc := range lacking {
+		for i, other := range having {
+			if c := all[i].Commit; willSee(svc, other, c) {
+				all = append(all, &api.GetCommitResponse{
+					Service: svc.Name(), Commit: &api.Commit{Id: c.Id, Subject: c.Subject, Author: c.Author},
+					Stage: "waiting", Explanation: cmp.Or(l.sourceTrouble(svc), "no builder has seen it for this service yet"),
+					HostCount: uint32(count(l.state.Members(svc))),
+				})
+				break
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *api.GetCommitResponse) int { return cmp.Compare(fortune(a), fortune(b)) })
+	all[0].Others = slices.Clone(all[1:])
+	return all[0], nil
+}
+
+// willSee reports whether a service follows the same branch as another, and has yet to come to that one's commit c.
+func willSee(svc, other *ledger.Service, c *api.Commit) bool {
+	mine, theirs := svc.Spec.Source, other.Spec.Source
+	if mine == nil || c.Dropped || mine.Repository != theirs.GetRepository() || mine.Branch != theirs.GetBranch() {
+		return false
+	}
+	if head := other.CommitByID(svc.Head); head != nil {
+		return head.Seq < c.Seq
+	}
+	// Its head is unknown to the other service, so it is either ahead of that one or from before that one began.
+	return svc.CommitByID(other.Head) == nil && (len(svc.Commits) == 0 ||
+		svc.Commits[len(svc.Commits)-1].Seen.FleetMs < other.Commits[0].Seen.FleetMs)
+}
+
+// fortune orders the stages of a commit: those at which it has failed, then those on the way, then live.
+func fortune(where *api.GetCommitResponse) int {
+	switch where.Stage {
+	case "failed", "dropped":
+		return 0
+	case "live":
+		return 2
+	}
+	return 1
+}
 
 // Where says how far a commit has come, and where its time went. The caller may keep the answer.
 func (l *Leader) Where(now *api.Stamp, svc *ledger.Service, c *api.Commit) *api.GetCommitResponse {
@@ -45,6 +108,7 @@ func (l *Leader) hostsRunning(svc *ledger.Service, c *api.Commit) *roaring.Bitma
 func (l *Leader) stageOf(svc *ledger.Service, c *api.Commit, carrier *api.Rollout) (stage, explanation string) {
 	waiting := l.lane(svc.Name()).waiting.what
 	culprit, claim, undone := culpritBefore(svc, c), l.claimOn(svc, c), svc.Latest()
+	failedItself := c.BuildFailure != "" || barOn(svc, c) != nil
 	switch {
 	case c.ShippedIn != "" && c.Dropped:
 		return "dropped", "it shipped in rollout " + c.ShippedIn + ", and then a force push took it off the branch"
@@ -60,19 +124,19 @@ func (l *Leader) stageOf(svc *ledger.Service, c *api.Commit, carrier *api.Rollou
 			undone.Id, undone.Withdrawal.OrderedBy)
 	case culprit == c:
 		return "failed", "it is the culprit, and ships with its fix: " + c.CulpritBecause + suffix(c.BuildFailure)
-	case culprit != nil && c.Built != nil && !l.fixedBetween(svc, culprit, c): // Until it is built it may be the fix.
+	case culprit != nil && failedItself && !l.fixedBetween(svc, culprit, c): // Until it has failed it may be the fix.
 		return "held", fmt.Sprintf("it is on top of the culprit %s (%s), and ships with the fix",
 			fleet.Short(culprit.Id), culprit.Subject) + suffix(c.BuildFailure)
 	case c.BuildFailure != "":
 		return "failed", "it does not build, and ships with the first later commit that does" + suffix(c.BuildFailure)
 	case svc.Barred(c.Build) != nil:
 		return "held", "its build was rejected, and it ships with the fix: " + svc.Barred(c.Build).Reason
-	case svc.Next.GetSeq() >= c.Seq:
+	case svc.Next.GetSeq() >= c.Seq && l.lackedHosts(svc) == "":
 		return "staged", "hosts are fetching the build that will carry it, for the next rollout"
 	case claim != nil && c.Built == nil:
-		return "building", claim.builder + " is building it"
+		return "building", claim.builder + " is building it" + afterFailure(c)
 	case c.Built == nil:
-		return "waiting", "it is waiting for a builder"
+		return "waiting", "it is waiting for a builder" + afterFailure(c)
 	case svc.Running() != nil:
 		return "built", fmt.Sprintf("it takes the next train, after rollout %s", svc.Running().Id)
 	default:
@@ -85,6 +149,14 @@ func (l *Leader) fixedBetween(svc *ledger.Service, culprit, c *api.Commit) bool 
 	return culprit.BuildFailure != "" && slices.ContainsFunc(svc.Queue(), func(later *api.Commit) bool {
 		return later.Seq > culprit.Seq && later.Seq <= c.Seq && later.Build != ""
 	})
+}
+
+// afterFailure says why a commit is being built a second time, if it is.
+func afterFailure(c *api.Commit) string {
+	if len(c.FailedOn) == 0 {
+		return ""
+	}
+	return ", to see whether a failure on " + c.FailedOn[0] + " repeats" + suffix(c.FirstFailure)
 }
 
 func suffix(detail string) string {

@@ -133,7 +133,7 @@ func (p *people) build() {
 		p.send(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: seen}})
 	}
 	if _, commit := t.leader.Claim(t.stamp(), "builder"); commit != nil {
-		done := &api.FinishCommitRequest{Commit: commit.Id, Build: p.buildOf[commit.Id]}
+		done := &api.FinishCommitRequest{Commit: commit.Id, Build: p.buildOf[commit.Id], Attempt: commit.Rebuilds + 1}
 		if done.Build == "" {
 			done.Failure = "exit status 1"
 		} else {

@@ -76,11 +76,12 @@ func (b *builder) claim() {
 			if record, c := t.leader.Claim(t.stamp(), b.Name); c != nil {
 				svc := t.w.service(record.Name())
 				commit := svc.branch[svc.place(c.Id)]
+				attempt := c.Rebuilds + 1
 				reply(func() {
 					if b.idle--; b.idle > 0 {
 						b.claim()
 					}
-					b.build(svc, commit)
+					b.build(svc, commit, attempt)
 				})
 				return false
 			}
@@ -92,7 +93,7 @@ func (b *builder) claim() {
 	}, nil)
 }
 
-func (b *builder) build(svc *service, c *commit) {
+func (b *builder) build(svc *service, c *commit, attempt uint32) {
 	began, over := b.now(), false
 	next := func() {
 		if !over {
@@ -123,7 +124,7 @@ func (b *builder) build(svc *service, c *commit) {
 		switch {
 		case over:
 		case c.build.behaviour.Kind == scenario.BuildFails:
-			finish(&api.FinishCommitRequest{Failure: "exit status 1"})
+			finish(&api.FinishCommitRequest{Failure: "exit status 1", Attempt: attempt})
 		default:
 			turn := max(0, b.cutAt-b.now())
 			b.cutAt = b.now() + turn + readTime(c.build.size, b.w.Fleet.DiskMBPerS)

@@ -136,13 +136,19 @@ func (l *Log) Built(ids ...string) {
 	}
 }
 
-// Broke says that commits do not build.
+// FailedOn says that one attempt to build a commit has failed.
+func (l *Log) FailedOn(builder, id string) {
+	l.T.Helper()
+	failed := &api.FinishCommitRequest{Commit: id, Failure: "exit status 1", Attempt: l.Svc().CommitByID(id).Rebuilds + 1}
+	l.Must(&api.Command{By: builder, Kind: &api.Command_FinishCommit{FinishCommit: failed}})
+}
+
+// Broke says that commits do not build, on either of two builders.
 func (l *Log) Broke(ids ...string) {
 	l.T.Helper()
 	for _, id := range ids {
-		l.Must(&api.Command{
-			Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: id, Failure: "exit status 1"}},
-		})
+		l.FailedOn("builder-a", id)
+		l.FailedOn("builder-b", id)
 	}
 }
 
