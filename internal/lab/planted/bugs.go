@@ -78,7 +78,8 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "fix-never-ships", Promise: "P9", What: "after a bad commit the train takes no later one",
-		Edits: []Edit{{"internal/rollout/train.go", "case len(later) == 0:", "case len(later) == 0 || lastBad >= 0:"}},
+		Edits: []Edit{{"internal/rollout/search.go", "\tgaps, beyond := divide(svc, waiting)\n", "\tgaps, beyond := divide(svc, waiting)\n" +
+			"\tif len(gaps) > 0 {\n\t\tgaps, beyond = gaps[:1], nil\n\t}\n"}},
 		Check: scenario("commits-through-faults"),
 	},
 	{
