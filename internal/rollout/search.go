@@ -99,18 +99,18 @@ func retry(svc *ledger.Service, gaps []gap) *api.Pick {
 	if oldest == nil {
 		return nil
 	}
-	return &api.Pick{Seq: oldest.Seq, Because: "its last rollout only ran out of time"}
+	return &api.Pick{Seq: oldest.Seq, Because: "its last rollout ended without a verdict"}
 }
 
-// timeouts returns the fleet time at which each build last ran out of time. A success shows that the fleet works again,
-// so what came before the last one is left out.
+// timeouts returns the fleet time at which each build last ran out of time, at its deadline or by stalling. A success
+// shows that the fleet works again, so what came before the last one is left out.
 func timeouts(svc *ledger.Service) map[string]int64 {
 	at := map[string]int64{}
 	for _, r := range slices.Backward(svc.Rollouts) {
 		if r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
 			break
 		}
-		if r.Ending.GetCause() == api.Cause_CAUSE_DEADLINE {
+		if cause := r.Ending.GetCause(); cause == api.Cause_CAUSE_DEADLINE || cause == api.Cause_CAUSE_STALLED {
 			at[r.Release.Build] = max(at[r.Release.Build], r.Ending.Ended.FleetMs)
 		}
 	}

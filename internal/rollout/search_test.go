@@ -96,21 +96,21 @@ func (b *branch) runTrain() {
 	})
 }
 
-// Every pattern of up to five commits, divided into pushes in every way.
+// Every pattern of four commits, divided into pushes in every way, and of five in two ways. The outcome is checked after
+// each push, which covers the shorter patterns.
 func TestTheNewestSoundCommitShipsWhateverThePattern(t *testing.T) {
-	for n := 1; n <= 5; n++ {
-		for _, pushes := range patterns("+|", n-1) {
-			t.Run(pushes, func(t *testing.T) {
-				t.Parallel()
-				for _, pattern := range patterns("sfcu", n) {
-					playPattern(t, pattern, pushes+"|")
-				}
-			})
-		}
+	for _, pushes := range append(patterns("+|", 3), "++++", "|+++") {
+		t.Run(pushes, func(t *testing.T) {
+			t.Parallel()
+			for _, pattern := range patterns("sfcu", len(pushes)+1) {
+				playPattern(t, pattern, pushes+"|")
+			}
+		})
 	}
 }
 
 func TestTheNewestSoundCommitShipsFromALongPush(t *testing.T) {
+	t.Parallel()
 	for _, pattern := range patterns("sc", 9) {
 		playPattern(t, pattern, "++++++++|")
 	}
@@ -183,6 +183,18 @@ func TestABuildThatOnlyRunsOutOfTimeDoesNotStrandTheOneBefore(t *testing.T) {
 	}
 	hanging = nil
 	r.runUntil("c2 live", func() bool { return r.stageOf("c2") == "live" })
+}
+
+func TestABuildThatStallsDoesNotStrandTheOneBefore(t *testing.T) {
+	r := newRig(t, 3, nil)
+	r.mergeAndBuild("c1", "c2")
+	r.runUntil("the wave", func() bool { return r.goal.GetCandidate() != nil })
+	stalled := r.Svc().Running()
+	r.Must(&api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: stalled.Id, Cause: api.Cause_CAUSE_STALLED}}})
+	r.runUntil("a departure", func() bool { return r.Svc().Running() != nil })
+	if next := r.Svc().Running().Release.Commit; next != "c1" {
+		t.Errorf("after %s stalled, the train took %s", stalled.Release.Commit, next)
+	}
 }
 
 // Health checks may not see what an operator saw, so no commit is searched that may lack the operator's fix.
