@@ -13,6 +13,7 @@ import (
 // A size is a model with its bounds.
 var (
 	permits   = []string{"permit.pml"}
+	cutOff    = []string{"cutoff.pml"}
 	three     = []string{"guard.pml", "CAMPAIGNS=3", "WIPES=2"}
 	twoStores = []string{"guard.pml", "CAMPAIGNS=2", "STORES=2", "STORE_WIPES=1"}
 	five      = []string{"guard.pml", "N=5", "CAMPAIGNS=2", "CANDIDATES=2"}
@@ -41,11 +42,21 @@ var flaws = map[string][]string{
 	"IGNORES_THE_NONCE":            permits,
 	"IGNORES_THE_EPOCH":            permits,
 	"COUNTS_FROM_ARRIVAL":          permits,
+
+	"EXTENDS_FOR_A_CANDIDATE":          permits,
+	"EXTENDED_PERMITS_DRAIN_AS_OTHERS": permits,
+	"NEW_LEADER_ASSUMES_NO_EXTENSION":  permits,
+	"LAST_GRANT_SETS_THE_WAIT":         permits,
+	"HOST_EXTENDS_ITS_OWN_PERMIT":      permits,
+
+	"NO_SEARCH":        cutOff,
+	"IGNORES_THE_HOLD": cutOff,
+	"DEFERS_FOR_EVER":  cutOff,
 }
 
 func TestTheRulesHoldInEveryState(t *testing.T) {
 	t.Parallel()
-	for _, size := range [][]string{permits, three, twoStores, five} {
+	for _, size := range [][]string{permits, cutOff, three, twoStores, five} {
 		holds(t, size)
 	}
 }

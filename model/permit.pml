@@ -6,18 +6,28 @@
  * does not know. Any message, and any step of anybody's, can be as late as it likes. Time passes in ticks, and the
  * host's clock may miss one in the life of a permit.
  *
+ * The release is either a candidate or a good build that is then withdrawn. A permit for a good build may be extended,
+ * for a host on a slow link. Anybody may ask for that at any time, so the leader here extends permits as it likes.
+ * When a host may do without a permit is in cutoff.pml.
+ *
  * Left out: relays, who can only delay or repeat what is signed; and the instant between the host's last look at its
  * clock and exec, which a kernel timer closes.
  * Defining one of the names in model_test.go's table of flaws breaks a rule.
  */
 
-#define LEADERS 2
+#define LEADERS 2 /* as many as controllers() runs */
 #define ASKS 2
 #define LIFE 2
+#define EXTENDED_LIFE 4
 #ifdef NO_MARGIN_FOR_DRIFT
 #define DRAIN LIFE
 #else
 #define DRAIN (LIFE + 1)
+#endif
+#ifdef EXTENDED_PERMITS_DRAIN_AS_OTHERS
+#define EXTENDED_DRAIN DRAIN
+#else
+#define EXTENDED_DRAIN (EXTENDED_LIFE + 1)
 #endif
 
 #define BIT(i) (1 << (i))
@@ -25,12 +35,12 @@
 
 /* The log. Epoch 0 is what is left if epoch 1, being unsecured, is lost. */
 byte committed = 1, elected;
-bool secured;
+bool secured, candidate;
 
 /* The network: the goals and the grants that have ever been sent, and the host's present ask, if it has one. */
-byte goals, grants, nonce;
+byte goals, grants, extendedGrants, nonce;
 
-/* The host. */
+/* The host. It counts down the life of an extended permit, of which an ordinary one gets the first part. */
 byte goal, permitLeft;
 bool clockSlipped;
 
@@ -44,12 +54,26 @@ bool confirmed[LEADERS], withholding[LEADERS], proposed[LEADERS];
 #define MAY_SHOW secured
 #endif
 
-active [LEADERS] proctype leader() {
-	byte me = _pid;
+#ifdef EXTENDS_FOR_A_CANDIDATE
+#define MAY_EXTEND true
+#else
+#define MAY_EXTEND !candidate
+#endif
+
+#ifdef NO_CONFIRM
+#define CONFIRMED true
+#else
+#define CONFIRMED confirmed[me]
+#endif
+#define MAY_GRANT (CONFIRMED && asked[me] > 0 && view[me] > 0 && MAY_SHOW && (view[me] == 2 || !withholding[me]))
+
+proctype leader(byte me) {
 	d_step {
 		elected == me -> view[me] = committed;
-#ifndef NEW_LEADER_ASSUMES_NO_GRANTS
+#if defined(NEW_LEADER_ASSUMES_NO_EXTENSION)
 		drainLeft[me] = DRAIN
+#elif !defined(NEW_LEADER_ASSUMES_NO_GRANTS)
+		drainLeft[me] = (candidate -> DRAIN : EXTENDED_DRAIN)
 #endif
 	}
 	do
@@ -64,12 +88,16 @@ active [LEADERS] proctype leader() {
 	}
 	:: d_step { elected == me -> confirmed[me] = true }
 	:: d_step {
-#ifndef NO_CONFIRM
-		confirmed[me] &&
-#endif
-		asked[me] > 0 && view[me] > 0 && MAY_SHOW && (view[me] == 2 || !withholding[me]) ->
-		grants = grants | GRANT(asked[me], view[me]);
+		MAY_GRANT -> grants = grants | GRANT(asked[me], view[me]);
+#ifdef LAST_GRANT_SETS_THE_WAIT
 		drainLeft[me] = DRAIN
+#else
+		drainLeft[me] = (drainLeft[me] > DRAIN -> drainLeft[me] : DRAIN)
+#endif
+	}
+	:: d_step {
+		MAY_GRANT && MAY_EXTEND -> extendedGrants = extendedGrants | GRANT(asked[me], view[me]);
+		drainLeft[me] = EXTENDED_DRAIN
 	}
 
 	/* A rollback: stop granting, in memory only; wait; propose; and learn later, or never, that it was committed. */
@@ -93,6 +121,14 @@ active [LEADERS] proctype leader() {
 }
 
 active proctype controllers() {
+	atomic {
+		if
+		:: candidate = true
+		:: skip
+		fi;
+		run leader(0);
+		run leader(1)
+	}
 	do
 	:: d_step { committed > 0 -> secured = true }
 	/* An election may commit what its predecessor proposed, or lose what is not secured. */
@@ -113,15 +149,22 @@ active proctype controllers() {
 #define PERMITTED ANSWERED(goal)
 #endif
 
+#ifdef HOST_EXTENDS_ITS_OWN_PERMIT
+#define ORDINARY_LIFE_LEFT (permitLeft > 0)
+#else
+#define ORDINARY_LIFE_LEFT (permitLeft > EXTENDED_LIFE - LIFE)
+#endif
+
 active proctype host() {
 	do
 	:: d_step { goal < 1 && goals & BIT(1) -> goal = 1 }
 	:: d_step { goal < 2 && goals & BIT(2) -> goal = 2 }
-	:: d_step { goal == 1 && nonce < ASKS -> nonce++; permitLeft = LIFE; clockSlipped = false }
+	:: d_step { goal == 1 && nonce < ASKS -> nonce++; permitLeft = EXTENDED_LIFE; clockSlipped = false }
 #ifdef COUNTS_FROM_ARRIVAL
-	:: d_step { goal == 1 && nonce > 0 && PERMITTED -> permitLeft = LIFE }
+	:: d_step { goal == 1 && nonce > 0 && PERMITTED -> permitLeft = EXTENDED_LIFE }
 #endif
-	:: d_step { goal == 1 && permitLeft > 0 && PERMITTED -> assert(committed == 1) }
+	:: d_step { goal == 1 && ORDINARY_LIFE_LEFT && PERMITTED -> assert(committed == 1) }
+	:: d_step { goal == 1 && permitLeft > 0 && extendedGrants & GRANT(nonce, goal) -> assert(committed == 1) }
 	od
 }
 
