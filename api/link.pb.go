@@ -472,9 +472,11 @@ func (x *Fact) GetCount() uint32 {
 
 // A host's request for a permit. The permit's life is counted from just before this is sent.
 type Ask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Activation    *Activation            `protobuf:"bytes,2,opt,name=activation,proto3" json:"activation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Nonce      []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Activation *Activation            `protobuf:"bytes,2,opt,name=activation,proto3" json:"activation,omitempty"`
+	// The goal's fallback, which a host with nothing healthy will start if it can get a permit only for that.
+	StandIn       *Activation `protobuf:"bytes,3,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,12 +525,21 @@ func (x *Ask) GetActivation() *Activation {
 	return nil
 }
 
+func (x *Ask) GetStandIn() *Activation {
+	if x != nil {
+		return x.StandIn
+	}
+	return nil
+}
+
 type Activation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Release string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
 	// In a grant: the epoch of the goal that was in force.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// In an ask: answers are slow, and an ordinary permit would be of no use. In a grant: the permit has the longer life.
+	Extended      bool `protobuf:"varint,4,opt,name=extended,proto3" json:"extended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,12 +595,21 @@ func (x *Activation) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Activation) GetExtended() bool {
+	if x != nil {
+		return x.Extended
+	}
+	return false
+}
+
 // What the leader signs, having just confirmed its majority. An activation that it holds back is left out.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Merkle root of the hosts' nonces.
-	Root          []byte        `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	Allowed       []*Activation `protobuf:"bytes,2,rep,name=allowed,proto3" json:"allowed,omitempty"`
+	Root    []byte        `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Allowed []*Activation `protobuf:"bytes,2,rep,name=allowed,proto3" json:"allowed,omitempty"`
+	// The services for which an activation is held back only because the goal is about to change.
+	Changing      []string `protobuf:"bytes,3,rep,name=changing,proto3" json:"changing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +654,13 @@ func (x *Grant) GetRoot() []byte {
 func (x *Grant) GetAllowed() []*Activation {
 	if x != nil {
 		return x.Allowed
+	}
+	return nil
+}
+
+func (x *Grant) GetChanging() []string {
+	if x != nil {
+		return x.Changing
 	}
 	return nil
 }
@@ -1684,20 +1711,23 @@ const file_link_proto_rawDesc = "" +
 	"\rKIND_FALTERED\x10\x05\x12\x10\n" +
 	"\fKIND_GAVE_UP\x10\x06\x12\x16\n" +
 	"\x12KIND_KEEPS_FAILING\x10\a\x12\x11\n" +
-	"\rKIND_FAILURES\x10\b\"U\n" +
+	"\rKIND_FAILURES\x10\b\"\x8a\x01\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x128\n" +
 	"\n" +
 	"activation\x18\x02 \x01(\v2\x18.fleetwave.v1.ActivationR\n" +
-	"activation\"V\n" +
+	"activation\x123\n" +
+	"\bstand_in\x18\x03 \x01(\v2\x18.fleetwave.v1.ActivationR\astandIn\"r\n" +
 	"\n" +
 	"Activation\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"O\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bextended\x18\x04 \x01(\bR\bextended\"k\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x122\n" +
-	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\"^\n" +
+	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\x12\x1a\n" +
+	"\bchanging\x18\x03 \x03(\tR\bchanging\"^\n" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
@@ -1838,35 +1868,36 @@ var file_link_proto_depIdxs = []int32{
 	28, // 11: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
 	0,  // 12: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
 	7,  // 13: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
-	7,  // 14: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
-	26, // 15: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
-	14, // 16: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
-	16, // 17: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
-	19, // 18: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
-	21, // 19: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
-	24, // 20: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	26, // 21: fleetwave.v1.FromLeader.roster:type_name -> fleetwave.v1.Signed
-	29, // 22: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	26, // 23: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	20, // 24: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	11, // 25: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	30, // 26: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	22, // 27: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	10, // 28: fleetwave.v1.FromLeader.forewarnings:type_name -> fleetwave.v1.Forewarning
-	17, // 29: fleetwave.v1.Summary.tallies:type_name -> fleetwave.v1.Tally
-	18, // 30: fleetwave.v1.Tally.facts:type_name -> fleetwave.v1.FactSet
-	25, // 31: fleetwave.v1.Tally.troubles:type_name -> fleetwave.v1.Tally.TroublesEntry
-	28, // 32: fleetwave.v1.Tally.flows:type_name -> fleetwave.v1.Flow
-	5,  // 33: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	7,  // 34: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	26, // 35: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	23, // 36: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	31, // 37: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	7,  // 14: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
+	7,  // 15: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
+	26, // 16: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	14, // 17: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
+	16, // 18: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
+	19, // 19: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
+	21, // 20: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
+	24, // 21: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
+	26, // 22: fleetwave.v1.FromLeader.roster:type_name -> fleetwave.v1.Signed
+	29, // 23: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	26, // 24: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	20, // 25: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	11, // 26: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	30, // 27: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	22, // 28: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	10, // 29: fleetwave.v1.FromLeader.forewarnings:type_name -> fleetwave.v1.Forewarning
+	17, // 30: fleetwave.v1.Summary.tallies:type_name -> fleetwave.v1.Tally
+	18, // 31: fleetwave.v1.Tally.facts:type_name -> fleetwave.v1.FactSet
+	25, // 32: fleetwave.v1.Tally.troubles:type_name -> fleetwave.v1.Tally.TroublesEntry
+	28, // 33: fleetwave.v1.Tally.flows:type_name -> fleetwave.v1.Flow
+	5,  // 34: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	7,  // 35: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	26, // 36: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	23, // 37: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	31, // 38: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }

@@ -80,6 +80,7 @@ type control struct {
 	services []*service // by name
 	kept     []string
 	link     link
+	search   search
 	reports  reports
 }
 
@@ -112,7 +113,7 @@ func (h Host) Run(ctx context.Context) error {
 			}
 		case <-timer.C:
 		}
-		wake := earliest(c.stepServices(), c.tendLink(), c.report())
+		wake := earliest(c.stepServices(), c.tendLink(), c.tendSearch(), c.report())
 		timer.Reset(min(wake-clock.Boot(), 2*fleet.ReportEvery))
 	}
 }

@@ -29,6 +29,7 @@ type service struct {
 
 	// The outcome of the last step.
 	wakeAt            time.Duration
+	need              switchover.Need
 	wants             []*api.Stage
 	keeps             []string
 	decided, fetching bool // keeps is complete; some of wants is not yet whole
@@ -75,12 +76,14 @@ func (c *control) stepServices() (wake time.Duration) {
 // step lets the machine decide, and carries out what it says.
 func (c *control) step(s *service) {
 	s.machine.Among(c.link.herd.Load())
+	s.machine.Searched(c.search.Done())
 	now := clock.Boot()
 	actions, next := s.machine.Step(now)
 	for _, action := range actions {
 		c.carryOut(s, action)
 	}
 	s.wakeAt = earliest(next, now+maxRest)
+	s.need = s.machine.Need()
 
 	if wants := s.machine.Wants(); !slices.EqualFunc(wants, s.wants, equal) {
 		s.wants = wants
@@ -143,7 +146,7 @@ func (c *control) carryOut(s *service, a switchover.Action) {
 		}
 		s.keeper.Send(a.Order)
 	case a.Ask != nil:
-		c.send(&api.HostToRelay{Ask: a.Ask})
+		c.ask(a.Ask)
 	case a.Proof != nil:
 		if a.Proof.Mac == nil {
 			level = slog.LevelInfo

@@ -14,6 +14,10 @@ const (
 	PermitLife = 2 * time.Second
 	// PermitDrain is how long the leader waits for that. The excess covers clocks whose rates differ by up to 2%.
 	PermitDrain = PermitLife + PermitLife/50
+	// ExtendedPermitLife is the life of a permit for a host whose answers take too long for an ordinary one. It is never
+	// given for a candidate, so rolling a candidate back takes no longer for it.
+	ExtendedPermitLife  = 5 * time.Second
+	ExtendedPermitDrain = ExtendedPermitLife + ExtendedPermitLife/50
 
 	// NonceBytes is the length of the nonce in an ask or a challenge.
 	NonceBytes = 16
@@ -75,13 +79,24 @@ func Answers(g *api.Grant, nonce []byte, path [][]byte) bool {
 }
 
 // Allows reports whether the grant lets hosts activate the release where this very goal assigns it to them.
-func Allows(g *api.Grant, goal *api.Goal, release string) bool {
+func Allows(g *api.Grant, goal *api.Goal, release string) bool { return Life(g, goal, release) > 0 }
+
+// Life is for how long after their asks it lets them, or zero if it does not.
+func Life(g *api.Grant, goal *api.Goal, release string) time.Duration {
 	for _, a := range g.GetAllowed() {
 		if a.Service == goal.GetService() && a.Epoch == goal.GetEpoch() && a.Release == release {
-			return true
+			return LifeOf(a)
 		}
 	}
-	return false
+	return 0
+}
+
+// LifeOf is the life of a permit that is asked for, or granted.
+func LifeOf(a *api.Activation) time.Duration {
+	if a.GetExtended() {
+		return ExtendedPermitLife
+	}
+	return PermitLife
 }
 
 func leafHash(nonce []byte) []byte {

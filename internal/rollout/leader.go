@@ -123,7 +123,8 @@ func (l *Leader) Step(now *api.Stamp) Effects {
 	}
 	var out Effects
 	if !l.begun {
-		// Recovery may roll back, so it waits for the permits of the last term like any other rollback.
+		// Recovery may roll back, so it waits for the permits of the last term like any other rollback. It takes back only
+		// candidates, whose permits are never extended.
 		if !l.cfg.Begin.GetAmnesic() || l.time() >= l.began+fleet.PermitDrain {
 			l.propose(&out, &l.clock, &api.Command{Kind: &api.Command_BeginTerm{BeginTerm: l.cfg.Begin}})
 		}
@@ -185,7 +186,7 @@ func (l *Leader) stepService(out *Effects, svc *ledger.Service, lane *lane) {
 	p.Command.Service = svc.Name()
 	l.state.Complete(p.Command)
 	lane.held = l.state.Revokes(p.Command)
-	if drained := lane.drainedAt(l.began); l.time() < drained {
+	if drained := lane.drainedAt(svc.Goal, l.began); l.time() < drained {
 		lane.waiting = waitf("permits to run out, before the goal changes").until(drained)
 		return
 	}

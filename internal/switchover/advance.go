@@ -34,15 +34,31 @@ func (m *Machine) advance() {
 
 // choose settles which release the host is to be running.
 func (m *Machine) choose() {
-	target := m.target()
-	m.want, m.excepted = target, false
-	if target == nil || m.served() || !m.cutOff() {
+	target, wasStandingIn := m.target(), m.standingIn
+	m.want, m.excepted, m.standingIn = target, false, false
+	if target == nil || m.served() {
 		return
 	}
-	if good := m.lastGood(); good != nil {
+	switch good := m.lastGood(); {
+	case good == nil:
+	case m.cutOff():
 		m.want, m.excepted = good, true
 		m.permit(target) // so as to learn when the controllers are back
+	case m.standIn(target) == nil:
+	case m.standInPermitted() && (m.starved() || m.coming(good) != nil), wasStandingIn && !m.record(good).GetGaveUp():
+		// Once chosen, it is seen through. Or permits that come and go would keep the host from ever serving.
+		m.want, m.standingIn = good, true
 	}
+}
+
+// standIn returns what a host with nothing healthy would start, with a permit, if it could get none for this release. That
+// is its last good build, if the goal names that as the host's fallback. It happens on a link that is too slow for a
+// candidate's permits.
+func (m *Machine) standIn(r *api.Release) *api.Release {
+	if fallback := m.assigned.Fallback; !m.served() && fallback != nil && fallback.Id != r.Id && fallback == m.lastGood() {
+		return fallback
+	}
+	return nil
 }
 
 // clearAway stops every program but the one that serves and the one that is to.
@@ -138,7 +154,9 @@ func (m *Machine) mayActivate(r *api.Release) (ends time.Duration, ok bool) {
 func (m *Machine) reason() string {
 	switch {
 	case m.excepted:
-		return "no controller answers, nothing healthy is running, and it is the last good build"
+		return "no permit can be had, nothing healthy is running, and it is the last good build"
+	case m.standingIn:
+		return "nothing healthy is running, and only the goal's fallback can get a permit"
 	case m.retreating():
 		return "the host goes back to it before it tries the candidate"
 	case m.want != m.assigned.Release:

@@ -7,7 +7,7 @@
 //  1. A goal is on disk before a program is started or switched for it, and a lower epoch is never taken.
 //  2. A program is started only just after its build was verified, once for each start.
 //  3. A start or a switch carries the end of a permit for this very goal. The one exception is the last good build, on a
-//     host that has had a permit before, has nothing healthy, and whose asks go unanswered.
+//     host that has had a permit before, has nothing healthy, and can get no permit from any region.
 //  4. Every failure is counted. One counts against a release only if the program ran, and either nothing is wrong with the
 //     host or that excuse has been used up.
 //  5. A program of a stop-first release never runs beside another. The one that serves is stopped for its successor only
@@ -99,10 +99,11 @@ type Machine struct {
 	challenges []challenge
 
 	// The outcome of the last step.
-	now, wake time.Duration
-	actions   []Action
-	want      *api.Release
-	excepted  bool // want is the last good build, and needs no permit
+	now, wake  time.Duration
+	actions    []Action
+	want       *api.Release
+	excepted   bool // want is the last good build, and needs no permit
+	standingIn bool // want is the goal's fallback, because no permit comes for the target
 }
 
 // New returns the machine for a service. Memory is what was last saved and goal is the goal in it, opened; for a
@@ -152,7 +153,7 @@ func (m *Machine) Saved(now time.Duration, err error) {
 // Step returns what is to be done now, and when to step again if nothing happens first. Zero means never.
 func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration) {
 	m.now, m.wake, m.actions = now, 0, nil
-	m.permits.backOff(now)
+	m.reviewPermits()
 	m.answerChallenges()
 	if m.goal == nil {
 		return m.actions, 0

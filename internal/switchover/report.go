@@ -63,7 +63,7 @@ func (m *Machine) trouble() string {
 	case runs(serving, release) && serving.Healthy:
 		return m.fetchTrouble()
 	case m.excepted:
-		return "no controller answers; starting the last good build"
+		return "no permit can be had; starting the last good build"
 	case m.want != nil && m.snag.release == m.want.Id:
 		return m.snag.why
 	case m.record(release).GetGaveUp():
@@ -73,7 +73,7 @@ func (m *Machine) trouble() string {
 	case m.check(release.Build) != nil && m.check(release.Build).err != nil:
 		return fmt.Sprintf("%s failed verification: %v", name(release), m.check(release.Build).err)
 	case m.ignored():
-		return "waiting for a permit, but no controller answers"
+		return "waiting for a permit, but " + m.whyNoPermit()
 	}
 	return m.fetchTrouble()
 }

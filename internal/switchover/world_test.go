@@ -34,8 +34,16 @@ type world struct {
 	lastAsk  *api.Ask
 	nonces   int
 
+	roundTrip time.Duration
+	slowAsks  []slowAsk
+
 	lines  []string
 	report string
+}
+
+type slowAsk struct {
+	*api.Ask
+	due time.Duration
 }
 
 func newWorld(t *testing.T) *world {
@@ -58,6 +66,7 @@ func (w *world) restart() {
 		Nonce:   func() []byte { w.nonces++; return fmt.Append(nil, w.nonces) },
 		Holding: func(build string) Holding { return w.holdings[build] },
 	}, w.saved, goal)
+	w.m.Searched(true)
 	w.keeper.Done, w.saving = 0, nil
 	w.tell()
 }
@@ -120,7 +129,7 @@ func (w *world) do(words []string) {
 		w.readTakes = w.duration(args[0])
 	case "habit": // BUILD is slow | crashes | never-ready | port-in-use | loses-port | fine, when it is started
 		w.habits[args[0]] = args[1]
-	case "disk", "controllers", "keeper": // disk slow | full | fine; controllers down | holding | up; keeper frozen | unresponsive | fine
+	case "disk", "controllers", "keeper": // disk slow | full | fine; controllers down | holding | empty | up; keeper frozen | unresponsive | fine
 		w.set[verb] = args[0]
 	case "drains": // slowly | quickly. A program that drains slowly is listed until it exits.
 		w.set[verb] = args[0]
@@ -143,6 +152,10 @@ func (w *world) do(words []string) {
 		p.Fault, p.Why, p.FaultNs = api.Program_FAULT_UNHEALTHY, "failed its checks", int64(w.now)
 	case "grant": // the last ask is answered: grant [replayed | other-epoch]
 		w.grant(w.lastAsk, args[0])
+	case "round-trip": // DURATION, for asks from now on
+		w.roundTrip = w.duration(args[0])
+	case "search": // unfinished | done
+		w.m.Searched(args[0] == "done")
 	case "among": // HOSTS at its relay
 		herd, _ := strconv.Atoi(args[0])
 		w.m.Among(uint32(herd))
@@ -155,6 +168,10 @@ func (w *world) do(words []string) {
 	case "wait":
 		for end := w.now + w.duration(args[0]); w.now < end; w.settle() {
 			w.now = min(end, cmp.Or(w.wake, end))
+			if len(w.slowAsks) > 0 {
+				w.now = min(w.now, w.slowAsks[0].due)
+			}
+			w.answerSlowAsks()
 		}
 	case "freeze":
 		w.now += w.duration(args[0])
@@ -259,7 +276,12 @@ func (w *world) carryOut(a Action) {
 	case a.Recheck != "":
 		w.m.Rechecked(a.Recheck, !w.touched[a.Recheck])
 	case a.Ask != nil:
-		if w.lastAsk = a.Ask; w.set["controllers"] != "down" {
+		w.lastAsk = a.Ask
+		switch {
+		case w.set["controllers"] == "down":
+		case w.roundTrip > 0:
+			w.slowAsks = append(w.slowAsks, slowAsk{a.Ask, w.now + w.roundTrip})
+		default:
 			w.grant(a.Ask, w.set["controllers"])
 		}
 	case a.Proof != nil:
@@ -272,18 +294,35 @@ func (w *world) carryOut(a Action) {
 }
 
 func (w *world) grant(ask *api.Ask, how string) {
-	activation, nonce := proto.CloneOf(ask.Activation), ask.Nonce
+	nonce := ask.Nonce
 	if how == "replayed" {
 		nonce = []byte("an earlier ask")
-	} else if how == "other-epoch" {
-		activation.Epoch--
 	}
 	tree := fleet.NewNonceTree([][]byte{[]byte("another host"), nonce})
-	grant := &api.Grant{Root: tree.Root(), Allowed: []*api.Activation{activation}}
+	grant := &api.Grant{Root: tree.Root()}
+	for _, wanted := range []*api.Activation{ask.Activation, ask.StandIn} {
+		if wanted == nil || how == "holding" || how == "empty" {
+			continue
+		}
+		allowed := proto.CloneOf(wanted)
+		allowed.Extended = wanted.Extended && wanted.Release != w.m.goal.Candidate.GetId()
+		if how == "other-epoch" {
+			allowed.Epoch--
+		}
+		grant.Allowed = append(grant.Allowed, allowed)
+	}
 	if how == "holding" {
-		grant.Allowed = nil
+		grant.Changing = []string{ask.Activation.Service}
 	}
 	w.m.Granted(&api.Permit{Nonce: ask.Nonce, Path: tree.Path(1)}, grant)
+}
+
+// answerSlowAsks delivers the answers that are due over a slow link.
+func (w *world) answerSlowAsks() {
+	for len(w.slowAsks) > 0 && w.slowAsks[0].due <= w.now {
+		w.grant(w.slowAsks[0].Ask, w.set["controllers"])
+		w.slowAsks = w.slowAsks[1:]
+	}
 }
 
 func (w *world) obey(order *api.KeeperOrder) {

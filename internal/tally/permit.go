@@ -15,9 +15,9 @@ const maxAsks = 256
 
 type ask struct {
 	host  *Host
-	at    time.Duration
+	ends  time.Duration // when any permit that answers it would have run out
 	nonce []byte
-	want  *api.Activation // nil if no goal here could allow it
+	wants []*api.Activation // those that a goal here could allow
 }
 
 // A batch is the asks that one grant will answer.
@@ -37,10 +37,12 @@ func (r *Relay) takeAsk(now time.Duration, h *Host, m *api.Ask) error {
 	if h.asks >= maxAsks {
 		return nil
 	}
-	a := ask{host: h, at: now, nonce: m.Nonce}
+	a := ask{host: h, ends: now + fleet.LifeOf(m.Activation), nonce: m.Nonce}
 	// Passing on only what a goal names keeps a hostile host from swelling the batch that it shares with others.
-	if s := r.serviceNamed[m.Activation.GetService()]; s != nil && fleet.Names(s.goal, m.Activation.GetRelease()) {
-		a.want = &api.Activation{Service: s.goal.Service, Release: m.Activation.Release}
+	for _, want := range []*api.Activation{m.Activation, m.StandIn} {
+		if s := r.serviceNamed[want.GetService()]; s != nil && fleet.Names(s.goal, want.GetRelease()) {
+			a.wants = append(a.wants, &api.Activation{Service: s.goal.Service, Release: want.Release, Extended: want.Extended})
+		}
 	}
 	h.asks++
 	r.waiting = append(r.waiting, a)
@@ -55,15 +57,26 @@ func (r *Relay) batchAsks(l *Leader) *api.AskBatch {
 	nonces := make([][]byte, len(r.waiting))
 	for i, a := range r.waiting {
 		nonces[i] = a.nonce
-		same := func(w *api.Activation) bool { return w.Service == a.want.Service && w.Release == a.want.Release }
-		if a.want != nil && !slices.ContainsFunc(m.Wanted, same) {
-			m.Wanted = append(m.Wanted, a.want)
+		for _, want := range a.wants {
+			m.Wanted = addWanted(m.Wanted, want)
 		}
 	}
 	b := &batch{asks: r.waiting, tree: fleet.NewNonceTree(nonces), leader: l}
 	r.batches, r.waiting = append(r.batches, b), nil
 	m.Root = b.tree.Root()
 	return m
+}
+
+// addWanted lists each release once. If any host wants its permit extended, the batch does.
+func addWanted(wanted []*api.Activation, want *api.Activation) []*api.Activation {
+	i := slices.IndexFunc(wanted, func(w *api.Activation) bool { return w.Service == want.Service && w.Release == want.Release })
+	if i < 0 {
+		return append(wanted, want)
+	}
+	if want.Extended {
+		wanted[i] = want
+	}
+	return wanted
 }
 
 // recallAsks takes unanswered asks back from any session but the newest. Asking twice is safe, because a permit's life
@@ -81,7 +94,7 @@ func (r *Relay) recallAsks() {
 
 // expireAsks drops the asks whose permits would be dead on arrival.
 func (r *Relay) expireAsks(now time.Duration) {
-	dead := func(a ask) bool { return now-a.at > fleet.PermitLife }
+	dead := func(a ask) bool { return now > a.ends }
 	r.batches = slices.DeleteFunc(r.batches, func(b *batch) bool {
 		if slices.ContainsFunc(b.asks, func(a ask) bool { return !dead(a) }) {
 			return false

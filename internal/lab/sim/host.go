@@ -90,6 +90,7 @@ func (h *host) startAgent() {
 			Host: h.node, ProofKey: fleet.ProofKey(fleetSecret, h.node), Nonce: h.nonce,
 			Holding: func(build string) switchover.Holding { return switchover.Holding{Whole: h.bytes.Holds(build)} },
 		}, h.saved[svc.Name], goal)
+		k.part.Searched(true) // The simulator gives a host a working relay whenever there is one.
 		h.parts = append(h.parts, k.part)
 		k.announce()
 	}
