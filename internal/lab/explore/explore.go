@@ -5,8 +5,9 @@
 // with elections, deposed leaders that do not know it, and the loss of entries that were not secured). Raft itself and
 // the boot guard are tested in internal/consensus, and the rest on real processes by chaos.
 //
-// A run checks safety throughout a storm of faults and orders, then heals everything and demands convergence. All
-// chance comes from the seed, so a seed replays exactly.
+// A run checks safety throughout a storm of faults and orders, then heals everything and demands convergence. It then
+// puts the fleet into a degraded state and demands progress while that lasts, and ends with a second storm in which some
+// hosts have slow links. All chance comes from the seed, so a seed replays exactly.
 package explore
 
 import (
@@ -18,7 +19,8 @@ import (
 )
 
 const (
-	stormLength = 3 * time.Minute
+	stormLength     = 3 * time.Minute
+	slowStormLength = time.Minute
 	// convergeWithin allows for a host that gave up on the stable build, and rests before it tries again.
 	convergeWithin = 40 * time.Minute
 
@@ -59,19 +61,42 @@ func Run(seed uint64, trace io.Writer) Report {
 	w := newWorld(seed, trace)
 	w.populate()
 
+	w.weather(stormLength, func() {})
+	if len(w.violations) == 0 {
+		w.endure()
+	}
+	if len(w.violations) == 0 {
+		// Slow links are what brings extended permits out, so they get a storm of their own.
+		what, speedUp := slowDownHosts(w)
+		w.note("from now on: %s", what)
+		w.activeFaults++
+		w.weather(slowStormLength, func() {
+			speedUp()
+			w.activeFaults, w.calmSince = w.activeFaults-1, w.now
+		})
+	}
+	return Report{Seed: seed, Violations: w.violations, Counts: w.counts, Digest: w.digest.Sum64()}
+}
+
+// weather plays a storm of faults and orders, calls atTheEnd, heals everything, and demands convergence.
+func (w *world) weather(length time.Duration, atTheEnd func()) {
 	w.storming = true
 	w.keepBreaking()
 	w.keepOrdering()
-	w.runUntil(stormLength, func() bool { return false })
+	w.pass(length)
+	atTheEnd()
 
 	w.storming = false
 	w.note("the storm is over")
 	w.runUntil(w.now+maxFaultLength, func() bool { return w.activeFaults == 0 })
 	w.putRight()
+	w.converge()
+}
+
+func (w *world) converge() {
 	if !w.runUntil(w.now+convergeWithin, func() bool { return w.judge.unsettled() == "" }) && len(w.violations) == 0 {
 		w.violate("P9", "%v after the last fault, %s", convergeWithin, w.judge.unsettled())
 	}
-	return Report{Seed: seed, Violations: w.violations, Counts: w.counts, Digest: w.digest.Sum64()}
 }
 
 // populate draws the fleet. Now and then it is large enough for a success to do without a host.

@@ -61,6 +61,10 @@ type agent struct {
 	report     *api.Report
 	reportedAt time.Duration
 
+	search       switchover.Search
+	spares       []*hostLink
+	searchWakeAt time.Duration
+
 	// For the judge: the newest goal that it has been given, and when an ask was last answered.
 	goal      *api.Goal
 	grantedAt time.Duration
@@ -103,6 +107,7 @@ func (h *host) startAgent() {
 func (h *host) killAgent() {
 	if a := h.agent; a != nil {
 		a.hangUp()
+		a.hangUpSpares()
 	}
 	h.agent = nil
 }
@@ -113,6 +118,7 @@ func (a *agent) do(event func()) {
 		return
 	}
 	event()
+	a.switcher.Searched(a.search.Done())
 	actions, wake := a.switcher.Step(a.boot())
 	for _, action := range actions {
 		a.carryOut(action)
@@ -123,6 +129,7 @@ func (a *agent) do(event func()) {
 	}
 	a.tendBuilds()
 	a.tellNews()
+	a.tendSearch()
 }
 
 func (a *agent) later(d time.Duration, event func()) { a.after(d, func() { a.do(event) }) }
@@ -154,7 +161,7 @@ func (a *agent) carryOut(action switchover.Action) {
 		}
 		a.keeper.take(a, action.Order)
 	case action.Ask != nil:
-		a.send(&api.HostToRelay{Ask: action.Ask})
+		a.ask(action.Ask)
 	case action.Proof != nil:
 		a.send(&api.HostToRelay{Proof: action.Proof})
 	}
@@ -192,8 +199,22 @@ func (a *agent) tellNews() {
 
 func (a *agent) send(m *api.HostToRelay) {
 	if l := a.link; l != nil {
-		l.up.send(func() { l.relay.hear(l, m) })
+		l.send(m)
 	}
+}
+
+func (l *hostLink) send(m *api.HostToRelay) { l.up.send(func() { l.relay.hear(l, m) }) }
+
+func (l *hostLink) hangUp() {
+	l.down.closed = true
+	l.up.send(func() { l.relay.leave(l) })
+}
+
+func (a *agent) connect(r *relay) *hostLink {
+	l := &hostLink{host: a.host, relay: r, up: newPipe(a.machine, r.machine), down: newPipe(r.machine, a.machine)}
+	r.join(l)
+	a.switcher.Reconnected()
+	return l
 }
 
 func (a *agent) tendLink() {
@@ -205,24 +226,24 @@ func (a *agent) tendLink() {
 	}
 	a.nextRelay++
 	if r := a.w.relays[a.nextRelay%len(a.w.relays)]; talk(a.machine, r.machine) {
-		a.link = &hostLink{host: a.host, relay: r, up: newPipe(a.machine, r.machine), down: newPipe(r.machine, a.machine)}
+		a.link = a.connect(r)
 		a.leaderAt, a.reportedAt = a.w.now, -fleet.ReportEvery
-		r.join(a.link)
-		a.switcher.Reconnected()
 	}
 }
 
 func (a *agent) hangUp() {
 	if l := a.link; l != nil {
-		l.down.closed, a.link = true, nil
-		l.up.send(func() { l.relay.leave(l) })
+		l.hangUp()
+		a.link = nil
 	}
 }
 
-func (h *host) hear(m *api.RelayToHost) {
+func (h *host) hear(from *hostLink, m *api.RelayToHost) {
 	a := h.agent
 	a.do(func() {
-		if !m.Leaderless {
+		if from != a.link {
+			m = a.hearSpare(from, m)
+		} else if !m.Leaderless {
 			a.leaderAt = h.w.now
 		}
 		for _, signed := range m.Goals {

@@ -37,6 +37,8 @@ type judge struct {
 	spells    map[*host][]spell
 	offGoal   map[*host]time.Duration
 	lastShown uint64
+	// knownToAll is a build whose withdrawal every host is able to hear of, or else empty.
+	knownToAll string
 }
 
 type watched struct {
@@ -218,7 +220,7 @@ func (j *judge) assigns(h *host, release *api.Release) bool {
 func (j *judge) activating(h *host, release *api.Release, known *api.Goal, cutOff bool) {
 	j.w.counts.Activations++
 	switch lastGood := j.succeeded[release.Build] && !slices.Contains(known.GetWithdrawn(), release.Build); {
-	case cutOff && lastGood:
+	case cutOff && lastGood && release.Build != j.knownToAll:
 		j.w.counts.CutOffStarts++
 	case j.assigns(h, release):
 	case j.w.log.service().Barred(release.Build) != nil:

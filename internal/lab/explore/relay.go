@@ -140,7 +140,7 @@ func (r *relay) pump() {
 }
 
 func (r *relay) tellHost(l *hostLink, m *api.RelayToHost) {
-	send := func(m *api.RelayToHost) { l.down.send(func() { l.host.hear(m) }) }
+	send := func(m *api.RelayToHost) { l.down.send(func() { l.host.hear(l, m) }) }
 	if m.Permit != nil || len(m.Goals) > 0 {
 		r.said[l.host] = append(r.said[l.host], m)
 	}

@@ -97,6 +97,8 @@ func (w *world) runUntil(end time.Duration, done func() bool) bool {
 	return false
 }
 
+func (w *world) pass(d time.Duration) { w.runUntil(w.now+d, func() bool { return false }) }
+
 func (w *world) note(format string, args ...any) {
 	line := fmt.Appendf(fmt.Appendf(nil, "%9.3f  ", w.now.Seconds()), format+"\n", args...)
 	w.digest.Write(line)
@@ -132,6 +134,8 @@ type machine struct {
 	// Machines on different sides cannot reach each other.
 	side       int
 	mute, deaf bool
+	// lag is added to the time that each message takes, to it or from it.
+	lag time.Duration
 
 	// Its clock runs up to 1% fast or slow.
 	rate     float64
@@ -202,6 +206,9 @@ type pipe struct {
 	life     int
 	queue    []func()
 	closed   bool
+	// lagging counts the messages that a slow link is holding back, and laggingUntil is when it lets the last one go.
+	lagging      int
+	laggingUntil time.Duration
 	// heardAt is when something last came through.
 	heardAt time.Duration
 }
@@ -211,6 +218,20 @@ func newPipe(from, to *machine) *pipe {
 }
 
 func (p *pipe) send(deliver func()) {
+	w, lag := p.from.w, p.from.lag+p.to.lag
+	if lag == 0 && p.lagging == 0 {
+		p.enqueue(deliver)
+		return
+	}
+	p.lagging++
+	p.laggingUntil = max(p.laggingUntil, w.now+lag)
+	w.after(p.laggingUntil-w.now, func() {
+		p.lagging--
+		p.enqueue(deliver)
+	})
+}
+
+func (p *pipe) enqueue(deliver func()) {
 	if p.queue = append(p.queue, deliver); len(p.queue) == 1 {
 		p.carry()
 	}
