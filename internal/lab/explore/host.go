@@ -65,9 +65,10 @@ type agent struct {
 	spares       []*hostLink
 	searchWakeAt time.Duration
 
-	// For the judge: the newest goal that it has been given, and when an ask was last answered.
+	// For the judge: the newest goal that it has been given, when an ask was last answered, and how.
 	goal      *api.Goal
 	grantedAt time.Duration
+	permits   permitLog
 }
 
 func newHost(w *world, n *api.Node) *host {
@@ -83,6 +84,7 @@ func (h *host) start() {
 
 func (h *host) startAgent() {
 	a := &agent{host: h, fetching: map[string]bool{}, nextRelay: int(h.Number), report: &api.Report{}, grantedAt: h.w.now}
+	a.permits.permittedAt = h.w.now
 	if h.disk.memory != nil {
 		a.goal = &api.Goal{}
 		_ = open(h.disk.memory.Goal, a.goal) // The model never damages it.
@@ -161,6 +163,7 @@ func (a *agent) carryOut(action switchover.Action) {
 		}
 		a.keeper.take(a, action.Order)
 	case action.Ask != nil:
+		a.permits.asked(w.now, action.Ask)
 		a.ask(action.Ask)
 	case action.Proof != nil:
 		a.send(&api.HostToRelay{Proof: action.Proof})
@@ -254,6 +257,7 @@ func (h *host) hear(from *hostLink, m *api.RelayToHost) {
 		}
 		if grant := (&api.Grant{}); m.Permit != nil && open(m.Permit.Grant, grant) == nil && a.switcher.Granted(m.Permit, grant) {
 			a.grantedAt = h.w.now
+			a.permits.answered(h.w.now, m.Permit.Nonce, grant, a.goal)
 		}
 		for _, f := range m.Forewarnings {
 			a.switcher.Forewarned(a.boot(), f)

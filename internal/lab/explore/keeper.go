@@ -32,7 +32,7 @@ type keeper struct {
 
 func (k *keeper) take(from *agent, order *api.KeeperOrder) {
 	// A stop, and the exception of P4, are judged on what the agent knew when it gave the order.
-	goal, cutOff := from.goal, !k.serving().GetHealthy() && k.w.now-from.grantedAt >= relayPatience
+	goal, cutOff := from.goal, !k.serving().GetHealthy() && from.permits.cutOff(k.w.now)
 	k.busyUntil = max(k.busyUntil, k.w.now+k.w.between(0, 30*ms))
 	k.after(k.busyUntil-k.w.now, func() {
 		switch o := order.Order.(type) {
