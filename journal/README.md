@@ -58,6 +58,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [status-to-relays](status-to-relays.md) | Status once crowded out permits, and is now paced. |
 | [switchover](switchover.md) | When a host blames a build, gives up, and comes back. |
 | [keeper](keeper.md) | Starting inside a permit, and switching without losing a request. |
+| [stop-first](stop-first.md) | Replacing a program that must not run twice at once, and what a host does when it then has nothing. |
 
 ## Trust
 

@@ -82,3 +82,14 @@ A keeper has about 7 MB of its own; the binary's pages are shared. With two chec
 runtime waking threads for 32 cores, and tried starting it on one and widening under load. That gave 0.86%, and a burst
 would have waited up to a second for more cores. Not kept. Threads turned out to matter more: a keeper has up to 21 on
 32 cores, which counts when hundreds share a machine. So it takes its agent's `GOMAXPROCS`.
+
+## A frozen keeper
+
+A keeper spoke only when something changed, so one that was stopped with SIGSTOP looked like one with nothing to say. Now
+the agent's client sends an empty order after a second of silence, which keepers of every version answer. After three
+seconds the host is unhealthy, and after ten the keeper is killed. The wait is long because the kill takes the programs and
+the socket with it. The seconds are counted one by one, so a freeze of the whole host counts as one. This is in the client
+and not in the state machine, where each ping would be a step on every simulated host, and a full report from every real one.
+
+The agent has to search `/proc` for the keeper. `SO_PEERCRED` and `/proc/locks` both name the agent that made the socket and
+the lock, and a keeper that froze before this agent started has told it nothing.

@@ -3,6 +3,7 @@ package agent
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -64,4 +65,17 @@ func TestAStopFirstProgramNeverRunsBesideAnother(t *testing.T) {
 	awaitDraining(lone)
 	check(syscall.Kill(keeper, syscall.SIGKILL))
 	awaitServing("the keeper was killed during a drain", plain)
+}
+
+func TestAHostThatCannotStartAStopFirstCandidateGoesBackToTheStableBuild(t *testing.T) {
+	r := newRig(t)
+	v1, v2 := r.serve("v1"), r.publish("v2")
+	v2.Run.Replace, v2.Run.User = api.Run_REPLACE_STOP_FIRST, "no-such-user"
+	v2.Id = fleet.ReleaseID(v2.Build, v2.Run)
+	r.assign(v1, v2)
+	keepertest.Eventually(t, "the stable build is started again", func() bool { return r.starts("v1") == 2 })
+	r.await(api.Fact_KIND_HEALTHY, v1.Id)
+	if !strings.Contains(r.report().Trouble, "create the user") || r.says(api.Fact_KIND_FALTERED, v2.Rollout) {
+		t.Fatalf("the report is %v", r.report())
+	}
 }

@@ -96,6 +96,7 @@ type Machine struct {
 	failedAt   map[string]time.Duration // by rollout
 	snag       snag
 	lost       []*api.Program // ended along with their keeper, and not yet in the record
+	detour     detour
 	challenges []challenge
 
 	// The outcome of the last step.

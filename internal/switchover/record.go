@@ -43,7 +43,7 @@ type snag struct {
 func (m *Machine) target() *api.Release {
 	release, fallback := m.assigned.Release, m.assigned.Fallback
 	mine, other := m.record(release), m.record(fallback)
-	if m.retreating() {
+	if m.retreating() || m.onDetour() {
 		return fallback
 	}
 	if !mine.GetGaveUp() || fallback == nil {
@@ -199,6 +199,7 @@ func (m *Machine) noteSnag(r *api.Release, why string) {
 	}
 	m.snag.why, m.snag.until = why, m.now+doubled(quickRetry, m.snag.count, maxSnagPause)-quickRetry
 	m.snag.count++
+	m.considerDetour(r)
 }
 
 func (m *Machine) noteStarted(r *api.Release) {

@@ -66,6 +66,8 @@ func (m *Machine) trouble() string {
 		return "no permit can be had; starting the last good build"
 	case m.want != nil && m.snag.release == m.want.Id:
 		return m.snag.why
+	case m.onDetour():
+		return m.detour.why
 	case m.record(release).GetGaveUp():
 		return fmt.Sprintf("gave up on %s: it %s", name(release), m.record(release).LastFailure)
 	case m.record(release).GetStrikes() > 0:

@@ -36,3 +36,36 @@ func (m *Machine) makeWay(old *api.Program, next *api.Release, permitEnds time.D
 
 // discard forgets the permit that the host holds, and lets it ask for the next without a pause.
 func (p *permits) discard() { p.grant, p.release = nil, "" }
+
+// maxSnagsUnserved is how many errors of the host's own a stop-first release may meet in a row. They take about 3 s.
+const maxSnagsUnserved = 6
+
+// A detour takes a host back to its fallback for a while, because errors of its own keep it from starting the goal's
+// release and nothing serves meanwhile. It says nothing against the release.
+type detour struct {
+	rollout, why string
+	times        int
+	until        time.Duration
+}
+
+// considerDetour follows each error of the host's own.
+func (m *Machine) considerDetour(r *api.Release) {
+	release, fallback := m.assigned.Release, m.assigned.Fallback
+	switch {
+	case m.snag.count < maxSnagsUnserved || fallback == nil || !exclusive(release, fallback):
+	case r.Id == release.Id:
+		if m.detour.rollout != release.Rollout {
+			m.detour = detour{rollout: release.Rollout}
+		}
+		m.detour.why, m.detour.until = m.snag.why, m.now+doubled(firstRest, m.detour.times, maxRest)
+		m.detour.times++
+	case r.Id == fallback.Id:
+		m.detour = detour{} // the fallback fares no better
+	}
+}
+
+func (m *Machine) onDetour() bool {
+	fallback := m.assigned.Fallback
+	return fallback != nil && m.detour.rollout == m.assigned.Release.Rollout && !m.lacks(fallback) &&
+		!m.record(fallback).GetGaveUp() && !m.reached(m.detour.until)
+}
