@@ -33,7 +33,8 @@ func exploreCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().Uint64Var(&seeds, "seeds", 100, "how many seeds to play")
-	cmd.Flags().Uint64Var(&first, "first", 0, "the first of them")
+	cmd.Flags().Uint64Var(&first, "first", 0,
+		fmt.Sprintf("the first of them; from %d on, the service is run stop-first", explore.FirstStopFirstSeed))
 	cmd.Flags().Uint64Var(&replay, "seed", 0, "replay this one seed, and print all that happens")
 	return cmd
 }

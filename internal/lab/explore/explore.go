@@ -15,6 +15,8 @@ import (
 	"io"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 )
 
@@ -39,7 +41,7 @@ type Report struct {
 
 // Counts says how much a run exercised.
 type Counts struct {
-	Faults, Elections, AmnesicElections, Successes, Rollbacks, Withdrawals, Activations, CutOffStarts int
+	Faults, Elections, AmnesicElections, Successes, Rollbacks, Withdrawals, Activations, CutOffStarts, StopsFirst int
 }
 
 // Add adds another run's counts.
@@ -47,19 +49,23 @@ func (c *Counts) Add(d Counts) {
 	*c = Counts{
 		c.Faults + d.Faults, c.Elections + d.Elections, c.AmnesicElections + d.AmnesicElections, c.Successes + d.Successes,
 		c.Rollbacks + d.Rollbacks, c.Withdrawals + d.Withdrawals, c.Activations + d.Activations, c.CutOffStarts + d.CutOffStarts,
+		c.StopsFirst + d.StopsFirst,
 	}
 }
 
 func (c Counts) String() string {
 	return fmt.Sprintf("%d faults, %d elections (%d amnesic), %d successes, %d rollbacks, %d withdrawals, "+
-		"%d activations (%d while cut off)",
-		c.Faults, c.Elections, c.AmnesicElections, c.Successes, c.Rollbacks, c.Withdrawals, c.Activations, c.CutOffStarts)
+		"%d activations (%d while cut off), %d stops that made way",
+		c.Faults, c.Elections, c.AmnesicElections, c.Successes, c.Rollbacks, c.Withdrawals, c.Activations, c.CutOffStarts, c.StopsFirst)
 }
 
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.
 func Run(seed uint64, trace io.Writer) Report {
 	w := newWorld(seed, trace)
 	w.populate()
+	if seed >= FirstStopFirstSeed {
+		w.keepChangingReplace(proto.CloneOf(w.log.service().Spec))
+	}
 
 	w.weather(stormLength, func() {})
 	if len(w.violations) == 0 {

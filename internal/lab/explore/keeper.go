@@ -41,8 +41,13 @@ func (k *keeper) take(from *agent, order *api.KeeperOrder) {
 		case *api.KeeperOrder_Switch:
 			k.switchTo(k.find(o.Switch.Program), time.Duration(o.Switch.ByNs), goal, cutOff)
 		case *api.KeeperOrder_Stop:
-			if p := k.find(o.Stop); p != nil {
+			switch p := k.find(o.Stop); {
+			case p == nil:
+			case order.MakeWay == nil:
 				k.w.judge.stopping(k.host, p, goal)
+				k.retire(p)
+			case k.boot() < time.Duration(order.MakeWay.ByNs):
+				k.w.judge.makingWay(k.host, p, cutOff)
 				k.retire(p)
 			}
 		}
@@ -60,6 +65,7 @@ func (k *keeper) startProgram(order *api.StartProgram, goal *api.Goal, cutOff bo
 		k.end(p, api.Program_FAULT_HOST, "was not started: its permit ran out")
 		return
 	}
+	k.w.judge.checkAlone(k, p)
 	k.w.judge.starting(k.host, order.Release)
 	k.w.judge.activating(k.host, order.Release, goal, cutOff)
 

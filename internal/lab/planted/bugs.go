@@ -27,6 +27,11 @@ var Bugs = []Bug{
 		Check: []string{"run", "scenarios/host-faults.yaml"},
 	},
 	{
+		Name: "two-at-once", Promise: "P3", What: "a stop-first program starts while the old one is still draining",
+		Edits: []Edit{{"internal/switchover/advance.go", "if m.awaitsExit(r) {", "if false {"}},
+		Check: []string{"explore", "--first", "1000000000", "--seeds", "20"},
+	},
+	{
 		Name: "ignore-the-waves", Promise: "P4", What: "every host takes itself to be in the first wave",
 		Edits: []Edit{{"internal/fleet/goal.go", "wave.Contains(number)", "!wave.IsEmpty()"}},
 		Check: scenario("dead-relays"),
