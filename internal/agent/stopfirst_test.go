@@ -9,16 +9,23 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/keeper/contain"
 	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
 )
 
 func TestAStopFirstProgramNeverRunsBesideAnother(t *testing.T) {
 	r := newRig(t)
 	shared := t.TempDir()
-	// Each program locks one file for as long as it or its child lives, and leaves word if the lock is taken.
+	// Each program locks one file for as long as it or its child lives, and leaves word if the lock is taken. Where there
+	// are cgroups, the child also leaves the program's session and ignores the stop signal.
+	child := "sleep 300"
+	if _, err := contain.Cgroups(t.TempDir()); err == nil {
+		child = `setsid sh -c "trap '' TERM; exec sleep 300"`
+	}
+	script := `exec 9>>"$0/lock"; flock -n 9 || echo $1 >>"$0/overlaps"; ` + child + ` & exec sh run`
 	publish := func(name string, replace api.Run_Replace, habits ...string) *api.Release {
-		release := r.publish(name, append(habits, keepertest.HasChild)...)
-		release.Run.Command = []string{"sh", "-c", `exec 9>>"$0/lock"; flock -n 9 || echo $1 >>"$0/overlaps"; exec sh run`, shared, name}
+		release := r.publish(name, habits...)
+		release.Run.Command = []string{"sh", "-c", script, shared, name}
 		release.Run.Replace, release.Run.DrainMs = replace, 2000
 		release.Id = fleet.ReleaseID(release.Build, release.Run)
 		return release
