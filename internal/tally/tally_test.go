@@ -472,3 +472,23 @@ func TestTwoHostsCannotShareANumber(t *testing.T) {
 		t.Error("a host was heard under another's number")
 	}
 }
+
+func TestAnAskForAnExtendedPermitOutlivesOthersAndExtendsItsBatch(t *testing.T) {
+	b := newBench(t)
+	b.Unlink(b.lead(1, goal("web", 1)))
+	near, far := b.join(1, "us"), b.join(2, "us")
+	extended := func(release string) *api.Activation {
+		return &api.Activation{Service: "web", Release: release, Extended: true}
+	}
+	b.must(b.FromHost(b.now, far, &api.HostToRelay{
+		Ask: &api.Ask{Nonce: nonce(1), Activation: extended("new"), StandIn: extended("old")},
+	}))
+	b.pass(fleet.PermitLife + ExpireEvery)
+	b.ask(near, 2, "old")
+
+	var wanted []string
+	for _, a := range b.up(b.lead(2)).Asks.Wanted {
+		wanted = append(wanted, fmt.Sprint(a.Release, ":", a.Extended))
+	}
+	b.want("wanted", wanted, []string{"new:true", "old:true"})
+}

@@ -55,6 +55,16 @@ var Bugs = []Bug{
 		Check: []string{"explore", "--seeds", "200"},
 	},
 	{
+		Name: "forget-extended-permits", Promise: "P5", What: "a change of goal waits only as long as ordinary permits last",
+		Edits: []Edit{{"internal/rollout/lane.go", "return fleet.ExtendedPermitDrain", "return fleet.PermitDrain"}},
+		Check: []string{"explore", "--seeds", "200"},
+	},
+	{
+		Name: "stay-in-the-region", Promise: "P5", What: "a host takes itself to be cut off without trying other relays",
+		Edits: []Edit{{"internal/switchover/search.go", "relay.Name != host.Linked &&", "false &&"}},
+		Check: []string{"explore", "--seeds", "200"},
+	},
+	{
 		Name: "one-more-missing", Promise: "P6", What: "a success may lack one host too many",
 		Edits: []Edit{{"internal/fleet/hosts.go", "return counted / 200", "return counted/200 + 1"}},
 		Check: scenario("dead-host"),
@@ -80,6 +90,11 @@ var Bugs = []Bug{
 			{"internal/controller/forward.go", "if connected.Load() {", "if false {"},
 		},
 		Check: scenario("orders-in-flight"),
+	},
+	{
+		Name: "an-answer-is-contact", Promise: "P8", What: "a host that is answered, and permitted nothing, stays down",
+		Edits: []Edit{{"internal/switchover/permit.go", "\tif usable {\n", "\tif true {\n"}},
+		Check: []string{"explore", "--seeds", "200"},
 	},
 	{
 		Name: "fix-never-ships", Promise: "P9", What: "after a bad commit the train takes no later one",
