@@ -11,6 +11,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 |---|---|
 | [ledger-and-leader](ledger-and-leader.md) | Decisions go in the log, and reports stay in the leader's memory. |
 | [permits-without-a-halt](permits-without-a-halt.md) | A goal changes only when its permits are dead, and that needs no extra entry. |
+| [answers-and-permits](answers-and-permits.md) | When a host is cut off; extended permits for slow links; trying other regions. |
 | [proofs-of-health](proofs-of-health.md) | A success rests on a roll call, because a relay can say anything. |
 | [fleet-clock](fleet-clock.md) | Keeping a deadline across failovers, with wall clocks that are hours wrong. |
 | [refused-or-unknown](refused-or-unknown.md) | When a client may say that an order will never run. |
