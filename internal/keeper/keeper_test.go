@@ -35,7 +35,7 @@ func TestALauncherFrozenBeforeExecIsKilledWhenThePermitEnds(t *testing.T) {
 	// On a busy machine a short permit can end before the launcher gets as far as freezing, which is not the case to test.
 	for life := 500 * time.Millisecond; ; life *= 2 {
 		r.awaitFault(r.startBy(clock.Boot()+life, keepertest.Command("late")), api.Program_FAULT_HOST, "permit ran out")
-		if _, err := os.Stat(filepath.Join(r.build, "frozen")); err == nil {
+		if _, err := os.Stat(filepath.Join(r.build, "../frozen")); err == nil {
 			break
 		}
 	}
@@ -122,15 +122,15 @@ func TestHealthIsFollowed(t *testing.T) {
 
 func TestAProgramWithoutClientsIsCheckedByCommand(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_NONE)
-	r.run.Health.Command = []string{"sh", "-c", "cat well"}
-	id := r.start([]string{"sh", "-c", "touch well; exec sleep 300"})
+	r.run.Health.Command = []string{"sh", "-c", "cat ../well"}
+	id := r.start([]string{"sh", "-c", "touch ../well; exec sleep 300"})
 	r.await(id, api.Program_PHASE_READY)
 	r.switchBy(longPermit(), id)
-	if err := os.Remove(filepath.Join(r.build, "well")); err != nil {
+	if err := os.Remove(filepath.Join(r.build, "../well")); err != nil {
 		t.Fatal(err)
 	}
 	keepertest.Eventually(t, "the check's own words are reported", func() bool {
-		return strings.Contains(r.program(id).Why, "cat: well")
+		return strings.Contains(r.program(id).Why, "cat: ../well")
 	})
 }
 
@@ -148,10 +148,10 @@ func TestAProgramThatIgnoresSIGTERMIsKilledWithItsChildren(t *testing.T) {
 
 func TestTheStopSignalIsTheServices(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_NONE)
-	r.run.StopSignal, r.run.Health.Command = "SIGUSR2", []string{"test", "-e", "trapped"}
+	r.run.StopSignal, r.run.Health.Command = "SIGUSR2", []string{"test", "-e", "../trapped"}
 	// It is ready only when the child too has its trap, or the child could miss the signal.
 	p := r.serve([]string{"sh", "-c", `trap 'echo told to go; wait; exit' USR2
-		(trap 'echo so was the child; exit' USR2; touch trapped; while :; do sleep 0.05; done) & wait`})
+		(trap 'echo so was the child; exit' USR2; touch ../trapped; while :; do sleep 0.05; done) & wait`})
 	r.stop(p.Id)
 	r.await(p.Id, forgotten)
 	if !strings.Contains(r.log(), "told to go") || !strings.Contains(r.log(), "so was the child") {

@@ -30,7 +30,7 @@ func TestMain(m *testing.M) {
 				panic("out of threads")
 			}
 			if _, err := os.Stat("freeze"); err == nil && step == "announced" {
-				_ = os.WriteFile("frozen", nil, 0o666)
+				_ = os.WriteFile("../frozen", nil, 0o666)
 				_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
 				time.Sleep(keepertest.Patience) // the signal may take a moment to reach this thread
 			}
