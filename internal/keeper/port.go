@@ -20,6 +20,8 @@ import (
 // A program binds its $PORT some time after the keeper chose it, and three things keep it free meanwhile. The ports lie
 // above those that Linux hands out by default. Keepers keep clear of each other's by holding a lock named after the
 // port. And before a program counts as ready, the socket that answered must belong to it.
+//
+// Any process can take those ports or their locks, so a start depends on neither. Only the last check is needed for safety.
 const (
 	firstPort    = 61000
 	lastPort     = 65535
@@ -28,37 +30,57 @@ const (
 
 type port struct {
 	number int
-	lock   net.PacketConn
+	lock   net.PacketConn // nil if the kernel chose the port
 }
 
 func reservePort() (*port, error) {
-	var err error
 	for range maxPortDraws {
-		p := &port{number: firstPort + rand.IntN(lastPort-firstPort+1)}
+		number := firstPort + rand.IntN(lastPort-firstPort+1)
 		// An abstract socket has the same scope as the port, the network namespace, and goes when its process does.
-		if p.lock, err = net.ListenPacket("unixgram", "@fleetwave/port/"+strconv.Itoa(p.number)); err != nil {
+		lock, err := net.ListenPacket("unixgram", "@fleetwave/port/"+strconv.Itoa(number))
+		if err != nil {
 			continue
 		}
-		if err = p.probe(); err == nil {
-			return p, nil
+		if _, err = probePort(number); err == nil {
+			return &port{number: number, lock: lock}, nil
 		}
-		p.release()
+		lock.Close()
 	}
-	return nil, fmt.Errorf("was not started: no free port between %d and %d: %w", firstPort, lastPort, err)
+	number, err := probePort(0)
+	if err != nil {
+		return nil, fmt.Errorf("was not started: the host has no free port: %w", err)
+	}
+	return &port{number: number}, nil
 }
 
-// probe binds the port as the least careful program would: on every address, and without SO_REUSEADDR.
-func (p *port) probe() error {
+// probePort binds a port as the least careful program would: on every address, and without SO_REUSEADDR. It returns the
+// port's number, which the kernel chooses if it is given zero.
+func probePort(number int) (int, error) {
+	// A child that was forked while the socket is open would hold the port until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer unix.Close(fd)
-	return unix.Bind(fd, &unix.SockaddrInet4{Port: p.number})
+	if err := unix.Bind(fd, &unix.SockaddrInet4{Port: number}); err != nil {
+		return 0, err
+	}
+	bound, err := unix.Getsockname(fd)
+	if err != nil {
+		return 0, err
+	}
+	return bound.(*unix.SockaddrInet4).Port, nil
 }
 
 func (p *port) address() string { return "127.0.0.1:" + strconv.Itoa(p.number) }
-func (p *port) release()        { p.lock.Close() }
+
+func (p *port) release() {
+	if p.lock != nil {
+		p.lock.Close()
+	}
+}
 
 // heldBy reports whether the port has listeners, all of them in the container. Under a kernel that cannot list them, the
 // lock has to do.
