@@ -1,8 +1,10 @@
 package keeper
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -17,18 +19,16 @@ import (
 var runtimes = map[string]func(dir string) (contain.Runtime, error){
 	"cgroup-v2": contain.CgroupV2,
 	"cgroup-v1": contain.CgroupV1,
-	"subreaper": func(dir string) (contain.Runtime, error) { return contain.Subreaper(dir), nil },
+	"no-cgroup": func(string) (contain.Runtime, error) { return nil, nil },
 }
 
 // eachRuntime runs a test with every way of containing programs that this machine has.
 func eachRuntime(t *testing.T, front api.Run_Front, test func(*rig)) {
 	t.Parallel()
 	for name, open := range runtimes {
-		if name != "subreaper" {
-			if _, err := open(t.TempDir()); err != nil {
-				t.Logf("%s is not tested here: %v", name, err)
-				continue
-			}
+		if _, err := open(t.TempDir()); err != nil {
+			t.Logf("%s is not tested here: %v", name, err)
+			continue
 		}
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, front)
@@ -60,9 +60,9 @@ func (r *rig) stray() int {
 	return pid
 }
 
-// leavesAStray starts a process that has another session, no parent and none of the program's output, and that ignores
-// SIGTERM. Then it runs its arguments.
-const leavesAStray = `(setsid sh -c 'trap "" TERM; echo stray=$$; exec sleep 300 >&- 2>&-' &); exec "$@"`
+// leavesAStray starts a process that has another session, no parent, no environment and none of the program's output,
+// and that ignores SIGTERM. Then it runs its arguments.
+const leavesAStray = `(env -i setsid sh -c 'trap "" TERM; echo stray=$$; exec sleep 300 >&- 2>&-' &); exec "$@"`
 
 func (r *rig) expectGone(pid int) {
 	r.Helper()
@@ -74,8 +74,7 @@ func (r *rig) expectGone(pid int) {
 func TestNothingThatAProgramStartedOutlivesIt(t *testing.T) {
 	eachRuntime(t, api.Run_FRONT_INHERIT, func(r *rig) {
 		r.run.DrainMs = 200
-		// With its environment cleared, nothing in the stray says where it came from.
-		old := r.serve(script(strings.Replace(leavesAStray, "setsid", "env -i setsid", 1), keepertest.Command("v1")))
+		old := r.serve(script(leavesAStray, keepertest.Command("v1")))
 		stray := r.stray()
 		r.serve(keepertest.Command("v2"))
 		r.await(old.Id, forgotten)
@@ -175,19 +174,93 @@ func TestAProgramThatGoesIntoTheBackgroundIsRefusedAndStopped(t *testing.T) {
 	})
 }
 
-// A container runtime moves the processes that it starts to cgroups of its own choosing.
-func TestAChildThatIsMovedToAnotherCgroupIsStillStopped(t *testing.T) {
+// This is what `runc run --detach` leaves: a process with no parent, no environment and a cgroup of its own choosing.
+func TestAProcessThatLeavesItsCgroupIsStillStopped(t *testing.T) {
+	for name, stop := range map[string]func(*rig, *api.Program){
+		"stopped":       func(r *rig, p *api.Program) { r.stop(p.Id) },
+		"keeper-killed": func(r *rig, _ *api.Program) { _ = syscall.Kill(r.keeperPID(), syscall.SIGKILL) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
+				r.run.DrainMs = 200
+				p := r.serve(script(leavesAStray, keepertest.Command("v1")))
+				stray := r.stray()
+				if parent, _ := os.Readlink(filepath.Join(r.dir, "containers")); filepath.IsAbs(parent) {
+					if err := os.WriteFile(filepath.Join(parent, "cgroup.procs"), fmt.Append(nil, stray), 0); err != nil {
+						r.Fatal(err)
+					}
+				}
+				stop(r, p)
+				keepertest.Eventually(r, "no program is listed", func() bool { return len(r.state.Load().Programs) == 0 })
+				r.expectGone(stray)
+			})
+		})
+	}
+}
+
+// A login, as through su, sets all of a process's limits afresh.
+func TestACgroupHoldsAProcessThatHasLostItsMark(t *testing.T) {
 	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
-		r.run.DrainMs = 200
-		p := r.serve(script(`setsid sh -c 'trap "" TERM; echo stray=$$; exec sleep 300' & exec "$@"`, keepertest.Command("v1")))
+		r.serve(script(strings.Replace(leavesAStray, "setsid", "prlimit --locks=unlimited setsid", 1), keepertest.Command("v1")))
 		stray := r.stray()
-		if parent, _ := os.Readlink(filepath.Join(r.dir, "containers")); filepath.IsAbs(parent) {
-			if err := os.WriteFile(filepath.Join(parent, "cgroup.procs"), fmt.Append(nil, stray), 0); err != nil {
-				r.Fatal(err)
-			}
+		parent, _ := os.Readlink(filepath.Join(r.dir, "containers"))
+		_ = syscall.Kill(r.keeperPID(), syscall.SIGKILL)
+		keepertest.Eventually(r, "no program is listed", func() bool { return len(r.state.Load().Programs) == 0 })
+		if hasCgroups := filepath.IsAbs(parent); hasCgroups {
+			r.expectGone(stray)
 		}
-		r.stop(p.Id)
-		r.await(p.Id, forgotten)
-		r.expectGone(stray)
 	})
+}
+
+func TestTheKeeperReapsTheOrphansThatItAdopts(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.serve(script(leavesAStray, keepertest.Command("v1")))
+	stray := r.stray()
+	_ = syscall.Kill(stray, syscall.SIGKILL)
+	keepertest.Eventually(t, "no zombie is left", func() bool { return syscall.Kill(stray, 0) == syscall.ESRCH })
+}
+
+func TestAProgramCannotChangeItsBuild(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a mount namespace needs root")
+	}
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.touch("data")
+	const vandal = `echo x >data; echo x >"$PWD/data"; chmod 0 data; touch new; mv data moved; rm -f data; `
+	r.run.Health.Command = []string{"sh", "-c", vandal + "true"}
+	r.serve(script(vandal+`exec "$@"`, keepertest.Command("v1")))
+	entries, _ := os.ReadDir(r.build)
+	if info, err := os.Stat(filepath.Join(r.build, "data")); err != nil || info.Size() != 0 || info.Mode() == 0 || len(entries) != 1 {
+		t.Fatalf("the build now has %v (%v)", entries, err)
+	}
+	// The agent still can, as it must to mend a damaged file.
+	r.touch("mended")
+	r.expect("/read?mended", "<nil>")
+}
+
+func TestPythonDoesNotRewriteAStaleCacheInItsBuild(t *testing.T) {
+	const python = "/usr/bin/python3"
+	if _, err := os.Stat(python); err != nil {
+		t.Skip(err)
+	}
+	r := newRig(t, api.Run_FRONT_NONE)
+	write := func(name, text string) {
+		if err := os.WriteFile(filepath.Join(r.build, name), []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	write("words.py", "last = 'stale'")
+	if out, err := exec.Command(python, "-m", "compileall", r.build).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	write("words.py", "last = 'up to date'")
+	write("main.py", "import words; print(words.last); exit(1)")
+	caches, _ := filepath.Glob(filepath.Join(r.build, "__pycache__", "*.pyc"))
+	before, _ := os.ReadFile(caches[0])
+
+	r.run.Health.Command = []string{"false"}
+	r.awaitFault(r.start([]string{python, "main.py"}), api.Program_FAULT_CRASHED, `status 1, after writing "up to date"`)
+	if after, _ := os.ReadFile(caches[0]); !bytes.Equal(before, after) {
+		t.Fatal("Python has changed a file of the build")
+	}
 }

@@ -106,11 +106,16 @@ func launcherMain() int {
 
 // exec returns only if it fails.
 func (s spec) exec(announce func()) error {
-	// The folder is entered first, since the user may have no way through its parents.
+	if err := contain.ViewReadOnly(s.Dir); errors.Is(err, contain.ErrNoView) {
+		// Only file modes protect the build now, and Python gets round those: it replaces a stale cache by renaming.
+		s.Env = append(s.Env, "PYTHONDONTWRITEBYTECODE=1")
+	} else if err != nil {
+		return hostError{fmt.Errorf("was not started: %w", err)}
+	}
+	// The folder is entered before the user is changed, since the user may have no way through its parents.
 	if err := os.Chdir(s.Dir); err != nil {
 		return hostError{fmt.Errorf("was not started: %w", err)}
 	}
-	s.Env = append(s.Env, contain.Enter()...)
 	if err := become(s.User); err != nil {
 		return hostError{fmt.Errorf("could not change to run.user: %w; the agent must run as root for that", err)}
 	}

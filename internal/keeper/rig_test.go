@@ -39,8 +39,8 @@ func TestMain(m *testing.M) {
 		openRuntime = func(dir string) contain.Runtime {
 			for name, open := range runtimes {
 				if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
-					runtime, _ := open(dir)
-					return runtime
+					cgroups, _ := open(dir)
+					return contain.Subreaper(dir, cgroups)
 				}
 			}
 			return contain.Open(dir)

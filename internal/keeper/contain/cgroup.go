@@ -12,8 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
+	"time"
 )
 
 // A hierarchy is a tree of cgroups, named by its controller as in /proc/self/cgroup.
@@ -45,38 +45,44 @@ func CgroupV2(dir string) (Runtime, error) { return openCgroups(dir, v2) }
 // CgroupV1 is Cgroups for version 1 alone.
 func CgroupV1(dir string) (Runtime, error) { return openCgroups(dir, v1) }
 
+const cgroupPrefix = "fleetwave-program-"
+
+func (o owner) cgroupPrefix() string { return fmt.Sprintf("%s%x-", cgroupPrefix, o) }
+
 type cgroupRuntime struct {
-	hierarchy      hierarchy
-	parent, prefix string
+	hierarchy hierarchy
+	parent    string
+	owner     owner
 }
 
 func openCgroups(dir string, h hierarchy) (Runtime, error) {
-	prefix, err := namePrefix(dir)
+	owner, err := ownerOf(dir)
 	if err != nil {
 		return nil, err
 	}
-	r := &cgroupRuntime{hierarchy: h, parent: ownCgroup(h), prefix: prefix}
+	r := &cgroupRuntime{hierarchy: h, parent: ownCgroup(h), owner: owner}
 	if err := r.probe(); err != nil {
 		return nil, err
 	}
-	record(dir, r.parent)
+	record := filepath.Join(dir, recordName)
+	_ = os.Remove(record)
+	_ = os.Symlink(r.parent, record)
 	return r, nil
 }
 
-// probe finds out whether containers can be made, by starting a file that cannot exist in one. Only an attempt that got
-// as far as exec fails with ENOTDIR.
+// probe finds out whether containers can be made.
 func (r *cgroupRuntime) probe() error {
 	if r.parent == "" {
 		return errors.New("it is not mounted")
 	}
-	if _, err := r.Start(&exec.Cmd{Path: "/dev/null/probe"}); !errors.Is(err, syscall.ENOTDIR) {
+	return tryStart(func(cmd *exec.Cmd) error {
+		_, err := r.Start(cmd)
 		return err
-	}
-	return nil
+	})
 }
 
 func (r *cgroupRuntime) Start(cmd *exec.Cmd) (Container, error) {
-	c := &cgroup{path: filepath.Join(r.parent, r.prefix+rand.Text()[:10])}
+	c := &cgroup{path: filepath.Join(r.parent, r.owner.cgroupPrefix()+rand.Text()[:10])}
 	if err := os.Mkdir(c.path, 0o755); err != nil {
 		return nil, err
 	}
@@ -123,14 +129,7 @@ func findCgroup(h hierarchy, memberships, mounts string) string {
 }
 
 // A cgroup is a container whose members the kernel keeps track of.
-type cgroup struct {
-	path string
-
-	mu sync.Mutex
-	// known is the processes that were last listed. A container runtime moves its children to cgroups of its own. They
-	// are found through their parents, and are remembered in case the parents end first.
-	known []process
-}
+type cgroup struct{ path string }
 
 // startInside has the kernel create the process in the cgroup, which is much faster than moving it there.
 func (c *cgroup) startInside(cmd *exec.Cmd) error {
@@ -179,19 +178,14 @@ func (c *cgroup) folders() (paths []string) {
 	return paths
 }
 
-func (c *cgroup) Processes() []int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	roots := pidsOf(slices.DeleteFunc(c.known, func(p process) bool { return !p.alive() }))
+func (c *cgroup) Processes() (pids []int) {
 	for _, path := range c.folders() {
-		roots = append(roots, readPIDs(filepath.Join(path, "cgroup.procs"))...)
+		pids = append(pids, readPIDs(filepath.Join(path, "cgroup.procs"))...)
 	}
-	c.known = withDescendants(roots)
-	return pidsOf(c.known)
+	return pids
 }
 
 func (c *cgroup) Stop(ctx context.Context) error {
-	c.Processes() // to learn of children in other cgroups while their parents live
 	// Either setting keeps a program from forking faster than it is killed. A kernel may have neither.
 	if c.set("cgroup.kill", "1") != nil {
 		_ = c.set("pids.max", "0")
@@ -209,12 +203,29 @@ func (c *cgroup) remove() bool {
 	return true
 }
 
-func sweepCgroups(ctx context.Context, parent, prefix string) (err error) {
+func sweepCgroups(ctx context.Context, parent string, o owner) (err error) {
 	entries, _ := os.ReadDir(parent)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), prefix) {
+		if strings.HasPrefix(entry.Name(), o.cgroupPrefix()) {
 			err = errors.Join(err, (&cgroup{path: filepath.Join(parent, entry.Name())}).Stop(ctx))
 		}
 	}
 	return err
+}
+
+// RemoveAbandoned removes the empty cgroups that are left under this process's own when their maker is killed and its
+// folder is deleted, so that no Sweep finds them. It spares new ones, which may be about to get their first process.
+func RemoveAbandoned() {
+	for _, parent := range []string{ownCgroup(v2), ownCgroup(v1)} {
+		entries, _ := os.ReadDir(parent)
+		for _, entry := range entries {
+			if !strings.HasPrefix(entry.Name(), cgroupPrefix) {
+				continue
+			}
+			c := &cgroup{path: filepath.Join(parent, entry.Name())}
+			if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > time.Minute && len(c.Processes()) == 0 {
+				c.remove()
+			}
+		}
+	}
 }

@@ -1,13 +1,17 @@
 // Package contain keeps track of every process that a program starts, so that the keeper can tell whose a process is and
-// can stop them all. Each program runs in a Container: a cgroup of its own or, on a host that has none to give, the tree
-// of processes under a subreaper.
+// can stop them all, and gives the program a view of its build that it cannot write to.
 //
-// It guards against programs that fork away or crash. A program that runs as root and sets out to escape can do so.
+// Each program runs in a Container, which knows its processes in two ways. One is a cgroup, where the host has one to
+// give. The other is by descent, under a subreaper: that needs no privileges, and also follows the processes that a
+// tool such as runc moves to cgroups of its own.
+//
+// This guards against programs that fork away, crash or scribble. One that runs as root and sets out to escape can.
 package contain
 
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -34,12 +38,10 @@ type Container interface {
 	Stop(ctx context.Context) error
 }
 
-// Open returns the best runtime that this host allows.
+// Open returns the best runtime that this host allows. It makes this process a subreaper: see Subreaper.
 func Open(dir string) Runtime {
-	if runtime, err := Cgroups(dir); err == nil {
-		return runtime
-	}
-	return Subreaper(dir)
+	cgroups, _ := Cgroups(dir)
+	return Subreaper(dir, cgroups)
 }
 
 // Signal sends a signal to each process of a container, once. It signals whole process groups, so that a child which is
@@ -61,7 +63,7 @@ func Signal(c Container, signal syscall.Signal) {
 // Sweep stops the containers that belong to a folder, and returns nil once all their processes are gone. The process
 // that made them must have ended.
 func Sweep(ctx context.Context, dir string) error {
-	prefix, err := namePrefix(dir)
+	owner, err := ownerOf(dir)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -69,14 +71,14 @@ func Sweep(ctx context.Context, dir string) error {
 	}
 	record := filepath.Join(dir, recordName)
 	place, _ := os.Readlink(record)
-	if place == noCgroup {
-		err = sweepMarked(ctx, prefix)
-	}
-	// On a full disk the record may be missing. The containers are then most likely under this process's own cgroup.
+	// On a full disk the record may lack the cgroup. It is then most likely this process's own.
 	for _, parent := range []string{place, ownCgroup(v2), ownCgroup(v1)} {
 		if filepath.IsAbs(parent) {
-			err = errors.Join(err, sweepCgroups(ctx, parent, prefix))
+			err = errors.Join(err, sweepCgroups(ctx, parent, owner))
 		}
+	}
+	if place != "" {
+		err = errors.Join(err, sweepMarked(ctx, owner))
 	}
 	if err == nil {
 		_ = os.Remove(record)
@@ -85,30 +87,29 @@ func Sweep(ctx context.Context, dir string) error {
 }
 
 const (
-	// recordName is a symbolic link in a runtime's folder. It names the cgroup under which the containers are, or is noCgroup.
+	// recordName is a symbolic link in the folder of a runtime that may have containers. It names the cgroup under which
+	// they are, or is noCgroup.
 	recordName = "containers"
 	noCgroup   = "no-cgroup"
 )
 
-func record(dir, place string) {
-	path := filepath.Join(dir, recordName)
-	_ = os.Remove(path)
-	_ = os.Symlink(place, path)
-}
+// An owner stands for a runtime's folder in the names and marks of its containers.
+type owner uint64
 
-// namePrefix returns what the names of a folder's containers begin with. The path alone would not do, because agents in
-// different mount namespaces may use the same one.
-func namePrefix(dir string) (string, error) {
+const ownerBits = 39
+
+// ownerOf hashes more than the path, because agents in different mount namespaces may use the same one.
+func ownerOf(dir string) (owner, error) {
 	path, err := filepath.EvalSymlinks(dir)
 	if err != nil {
-		return "", err
+		return 0, err
 	}
 	var stat syscall.Stat_t
 	if err := syscall.Stat(path, &stat); err != nil {
-		return "", err
+		return 0, err
 	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", stat.Dev, stat.Ino, path))
-	return fmt.Sprintf("fleetwave-%x-", sum[:8]), nil
+	return owner(binary.BigEndian.Uint64(sum[:]) >> (64 - ownerBits)), nil
 }
 
 // Most processes are gone within a millisecond of SIGKILL. One that waits for a dead disk may never go.

@@ -40,11 +40,6 @@ func statusOf(pid int) status {
 	return s
 }
 
-func (p process) alive() bool {
-	now := statusOf(p.pid)
-	return now.alive && now.process == p
-}
-
 // withDescendants returns the living processes among the roots and their descendants, parents first.
 func withDescendants(roots []int) (living []process) {
 	seen := map[int]bool{}
@@ -92,6 +87,16 @@ func readPIDs(path string) (pids []int) {
 	for field := range strings.FieldsSeq(string(text)) {
 		if pid, _ := strconv.Atoi(field); pid > 0 {
 			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+// stillAlive returns the numbers of the processes that have not ended.
+func stillAlive(processes []process) (pids []int) {
+	for _, p := range processes {
+		if now := statusOf(p.pid); now.alive && now.process == p {
+			pids = append(pids, p.pid)
 		}
 	}
 	return pids

@@ -2,10 +2,11 @@ package contain
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,72 +14,120 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// markVariable names a process's container in its environment. Once the subreaper has been killed it is all that is
-// left to find the process by.
-const markVariable = "FLEETWAVE_CONTAINER"
+// A mark says which container a process is from when its parent no longer can. It is kept as the process's soft limit on
+// file locks, which Linux has ignored since 2.4.25. Every descendant inherits that limit, and unlike the environment, the
+// session and the cgroup, hardly any program changes it.
+type mark uint64
 
-// Subreaper returns a runtime that needs no privileges. A container's first process adopts the orphans among its
-// descendants (see Enter), so they stay its descendants for as long as it lives. When it ends, this process adopts them.
-// This process must therefore start no child except through the runtime.
-func Subreaper(dir string) Runtime {
-	// If either call fails, a container is still its first process's descendants.
-	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
-	prefix, _ := namePrefix(dir)
-	record(dir, noCgroup)
-	return &subreaper{prefix: prefix}
+// A mark is an owner followed by a serial number. Its top bit stays clear, because some programs take limits to be signed.
+const serialBits = 63 - ownerBits
+
+func (m mark) owner() owner { return owner(m >> serialBits) }
+
+func (m mark) putOn(pid int) {
+	var limit unix.Rlimit
+	if unix.Prlimit(pid, unix.RLIMIT_LOCKS, nil, &limit) == nil {
+		limit.Cur = uint64(m)
+		_ = unix.Prlimit(pid, unix.RLIMIT_LOCKS, &limit, nil)
+	}
 }
 
-// Enter is called by a container's first process before it executes the program. It returns variables that must be added
-// to the program's environment.
-func Enter() (env []string) {
-	mark := os.Getenv(markVariable)
-	if mark == "" {
-		return nil
-	}
-	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) // exec keeps this
-	return []string{markVariable + "=" + mark}
+// markOf reads /proc, because prlimit(2) needs a capability to look at another user's process.
+func markOf(pid int) (m mark) {
+	limits, _ := os.ReadFile(fmt.Sprintf("/proc/%d/limits", pid))
+	_, values, _ := strings.Cut(string(limits), "Max file locks")
+	_, _ = fmt.Sscan(values, &m)
+	return m
+}
+
+// Subreaper returns a runtime whose containers hold every descendant of their first process, as well as whatever is in
+// their cgroups. Cgroups may be nil.
+//
+// From now on this process adopts the orphans among its descendants, and reaps them when they end. So it must start no
+// child except through the runtime.
+func Subreaper(dir string, cgroups Runtime) Runtime {
+	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+	_ = os.Symlink(noCgroup, filepath.Join(dir, recordName)) // unless the record names a cgroup
+	r := &subreaper{cgroups: cgroups}
+	r.owner, _ = ownerOf(dir)
+
+	childEnded := make(chan os.Signal, 1)
+	signal.Notify(childEnded, unix.SIGCHLD)
+	go func() {
+		for range childEnded {
+			r.mu.Lock()
+			r.reapOrphans()
+			r.mu.Unlock()
+		}
+	}()
+	return r
 }
 
 type subreaper struct {
-	prefix string
+	owner   owner
+	cgroups Runtime
 
 	// mu is held while a child is started, so that it is never taken for an orphan.
-	mu    sync.Mutex
-	trees []*tree // those that have not been stopped
+	mu     sync.Mutex
+	trees  []*tree // the containers that have not been stopped
+	serial uint64
 }
 
-// A tree is a container that is known by its processes' parents.
+// A tree is a container that follows its processes by descent.
 type tree struct {
 	runtime *subreaper
 	first   process
-	mark    string
+	mark    mark
+	cgroup  Container // nil on a host without cgroups
+
+	// known is the processes that were last listed. One that has lost both its mark and its parent is still among them.
+	// It is guarded by runtime.mu.
+	known []process
 }
 
-func (r *subreaper) Start(cmd *exec.Cmd) (Container, error) {
+func (r *subreaper) Start(cmd *exec.Cmd) (_ Container, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	t := &tree{runtime: r, mark: r.prefix + rand.Text()[:10]}
-	cmd.Env = append(cmd.Environ(), markVariable+"="+t.mark)
-	if err := cmd.Start(); err != nil {
+	t := &tree{runtime: r, mark: r.unusedMark()}
+	if r.cgroups != nil {
+		t.cgroup, err = r.cgroups.Start(cmd)
+	} else {
+		err = cmd.Start()
+	}
+	if err != nil {
 		return nil, err
 	}
 	t.first = statusOf(cmd.Process.Pid).process
+	t.known = []process{t.first}
+	t.mark.putOn(cmd.Process.Pid)
 	r.trees = append(r.trees, t)
 	return t, nil
 }
 
-// orphans lists the children that this process has adopted, and reaps those that have ended.
-func (r *subreaper) orphans() (living []status) {
-	for _, pid := range children(os.Getpid()) {
-		s := statusOf(pid)
-		switch {
-		case slices.ContainsFunc(r.trees, func(t *tree) bool { return t.first == s.process }):
-		case s.alive:
-			living = append(living, s)
-		default:
-			// Its own children may have been adopted since the list was read.
-			if reaped, _ := unix.Wait4(pid, nil, unix.WNOHANG, nil); reaped == pid {
-				return r.orphans()
+func (r *subreaper) unusedMark() mark {
+	for {
+		r.serial = (r.serial + 1) % (1 << serialBits)
+		m := mark(uint64(r.owner)<<serialBits | r.serial)
+		if !slices.ContainsFunc(r.trees, func(t *tree) bool { return t.mark == m }) {
+			return m
+		}
+	}
+}
+
+// reapOrphans reaps the adopted children that have ended, and returns the others. It needs mu.
+func (r *subreaper) reapOrphans() (living []status) {
+	for again := true; again; {
+		living, again = nil, false
+		for _, pid := range children(os.Getpid()) {
+			s := statusOf(pid)
+			switch {
+			case slices.ContainsFunc(r.trees, func(t *tree) bool { return t.first == s.process }):
+			case s.alive:
+				living = append(living, s)
+			default:
+				// Its own children may have been adopted since the list was read.
+				reaped, _ := unix.Wait4(pid, nil, unix.WNOHANG, nil)
+				again = again || reaped == pid
 			}
 		}
 	}
@@ -86,62 +135,52 @@ func (r *subreaper) orphans() (living []status) {
 }
 
 func (t *tree) Processes() []int {
-	if t.first.alive() {
-		if living := withDescendants([]int{t.first.pid}); len(living) > 0 {
-			return pidsOf(living)
-		}
-	}
-	r := t.runtime
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !slices.Contains(r.trees, t) {
-		return nil
-	}
-	// Every orphan is from a container whose first process has ended. One that does not show which counts for them all.
+	t.runtime.mu.Lock()
+	defer t.runtime.mu.Unlock()
 	for {
-		var roots []int
-		for _, orphan := range r.orphans() {
-			mark := markOf(orphan.pid)
-			owns := func(other *tree) bool { return other != t && (other.first.pid == orphan.group || other.mark == mark) }
-			if !slices.ContainsFunc(r.trees, owns) {
+		roots := stillAlive(t.known)
+		for _, orphan := range t.runtime.reapOrphans() {
+			// The last container takes the orphans that nothing identifies, so that none outlives the service.
+			if slices.Equal(t.runtime.trees, []*tree{t}) || orphan.group == t.first.pid || markOf(orphan.pid) == t.mark {
 				roots = append(roots, orphan.pid)
 			}
 		}
-		// If the roots have all ended meanwhile, their children are orphans now.
-		if living := withDescendants(roots); len(living) > 0 || len(roots) == 0 {
-			return pidsOf(living)
+		hadRoots := len(roots) > 0
+		if t.cgroup != nil {
+			roots = append(roots, t.cgroup.Processes()...)
+		}
+		t.known = withDescendants(roots)
+		// If the roots have all ended meanwhile, their children have become orphans, and the search must begin again.
+		if len(t.known) > 0 || !hadRoots {
+			return pidsOf(t.known)
 		}
 	}
 }
 
 func (t *tree) Stop(ctx context.Context) error {
-	return killAll(ctx, t.Processes, func() bool {
-		r := t.runtime
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.trees = slices.DeleteFunc(r.trees, func(other *tree) bool { return other == t })
-		return true
-	})
-}
-
-func markOf(pid int) string {
-	environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid))
-	for variable := range strings.SplitSeq(string(environment), "\x00") {
-		if mark, ok := strings.CutPrefix(variable, markVariable+"="); ok {
-			return mark
+	Signal(t, unix.SIGKILL)
+	if t.cgroup != nil {
+		if err := t.cgroup.Stop(ctx); err != nil {
+			return err
 		}
 	}
-	return ""
+	if err := killAll(ctx, t.Processes, func() bool { return true }); err != nil {
+		return err
+	}
+	r := t.runtime
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.trees = slices.DeleteFunc(r.trees, func(other *tree) bool { return other == t })
+	return nil
 }
 
-// sweepMarked kills the processes whose mark has the prefix, and their descendants. A process loses its environment
-// before it closes its files, so those that have been found are remembered until they are gone.
-func sweepMarked(ctx context.Context, prefix string) error {
+// sweepMarked kills every process on the host that bears one of the owner's marks, and its descendants.
+func sweepMarked(ctx context.Context, o owner) error {
 	var known []process
 	list := func() []int {
-		roots := pidsOf(slices.DeleteFunc(known, func(p process) bool { return !p.alive() }))
+		roots := stillAlive(known)
 		for _, pid := range numbersIn("/proc") {
-			if strings.HasPrefix(markOf(pid), prefix) {
+			if m := markOf(pid); m != 0 && m.owner() == o {
 				roots = append(roots, pid)
 			}
 		}

@@ -119,6 +119,7 @@ func outside(dataDir, unshapedBecause string) error {
 // startInCgroup starts the command in a cgroup of its own, if it can. Keepers make their programs' cgroups under that one,
 // and leave them behind when their machines are killed. The function that is returned removes them all.
 func startInCgroup(cmd *exec.Cmd, scratch string) (stop func(), err error) {
+	contain.RemoveAbandoned() // by earlier labs that were killed
 	cgroups, err := contain.Cgroups(scratch)
 	if err != nil {
 		return func() {}, cmd.Start()
@@ -150,7 +151,8 @@ func inside(s Sandbox, f func(context.Context, Sandbox) error) error {
 		// packet between regions, and a network does not slow down when the hosts are busy.
 		os.WriteFile("/proc/self/autogroup", []byte("-10"), 0)
 		if err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err == nil {
-			err = unix.Mount("proc", "/proc", "proc", 0, "")
+			// Each program has a copy of these mounts. Unmounting a disk must reach those, or its file system lives on.
+			err = errors.Join(unix.Mount("", "/", "", unix.MS_REC|unix.MS_SHARED, ""), unix.Mount("proc", "/proc", "proc", 0, ""))
 		}
 		if err != nil {
 			err = fmt.Errorf("%w: mounting /proc: %w", ErrNoNamespaces, err)

@@ -1,0 +1,81 @@
+package contain
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"runtime"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrNoView means that this host does not let this process mount anything, usually because it is not root.
+var ErrNoView = errors.New("no mount namespace can be made")
+
+// ViewReadOnly gives the calling goroutine, and the program that it goes on to execute, a mount namespace in which the
+// folder is read-only. Other processes can still write to the folder. The goroutine stays locked to its thread.
+func ViewReadOnly(dir string) error {
+	runtime.LockOSThread()
+	err := mountReadOnly(dir)
+	for _, refusal := range []error{unix.EPERM, unix.EACCES, unix.ENOSYS, unix.EINVAL} {
+		if errors.Is(err, refusal) {
+			return fmt.Errorf("%w: %w", ErrNoView, err)
+		}
+	}
+	return err
+}
+
+func mountReadOnly(dir string) error {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return fmt.Errorf("%s: %w", dir, err)
+	}
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return fmt.Errorf("making a mount namespace: %w", err)
+	}
+	// What the host mounts or unmounts later reaches the program, and what is mounted here does not reach the host.
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+		return fmt.Errorf("detaching from the host's mounts: %w", err)
+	}
+	if err := unix.Mount(dir, dir, "", unix.MS_BIND, ""); err != nil {
+		return fmt.Errorf("mounting %s: %w", dir, err)
+	}
+	// A remount clears the flags that it does not repeat.
+	kept := uintptr(stat.Flags) & (unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC)
+	if err := unix.Mount("", dir, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|kept, ""); err != nil {
+		return fmt.Errorf("making %s read-only: %w", dir, err)
+	}
+	return nil
+}
+
+// Lacks says, a sentence for each, what keeps this process from containing programs fully, and what would cure it.
+func Lacks() (lacks []string) {
+	var errs []error
+	for _, h := range []hierarchy{v2, v1} {
+		errs = append(errs, (&cgroupRuntime{hierarchy: h, parent: ownCgroup(h)}).probe())
+	}
+	if !slices.Contains(errs, nil) {
+		lacks = append(lacks, "programs get no cgroup, so a process that hides where it came from can outlive its program: "+
+			"run the agent as root with a writable /sys/fs/cgroup, or in a systemd unit with Delegate=yes")
+	}
+	mounts := func(cmd *exec.Cmd) error {
+		cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
+		return cmd.Start()
+	}
+	if tryStart(mounts) != nil {
+		lacks = append(lacks, "programs get no read-only view of their builds, so one that runs as the agent's user "+
+			"can change its build: run the agent as root, with CAP_SYS_ADMIN")
+	}
+	return lacks
+}
+
+// tryStart finds out whether a way of starting commands works, without running one. It starts a file that cannot exist,
+// and only an attempt that got as far as exec fails with ENOTDIR.
+func tryStart(start func(*exec.Cmd) error) error {
+	if err := start(&exec.Cmd{Path: "/dev/null/probe"}); !errors.Is(err, syscall.ENOTDIR) {
+		return err
+	}
+	return nil
+}
