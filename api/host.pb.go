@@ -81,7 +81,7 @@ func (x Program_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Phase.Descriptor instead.
 func (Program_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{7, 0}
+	return file_host_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Program_Fault int32
@@ -137,7 +137,89 @@ func (x Program_Fault) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Fault.Descriptor instead.
 func (Program_Fault) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{7, 1}
+	return file_host_proto_rawDescGZIP(), []int{9, 1}
+}
+
+type ContainmentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContainmentRequest) Reset() {
+	*x = ContainmentRequest{}
+	mi := &file_host_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContainmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContainmentRequest) ProtoMessage() {}
+
+func (x *ContainmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContainmentRequest.ProtoReflect.Descriptor instead.
+func (*ContainmentRequest) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{0}
+}
+
+// How well this host can contain its programs.
+type Containment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the host lacks and what would cure it, a sentence for each. Empty if it has cgroups and mount namespaces.
+	Lacks         []string `protobuf:"bytes,1,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Containment) Reset() {
+	*x = Containment{}
+	mi := &file_host_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Containment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Containment) ProtoMessage() {}
+
+func (x *Containment) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Containment.ProtoReflect.Descriptor instead.
+func (*Containment) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Containment) GetLacks() []string {
+	if x != nil {
+		return x.Lacks
+	}
+	return nil
 }
 
 type ProgramLogRequest struct {
@@ -151,7 +233,7 @@ type ProgramLogRequest struct {
 
 func (x *ProgramLogRequest) Reset() {
 	*x = ProgramLogRequest{}
-	mi := &file_host_proto_msgTypes[0]
+	mi := &file_host_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +245,7 @@ func (x *ProgramLogRequest) String() string {
 func (*ProgramLogRequest) ProtoMessage() {}
 
 func (x *ProgramLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[0]
+	mi := &file_host_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +258,7 @@ func (x *ProgramLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramLogRequest.ProtoReflect.Descriptor instead.
 func (*ProgramLogRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{0}
+	return file_host_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ProgramLogRequest) GetService() string {
@@ -203,7 +285,7 @@ type ProgramLog struct {
 
 func (x *ProgramLog) Reset() {
 	*x = ProgramLog{}
-	mi := &file_host_proto_msgTypes[1]
+	mi := &file_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +297,7 @@ func (x *ProgramLog) String() string {
 func (*ProgramLog) ProtoMessage() {}
 
 func (x *ProgramLog) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[1]
+	mi := &file_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +310,7 @@ func (x *ProgramLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramLog.ProtoReflect.Descriptor instead.
 func (*ProgramLog) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{1}
+	return file_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProgramLog) GetText() []byte {
@@ -257,7 +339,7 @@ type KeeperOrder struct {
 
 func (x *KeeperOrder) Reset() {
 	*x = KeeperOrder{}
-	mi := &file_host_proto_msgTypes[2]
+	mi := &file_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +351,7 @@ func (x *KeeperOrder) String() string {
 func (*KeeperOrder) ProtoMessage() {}
 
 func (x *KeeperOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[2]
+	mi := &file_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +364,7 @@ func (x *KeeperOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperOrder.ProtoReflect.Descriptor instead.
 func (*KeeperOrder) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{2}
+	return file_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeeperOrder) GetNumber() uint64 {
@@ -384,7 +466,7 @@ type MakeWay struct {
 
 func (x *MakeWay) Reset() {
 	*x = MakeWay{}
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +478,7 @@ func (x *MakeWay) String() string {
 func (*MakeWay) ProtoMessage() {}
 
 func (x *MakeWay) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +491,7 @@ func (x *MakeWay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeWay.ProtoReflect.Descriptor instead.
 func (*MakeWay) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{3}
+	return file_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MakeWay) GetByNs() int64 {
@@ -444,7 +526,7 @@ type StartProgram struct {
 
 func (x *StartProgram) Reset() {
 	*x = StartProgram{}
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +538,7 @@ func (x *StartProgram) String() string {
 func (*StartProgram) ProtoMessage() {}
 
 func (x *StartProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +551,7 @@ func (x *StartProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartProgram.ProtoReflect.Descriptor instead.
 func (*StartProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{4}
+	return file_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StartProgram) GetProgram() uint64 {
@@ -532,7 +614,7 @@ type SwitchProgram struct {
 
 func (x *SwitchProgram) Reset() {
 	*x = SwitchProgram{}
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +626,7 @@ func (x *SwitchProgram) String() string {
 func (*SwitchProgram) ProtoMessage() {}
 
 func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +639,7 @@ func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProgram.ProtoReflect.Descriptor instead.
 func (*SwitchProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{5}
+	return file_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SwitchProgram) GetProgram() uint64 {
@@ -593,7 +675,7 @@ type KeeperState struct {
 
 func (x *KeeperState) Reset() {
 	*x = KeeperState{}
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +687,7 @@ func (x *KeeperState) String() string {
 func (*KeeperState) ProtoMessage() {}
 
 func (x *KeeperState) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +700,7 @@ func (x *KeeperState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperState.ProtoReflect.Descriptor instead.
 func (*KeeperState) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{6}
+	return file_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeeperState) GetVersion() uint32 {
@@ -679,7 +761,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +773,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +786,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{7}
+	return file_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Program) GetId() uint64 {
@@ -809,7 +891,7 @@ type HostMemory struct {
 
 func (x *HostMemory) Reset() {
 	*x = HostMemory{}
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +903,7 @@ func (x *HostMemory) String() string {
 func (*HostMemory) ProtoMessage() {}
 
 func (x *HostMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +916,7 @@ func (x *HostMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostMemory.ProtoReflect.Descriptor instead.
 func (*HostMemory) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{8}
+	return file_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostMemory) GetGoal() *Signed {
@@ -895,7 +977,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +989,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1002,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{9}
+	return file_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetRollout() string {
@@ -998,7 +1080,10 @@ var File_host_proto protoreflect.FileDescriptor
 const file_host_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"host.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"J\n" +
+	"host.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\x14\n" +
+	"\x12ContainmentRequest\"#\n" +
+	"\vContainment\x12\x14\n" +
+	"\x05lacks\x18\x01 \x03(\tR\x05lacks\"J\n" +
 	"\x11ProgramLogRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\" \n" +
@@ -1086,9 +1171,10 @@ const file_host_proto_rawDesc = "" +
 	"\x06ran_ms\x18\a \x01(\x03R\x05ranMs\x12\x1a\n" +
 	"\bfailures\x18\t \x01(\rR\bfailures\x12\x18\n" +
 	"\aexcuses\x18\n" +
-	" \x01(\rR\aexcuses2R\n" +
+	" \x01(\rR\aexcuses2\xa1\x01\n" +
 	"\x04Host\x12J\n" +
-	"\rGetProgramLog\x12\x1f.fleetwave.v1.ProgramLogRequest\x1a\x18.fleetwave.v1.ProgramLogB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\rGetProgramLog\x12\x1f.fleetwave.v1.ProgramLogRequest\x1a\x18.fleetwave.v1.ProgramLog\x12M\n" +
+	"\x0eGetContainment\x12 .fleetwave.v1.ContainmentRequest\x1a\x19.fleetwave.v1.ContainmentB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_host_proto_rawDescOnce sync.Once
@@ -1103,41 +1189,45 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_host_proto_goTypes = []any{
-	(Program_Phase)(0),        // 0: fleetwave.v1.Program.Phase
-	(Program_Fault)(0),        // 1: fleetwave.v1.Program.Fault
-	(*ProgramLogRequest)(nil), // 2: fleetwave.v1.ProgramLogRequest
-	(*ProgramLog)(nil),        // 3: fleetwave.v1.ProgramLog
-	(*KeeperOrder)(nil),       // 4: fleetwave.v1.KeeperOrder
-	(*MakeWay)(nil),           // 5: fleetwave.v1.MakeWay
-	(*StartProgram)(nil),      // 6: fleetwave.v1.StartProgram
-	(*SwitchProgram)(nil),     // 7: fleetwave.v1.SwitchProgram
-	(*KeeperState)(nil),       // 8: fleetwave.v1.KeeperState
-	(*Program)(nil),           // 9: fleetwave.v1.Program
-	(*HostMemory)(nil),        // 10: fleetwave.v1.HostMemory
-	(*Record)(nil),            // 11: fleetwave.v1.Record
-	nil,                       // 12: fleetwave.v1.StartProgram.EnvEntry
-	(*Release)(nil),           // 13: fleetwave.v1.Release
-	(*Signed)(nil),            // 14: fleetwave.v1.Signed
+	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
+	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
+	(*ContainmentRequest)(nil), // 2: fleetwave.v1.ContainmentRequest
+	(*Containment)(nil),        // 3: fleetwave.v1.Containment
+	(*ProgramLogRequest)(nil),  // 4: fleetwave.v1.ProgramLogRequest
+	(*ProgramLog)(nil),         // 5: fleetwave.v1.ProgramLog
+	(*KeeperOrder)(nil),        // 6: fleetwave.v1.KeeperOrder
+	(*MakeWay)(nil),            // 7: fleetwave.v1.MakeWay
+	(*StartProgram)(nil),       // 8: fleetwave.v1.StartProgram
+	(*SwitchProgram)(nil),      // 9: fleetwave.v1.SwitchProgram
+	(*KeeperState)(nil),        // 10: fleetwave.v1.KeeperState
+	(*Program)(nil),            // 11: fleetwave.v1.Program
+	(*HostMemory)(nil),         // 12: fleetwave.v1.HostMemory
+	(*Record)(nil),             // 13: fleetwave.v1.Record
+	nil,                        // 14: fleetwave.v1.StartProgram.EnvEntry
+	(*Release)(nil),            // 15: fleetwave.v1.Release
+	(*Signed)(nil),             // 16: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
-	6,  // 0: fleetwave.v1.KeeperOrder.start:type_name -> fleetwave.v1.StartProgram
-	7,  // 1: fleetwave.v1.KeeperOrder.switch:type_name -> fleetwave.v1.SwitchProgram
-	5,  // 2: fleetwave.v1.KeeperOrder.make_way:type_name -> fleetwave.v1.MakeWay
-	13, // 3: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	12, // 4: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
-	9,  // 5: fleetwave.v1.KeeperState.programs:type_name -> fleetwave.v1.Program
-	13, // 6: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	8,  // 0: fleetwave.v1.KeeperOrder.start:type_name -> fleetwave.v1.StartProgram
+	9,  // 1: fleetwave.v1.KeeperOrder.switch:type_name -> fleetwave.v1.SwitchProgram
+	7,  // 2: fleetwave.v1.KeeperOrder.make_way:type_name -> fleetwave.v1.MakeWay
+	15, // 3: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	14, // 4: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	11, // 5: fleetwave.v1.KeeperState.programs:type_name -> fleetwave.v1.Program
+	15, // 6: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
 	0,  // 7: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
 	1,  // 8: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	14, // 9: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	13, // 10: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	11, // 11: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	2,  // 12: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	3,  // 13: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
+	16, // 9: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	15, // 10: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	13, // 11: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	4,  // 12: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	2,  // 13: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	5,  // 14: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	3,  // 15: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	14, // [14:16] is the sub-list for method output_type
+	12, // [12:14] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -1149,7 +1239,7 @@ func file_host_proto_init() {
 		return
 	}
 	file_fleet_proto_init()
-	file_host_proto_msgTypes[2].OneofWrappers = []any{
+	file_host_proto_msgTypes[4].OneofWrappers = []any{
 		(*KeeperOrder_Start)(nil),
 		(*KeeperOrder_Switch)(nil),
 		(*KeeperOrder_Stop)(nil),
@@ -1161,7 +1251,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -58,6 +58,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [swell](swell.md) | What broke under a very large fleet: rules that are right for one host, and ruinous for thousands. |
 | [status-to-relays](status-to-relays.md) | Status once crowded out permits, and is now paced. |
 | [switchover](switchover.md) | When a host blames a build, gives up, and comes back. |
+| [containment](containment.md) | Stopping all that a program started, and keeping it from writing to its build. |
 | [keeper](keeper.md) | Starting inside a permit, and switching without losing a request. |
 | [stop-first](stop-first.md) | Replacing a program that must not run twice at once, and what a host does when it then has nothing. |
 

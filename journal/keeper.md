@@ -29,8 +29,7 @@ that freezes just after a switch wakes up serving what it switched to, until it 
   `F_SETSIG` to SIGKILL. When either end closes, the kernel kills the group. The program inherits nothing. Closing the
   pipe is also how the keeper kills a group, so it cannot hit a reused process number.
 
-A program that leaves its process group escapes. One that turns itself into a daemon is reported as crashed, with that
-reason, and its daemon is left running.
+A program that left its process group escaped this. The pipe is still there, and [containment](containment.md) covers the rest.
 
 ## Choosing $PORT
 

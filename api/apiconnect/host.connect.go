@@ -38,11 +38,14 @@ const (
 const (
 	// HostGetProgramLogProcedure is the fully-qualified name of the Host's GetProgramLog RPC.
 	HostGetProgramLogProcedure = "/fleetwave.v1.Host/GetProgramLog"
+	// HostGetContainmentProcedure is the fully-qualified name of the Host's GetContainment RPC.
+	HostGetContainmentProcedure = "/fleetwave.v1.Host/GetContainment"
 )
 
 // HostClient is a client for the fleetwave.v1.Host service.
 type HostClient interface {
 	GetProgramLog(context.Context, *api.ProgramLogRequest) (*api.ProgramLog, error)
+	GetContainment(context.Context, *api.ContainmentRequest) (*api.Containment, error)
 }
 
 // NewHostClient constructs a client for the fleetwave.v1.Host service. By default, it uses the
@@ -62,12 +65,19 @@ func NewHostClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(hostMethods.ByName("GetProgramLog")),
 			connect.WithClientOptions(opts...),
 		),
+		getContainment: connect.NewClient[api.ContainmentRequest, api.Containment](
+			httpClient,
+			baseURL+HostGetContainmentProcedure,
+			connect.WithSchema(hostMethods.ByName("GetContainment")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // hostClient implements HostClient.
 type hostClient struct {
-	getProgramLog *connect.Client[api.ProgramLogRequest, api.ProgramLog]
+	getProgramLog  *connect.Client[api.ProgramLogRequest, api.ProgramLog]
+	getContainment *connect.Client[api.ContainmentRequest, api.Containment]
 }
 
 // GetProgramLog calls fleetwave.v1.Host.GetProgramLog.
@@ -79,9 +89,19 @@ func (c *hostClient) GetProgramLog(ctx context.Context, req *api.ProgramLogReque
 	return nil, err
 }
 
+// GetContainment calls fleetwave.v1.Host.GetContainment.
+func (c *hostClient) GetContainment(ctx context.Context, req *api.ContainmentRequest) (*api.Containment, error) {
+	response, err := c.getContainment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // HostHandler is an implementation of the fleetwave.v1.Host service.
 type HostHandler interface {
 	GetProgramLog(context.Context, *api.ProgramLogRequest) (*api.ProgramLog, error)
+	GetContainment(context.Context, *api.ContainmentRequest) (*api.Containment, error)
 }
 
 // NewHostHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -97,10 +117,18 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(hostMethods.ByName("GetProgramLog")),
 		connect.WithHandlerOptions(opts...),
 	)
+	hostGetContainmentHandler := connect.NewUnaryHandlerSimple(
+		HostGetContainmentProcedure,
+		svc.GetContainment,
+		connect.WithSchema(hostMethods.ByName("GetContainment")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fleetwave.v1.Host/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case HostGetProgramLogProcedure:
 			hostGetProgramLogHandler.ServeHTTP(w, r)
+		case HostGetContainmentProcedure:
+			hostGetContainmentHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -112,4 +140,8 @@ type UnimplementedHostHandler struct{}
 
 func (UnimplementedHostHandler) GetProgramLog(context.Context, *api.ProgramLogRequest) (*api.ProgramLog, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Host.GetProgramLog is not implemented"))
+}
+
+func (UnimplementedHostHandler) GetContainment(context.Context, *api.ContainmentRequest) (*api.Containment, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Host.GetContainment is not implemented"))
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/keeper"
+	"github.com/fleetwave/fleetwave/internal/keeper/contain"
 	"github.com/fleetwave/fleetwave/internal/metrics"
 	"github.com/fleetwave/fleetwave/internal/transfer"
 	"github.com/fleetwave/fleetwave/internal/wire"
@@ -67,7 +68,11 @@ func Run(ctx context.Context, config Config) error {
 	defer unlock()
 	services := filepath.Join(dir, servicesDir)
 
-	var options depot.Options
+	lacks := contain.Lacks()
+	for _, lack := range lacks {
+		log.Warn(lack)
+	}
+	options := depot.Options{WriteProtect: !contain.CanViewReadOnly()}
 	if config.beforeStep != nil {
 		options.BeforeStep = func(step depot.Step, _ string) error { return config.beforeStep(string(step) + " build") }
 	}
@@ -81,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer server.Close()
 	mux := http.NewServeMux()
-	mux.Handle(apiconnect.NewHostHandler(programLogs{services}, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes)))
+	mux.Handle(apiconnect.NewHostHandler(hostAPI{services, lacks}, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes)))
 	server.HTTP(mux)
 
 	payload := newSwarmPayload(transfer.New(transfer.Config{
@@ -154,17 +159,27 @@ func StopPrograms(dataDir string) error {
 	return group.Wait()
 }
 
-// programLogs serves the Host API.
-type programLogs struct{ dir string }
+// hostAPI answers operators' questions about this host.
+type hostAPI struct {
+	servicesDir string
+	lacks       []string
+}
 
-func (l programLogs) GetProgramLog(ctx context.Context, r *api.ProgramLogRequest) (*api.ProgramLog, error) {
+func (h hostAPI) GetContainment(ctx context.Context, _ *api.ContainmentRequest) (*api.Containment, error) {
+	if !fleet.IsOperator(wire.Caller(ctx).GetRole()) {
+		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("only an operator may ask what a host lacks"))
+	}
+	return &api.Containment{Lacks: h.lacks}, nil
+}
+
+func (h hostAPI) GetProgramLog(ctx context.Context, r *api.ProgramLogRequest) (*api.ProgramLog, error) {
 	if !fleet.IsOperator(wire.Caller(ctx).GetRole()) {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("only an operator may read a program's log"))
 	}
 	if err := fleet.CheckName("service", r.Service); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	dir := filepath.Join(l.dir, r.Service)
+	dir := filepath.Join(h.servicesDir, r.Service)
 	if _, err := os.Stat(dir); err != nil {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this host has never been in service %s", r.Service))
 	}

@@ -212,6 +212,7 @@ func TestFlippedBitsInAKeptBuildNeverRun(t *testing.T) {
 
 	path := filepath.Join(r.data, buildsDir, v1.Build, "tree", "run")
 	check(os.Chmod(path, 0o755))
+	check(os.Chmod(path, 0o755)) // an agent that is not root write-protects it
 	check(os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte(" v1"), []byte(" v9"), 1), 0))
 	r.assign(v1, nil)
 	r.await(api.Fact_KIND_HEALTHY, v1.Id)
@@ -239,6 +240,7 @@ func TestBytesWrittenAfterAReadingAheadNeverRun(t *testing.T) {
 		return n > 0
 	})
 
+	check(os.Chmod(path, 0o755)) // an agent that is not root write-protects it
 	check(os.WriteFile(path, damaged, 0))
 	r.assign(v1, v2)
 	r.await(api.Fact_KIND_HEALTHY, v2.Id)

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,10 +19,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/client"
 	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/wire"
 )
 
 const (
@@ -30,9 +34,12 @@ const (
 	minFreeBytes = 1e9
 	// maxTroublesShown bounds the hosts that doctor names.
 	maxTroublesShown = 5
+	// maxHostsAsked bounds the hosts that doctor connects to.
+	maxHostsAsked = 100
 )
 
-// A finding is one line of doctor's report. A problem stops rollouts now, and a warning may later.
+// A finding is one line of doctor's report. A problem stops rollouts now, and a warning may later. A note stops
+// none, but says where a guarantee is weaker than it could be.
 type finding struct {
 	Level   string `json:"level"`
 	Subject string `json:"subject"`
@@ -41,6 +48,7 @@ type finding struct {
 
 const (
 	fine    = "ok"
+	note    = "note"
 	warning = "warning"
 	problem = "PROBLEM"
 )
@@ -55,7 +63,7 @@ func (c *checkup) find(level, subject, format string, args ...any) {
 }
 
 func (a *app) doctorCommand() *cobra.Command {
-	var dataDir string
+	var dataDir, hostName string
 	cmd := command("doctor", "Look for the usual faults, here and in the fleet",
 		func(ctx context.Context, _ []string) error {
 			if err := a.connect(); err != nil {
@@ -70,6 +78,7 @@ func (a *app) doctorCommand() *cobra.Command {
 				c.servers(ctx, leader)
 				status, _ := c.client.GetStatus(ctx, &api.StatusRequest{})
 				c.services(status.GetServices())
+				c.containment(ctx, hostName)
 				c.hosts(ctx, leader, status.GetServices())
 			}
 
@@ -84,6 +93,8 @@ func (a *app) doctorCommand() *cobra.Command {
 			return &exitError{code: ExitFailed}
 		})
 	cmd.Flags().StringVar(&dataDir, "data", "", "also check a node's data `folder` on this machine")
+	cmd.Flags().StringVar(&hostName, "host", "", "ask this `host` how well it contains programs, in place of the first "+
+		strconv.Itoa(maxHostsAsked))
 	return cmd
 }
 
@@ -228,6 +239,54 @@ func (c *checkup) services(services []*api.ServiceStatus) {
 		if s.LacksHosts != "" {
 			c.find(problem, s.Service, "%s: start them, or see `fleetwave hosts exclude`", s.LacksHosts)
 		}
+	}
+}
+
+// containment asks hosts what they lack for containing programs. It asks the named host, or else the first few.
+func (c *checkup) containment(ctx context.Context, name string) {
+	var nodes []*api.Node
+	if name != "" {
+		host, err := c.findHost(ctx, name)
+		if err != nil {
+			c.find(warning, "containment", "%s", client.Message(err))
+			return
+		}
+		nodes = append(nodes, host.Node)
+	} else {
+		list, _ := c.client.ListHosts(ctx, &api.ListHostsRequest{Limit: maxHostsAsked})
+		for _, host := range list.GetHosts() {
+			if host.Present {
+				nodes = append(nodes, host.Node)
+			}
+		}
+	}
+
+	toHosts := wire.HTTPClient(c.id, api.Role_ROLE_HOST)
+	defer toHosts.CloseIdleConnections()
+	answers := make([]*api.Containment, len(nodes))
+	errs := probeAll(ctx, nodes, func(ctx context.Context, i int) (err error) {
+		agent := apiconnect.NewHostClient(toHosts, "https://"+nodes[i].Address, connect.WithReadMaxBytes(fleet.MaxRequestBytes))
+		answers[i], err = agent.GetContainment(ctx, &api.ContainmentRequest{})
+		return err
+	})
+
+	lacking := map[string][]string{} // the hosts of which each sentence is true
+	for i, n := range nodes {
+		lacks := answers[i].GetLacks()
+		if errs[i] != nil {
+			lacks = []string{"the agent cannot be reached from here, or is too old to say how it contains programs"}
+		}
+		for _, lack := range lacks[:min(len(lacks), maxTroublesShown)] {
+			lack = strings.Join(strings.Fields(printable(fleet.Clip(lack, fleet.MaxTroubleBytes))), " ")
+			lacking[lack] = append(lacking[lack], n.Name)
+		}
+	}
+	for _, lack := range slices.Sorted(maps.Keys(lacking)) {
+		names := lacking[lack]
+		c.find(note, "containment", "on %d of %s asked, such as %s, %s", len(names), count(len(nodes), "host"), names[0], lack)
+	}
+	if len(lacking) == 0 && len(nodes) > 0 {
+		c.find(fine, "containment", "programs get cgroups and read-only builds on the %s asked", count(len(nodes), "host"))
 	}
 }
 

@@ -57,18 +57,22 @@ const (
 type Options struct {
 	// Seed is for a store: it works on all cores, and spends memory on encoding deltas. A host only forwards them.
 	Seed bool
+	// WriteProtect has Verify take the write permission off a build's files. It is for a host that cannot give programs
+	// a read-only mount.
+	WriteProtect bool
 	// BeforeStep, if set, is called before each step on the disk, and fails that step by returning an error.
 	BeforeStep func(step Step, path string) error
 }
 
 // Depot is the builds in one folder, which it owns. It is safe for concurrent use, and holds no file open.
 type Depot struct {
-	dir     string
-	disk    disk
-	seed    bool
-	workers int
-	indexes indexes
-	haste   haste
+	dir          string
+	disk         disk
+	seed         bool
+	writeProtect bool
+	workers      int
+	indexes      indexes
+	haste        haste
 
 	encoding, decoding, checking buffers
 
@@ -86,6 +90,7 @@ func Open(dir string, o Options) (*Depot, error) {
 		return nil, err
 	}
 	d := &Depot{dir: dir, disk: disk{o.BeforeStep, syscall.Statfs}, seed: o.Seed, copies: map[string]*Copy{}}
+	d.writeProtect = o.WriteProtect
 	d.haste.changed.L = &d.haste.mu
 	if d.workers = runtime.GOMAXPROCS(0); !o.Seed {
 		d.workers = min(d.workers, guestWorkers)

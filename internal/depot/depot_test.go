@@ -177,6 +177,28 @@ func TestChunksOnThisDiskAreNotFetched(t *testing.T) {
 	}
 }
 
+func TestAWriteProtectedBuildIsStillRepaired(t *testing.T) {
+	s := tree(t)
+	d := open(t, t.TempDir(), Options{WriteProtect: true})
+	c := mustFetch(t, d, s)
+	path := c.Dir() + "/bin/server"
+	verifyProtected := func() {
+		t.Helper()
+		check(t, c.Verify(t.Context()))
+		if info, err := os.Stat(path); err != nil || info.Mode() != 0o555 || !c.Untouched() {
+			t.Fatalf("after Verify the program's file is %v (error %v), and Untouched is %t", info, err, c.Untouched())
+		}
+	}
+	verifyProtected()
+
+	check(t, os.Chmod(path, 0o755))
+	flip(t, path, 5)
+	wantError(t, c.Verify(t.Context()), ErrMissing)
+	_, err := fetch(d, s, "")
+	check(t, err)
+	verifyProtected()
+}
+
 func TestRunningProgramIsRepaired(t *testing.T) {
 	shell, err := os.ReadFile("/bin/sh")
 	check(t, err)

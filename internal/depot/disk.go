@@ -68,10 +68,20 @@ func (d disk) read(path string, p []byte, offset int64) error {
 	})
 }
 
+// ownerWrites is the only write permission that a build's files have.
+const ownerWrites fs.FileMode = 0o200
+
+// write lifts a file's write protection if it has to. The next Verify puts that back.
 func (d disk) write(path string, p []byte, offset int64) error {
-	return d.onFile(StepWrite, path, unix.O_WRONLY|unix.O_NOFOLLOW, func(fd int) error {
-		return transferAll(unix.Pwrite, fd, p, offset)
-	})
+	write := func(fd int) error { return transferAll(unix.Pwrite, fd, p, offset) }
+	err := d.onFile(StepWrite, path, unix.O_WRONLY|unix.O_NOFOLLOW, write)
+	if !errors.Is(err, unix.EACCES) {
+		return err
+	}
+	if info, statErr := os.Lstat(path); statErr != nil || d.chmod(path, info.Mode()|ownerWrites) != nil {
+		return err
+	}
+	return d.onFile(StepWrite, path, unix.O_WRONLY|unix.O_NOFOLLOW, write)
 }
 
 // view shows part of a file, from an offset that is a multiple of the page size, to look. Unlike a read it copies

@@ -96,7 +96,7 @@ func inPlace(path string, f artifact.File) bool {
 	if f.Kind == artifact.Folder {
 		return err == nil && info.Mode()&^fs.ModeSetgid == f.Mode() // that bit is inherited
 	}
-	return err == nil && info.Mode() == f.Mode() && info.Size() == f.Size
+	return err == nil && info.Mode()|ownerWrites == f.Mode() && info.Size() == f.Size // it may be write-protected
 }
 
 // put makes path the entry f, keeping the contents of a file or folder that is already there.

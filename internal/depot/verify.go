@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -30,6 +31,9 @@ func (c *Copy) verify(ctx context.Context) error {
 	if err := c.mend(); err != nil {
 		return err
 	}
+	if c.depot.writeProtect {
+		c.writeProtect()
+	}
 	before := c.imprints()
 	err := c.manifest.EachChunk(c.depot.workers, func(i int, buf []byte) error {
 		if c.surelyIntact(i, buf) {
@@ -53,6 +57,16 @@ func (c *Copy) verify(ctx context.Context) error {
 	defer c.mu.Unlock()
 	c.verified = before
 	return nil
+}
+
+// writeProtect takes the write permission off the build's files, as far as it can. Its folders keep theirs, or the data
+// folder could not be deleted in the usual way.
+func (c *Copy) writeProtect() {
+	for i, f := range c.manifest.Files {
+		if info, err := os.Lstat(c.path(i)); err == nil && f.Mode().IsRegular() && info.Mode() == f.Mode() {
+			_ = c.depot.disk.chmod(c.path(i), f.Mode()&^ownerWrites)
+		}
+	}
 }
 
 // surelyIntact is a cheaper form of ReadChunk's check, for a chunk that lies in one file. Only a yes is certain.

@@ -50,6 +50,15 @@ func mountReadOnly(dir string) error {
 	return nil
 }
 
+// CanViewReadOnly reports whether this process's children can use ViewReadOnly.
+func CanViewReadOnly() bool {
+	err := tryStart(func(cmd *exec.Cmd) error {
+		cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
+		return cmd.Start()
+	})
+	return err == nil
+}
+
 // Lacks says, a sentence for each, what keeps this process from containing programs fully, and what would cure it.
 func Lacks() (lacks []string) {
 	var errs []error
@@ -60,13 +69,9 @@ func Lacks() (lacks []string) {
 		lacks = append(lacks, "programs get no cgroup, so a process that hides where it came from can outlive its program: "+
 			"run the agent as root with a writable /sys/fs/cgroup, or in a systemd unit with Delegate=yes")
 	}
-	mounts := func(cmd *exec.Cmd) error {
-		cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
-		return cmd.Start()
-	}
-	if tryStart(mounts) != nil {
-		lacks = append(lacks, "programs get no read-only view of their builds, so one that runs as the agent's user "+
-			"can change its build: run the agent as root, with CAP_SYS_ADMIN")
+	if !CanViewReadOnly() {
+		lacks = append(lacks, "programs get no read-only view of their builds, so only file modes keep them "+
+			"from changing those: run the agent as root, with CAP_SYS_ADMIN")
 	}
 	return lacks
 }

@@ -161,6 +161,10 @@ func corrupt(a *Active, n *testbed.Node, rng *rand.Rand) error {
 }
 
 func flip(path string, size int64, rng *rand.Rand) error {
+	// An agent that is not root write-protects its builds, which a failing disk does not heed.
+	if info, err := os.Stat(path); err == nil && info.Mode()&0o200 == 0 && os.Chmod(path, info.Mode()|0o200) == nil {
+		defer os.Chmod(path, info.Mode())
+	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
