@@ -13,6 +13,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [permits-without-a-halt](permits-without-a-halt.md) | A goal changes only when its permits are dead, and that needs no extra entry. |
 | [answers-and-permits](answers-and-permits.md) | When a host is cut off; extended permits for slow links; trying other regions. |
 | [proofs-of-health](proofs-of-health.md) | A success rests on a roll call, because a relay can say anything. |
+| [blame](blame.md) | A build is blamed on the word of two hosts, and how a wave of one gets its second. |
 | [fleet-clock](fleet-clock.md) | Keeping a deadline across failovers, with wall clocks that are hours wrong. |
 | [refused-or-unknown](refused-or-unknown.md) | When a client may say that an order will never run. |
 | [undoing](undoing.md) | What a rollback takes back, how settings go with it, and how a bar is lifted. |

@@ -2,7 +2,8 @@
 
 **The problem.** One word from a host, FALTERED, can roll a build back and bar it. And P4 forbids flipping between a
 build and its fallback, while P6 wants every host brought to the goal unprompted. These rules were reasoned, not
-measured. `internal/switchover/testdata` shows each as a transcript.
+measured. `internal/switchover/testdata` shows each as a transcript. One word is no longer enough, and
+excuses now run out: see [blame](blame.md).
 
 **Verify before blaming.** After a failure the host reads the build back from disk, and only sound bytes count against
 it. Reporting at once would be faster by one verification. But flipped bits on one canary would then bar a good build,

@@ -23,8 +23,8 @@ import (
 
 func TestNothingStartsAfterItsPermit(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
-	r.awaitFault(r.startBy(clock.Boot(), keepertest.Command("late")), api.Program_FAULT_HOST, "permit ran out")
-	if strings.Contains(r.log(), "late is starting") {
+	p := r.awaitFault(r.startBy(clock.Boot(), keepertest.Command("late")), api.Program_FAULT_HOST, "permit ran out")
+	if p.Ran || strings.Contains(r.log(), "late is starting") {
 		t.Fatal("it ran")
 	}
 }
@@ -215,7 +215,9 @@ func TestAnImpostorOnThePortIsNeverSwitchedTo(t *testing.T) {
 	}
 	defer impostor.Close()
 	go http.Serve(impostor, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	r.awaitFault(id, api.Program_FAULT_HOST, "another process took its port")
+	if !r.awaitFault(id, api.Program_FAULT_HOST, "another process took its port").Ran {
+		t.Error("it is said not to have run, so the excuse would never be used up")
+	}
 }
 
 func TestAProgramMayListenInAChildProcess(t *testing.T) {

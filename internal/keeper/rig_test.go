@@ -184,11 +184,13 @@ func (r *rig) await(id uint64, phase api.Program_Phase) (p *api.Program) {
 	return p
 }
 
-func (r *rig) awaitFault(id uint64, fault api.Program_Fault, why string) {
+func (r *rig) awaitFault(id uint64, fault api.Program_Fault, why string) *api.Program {
 	r.Helper()
-	if p := r.await(id, api.Program_PHASE_ENDED); p.Fault != fault || !strings.Contains(p.Why, why) {
+	p := r.await(id, api.Program_PHASE_ENDED)
+	if p.Fault != fault || !strings.Contains(p.Why, why) {
 		r.Fatalf("got %v %q, want %v with %q", p.Fault, p.Why, fault, why)
 	}
+	return p
 }
 
 func (r *rig) expect(path, want string) {

@@ -41,7 +41,7 @@ func (r *rig) wantExposed(to *api.Rollout, n int) {
 
 func TestOneFailureStartsTheBakeAgainAndBarsNothing(t *testing.T) {
 	for _, failover := range []bool{false, true} {
-		r, v2 := secondRollout(t, 24, 5*time.Second)
+		r, v2 := secondRollout(t, 24, 15*time.Second)
 		first := r.awaitBake(v2)
 		r.runFor(3 * time.Second)
 		if first.fail(v2.Release); failover {
@@ -49,7 +49,7 @@ func TestOneFailureStartsTheBakeAgainAndBarsNothing(t *testing.T) {
 		}
 		failedAt := r.Time
 		r.runUntil("the second wave", func() bool { return len(v2.Waves) > 1 || v2.Ending != nil })
-		if r.Time < failedAt+5*time.Second {
+		if r.Time < failedAt+15*time.Second {
 			t.Errorf("with failover %v, the wave ended %v after the failure: %v", failover, r.Time-failedAt, v2.Ending)
 		}
 		r.wantEnd(v2, api.Cause_CAUSE_UNSPECIFIED, time.Minute)
@@ -164,4 +164,27 @@ func TestARolloutThatHasStoppedGettingNearerEndsInMinutes(t *testing.T) {
 			r.wantEnd(r.ship("v1"), c.cause, c.within)
 		})
 	}
+}
+
+func TestAHostThatDropsOutOfABakeIsNotReplacedBeforeItCanSayWhy(t *testing.T) {
+	r := newRig(t, 24, &api.Policy{WavesPercent: []float64{20, 100}, BakeMs: 60_000})
+	v1 := r.ship("v1")
+	first := r.awaitBake(v1)
+	r.runFor(30 * time.Second)
+	first.serving, first.slow = nil, true
+	r.runFor(time.Second)
+	r.wantExposed(v1, 5)
+}
+
+func TestTheTrainRestsAfterAStalledRollout(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{BakeMs: 1000})
+	r.crashes = func(h *host, _ string) bool { return h == r.hosts[0] }
+	r.mergeAndBuild("c1", "c2")
+	r.runUntil("a train", func() bool { return r.Svc().Running() != nil })
+	r.wantEnd(r.Svc().Running(), api.Cause_CAUSE_STALLED, time.Minute)
+	if r.runFor(2 * time.Minute); len(r.Svc().Rollouts) != 2 {
+		t.Fatalf("two commits had %d rollouts in two minutes", len(r.Svc().Rollouts))
+	}
+	r.crashes = is()
+	r.runUntil("a success", func() bool { return r.Svc().Stable() != nil })
 }

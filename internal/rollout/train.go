@@ -19,6 +19,9 @@ const (
 	firstStagingGuess = 3 * time.Second
 	// retryPause separates two attempts at the same release.
 	retryPause = 5 * time.Second
+	// stalledPause comes between a stalled rollout and another try at any build that has been tried. Hosts could not run
+	// it, which is unlikely to change soon.
+	stalledPause = 5 * time.Minute
 	// maxHostsNamed bounds the silent hosts that a status names.
 	maxHostsNamed = 10
 )
@@ -55,6 +58,11 @@ func (l *Leader) depart(svc *ledger.Service, lane *lane) decision {
 		}
 	}
 	last := svc.Latest()
+	if last.GetEnding().GetCause() == api.Cause_CAUSE_STALLED && timeouts(svc)[svc.Commit(pick.Seq).Build] != 0 {
+		if retry := fleet.Millis(last.Ending.Ended.FleetMs) + stalledPause; l.time() < retry {
+			return decision{wait: waitf("a new commit, or a second try (%s)", last.Ending.Reason).until(retry)}
+		}
+	}
 	if last.GetRelease().GetBuild() == svc.Commit(pick.Seq).Build &&
 		last.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK {
 		if retry := fleet.Millis(last.Ending.Ended.FleetMs) + retryPause; l.time() < retry {

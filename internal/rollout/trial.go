@@ -14,7 +14,7 @@ import (
 
 const (
 	// trialMargin allows for the peer to fail a little later in its life than the first host did.
-	trialMargin = time.Second
+	trialMargin = 3 * time.Second
 	// maxTimedHosts is the most hosts among which a single failure can matter: with more, a success can do without one.
 	maxTimedHosts = 200
 )

@@ -170,7 +170,8 @@ func (l *Leader) nextMove(v view) decision {
 func (l *Leader) bake(v view) (d decision, baked bool) {
 	wave, healthy := len(v.Waves)-1, count(v.healthy)
 	name := fmt.Sprintf("wave %d of %d", wave+1, len(v.Policy.WavesPercent))
-	if healthy > v.mostHealthy || v.lastProgress == 0 {
+	// A host that drops out of a full wave gets as much patience as one that is late, and its failure time to be reported.
+	if healthy > v.mostHealthy || v.lastProgress == 0 || healthy >= healthyNeeded(v.Rollout, wave) {
 		v.mostHealthy, v.lastProgress = healthy, l.time()
 	}
 
