@@ -27,6 +27,9 @@ const (
 
 const manifestMagic = "fleetwave build 1\n"
 
+// ErrOtherBuild means that a manifest does not have the hash of the build that it was given for.
+var ErrOtherBuild = errors.New("the manifest is of another build")
+
 // Kind is the type of an entry in a build. As in git, all that is kept of a file's mode is whether it can be run:
 // the rest comes from the builder's umask, and would give the same program two names.
 type Kind byte
@@ -78,8 +81,17 @@ func (m *Manifest) ChunkHash(i int) Hash { return Hash(m.hashes[i*sha256.Size:])
 // Matches says whether plain is chunk i.
 func (m *Manifest) Matches(i int, plain []byte) bool { return sha256.Sum256(plain) == m.ChunkHash(i) }
 
+// ParseManifestOf is ParseManifest for bytes from the network. It reads nothing unless they have the build's hash, so
+// wrong bytes cost no more than hashing them.
+func ParseManifestOf(build string, b []byte) (*Manifest, error) {
+	if hash := sha256.Sum256(b); hex.EncodeToString(hash[:]) != build {
+		return nil, ErrOtherBuild
+	}
+	return ParseManifest(b)
+}
+
 // ParseManifest reads a manifest from bytes that anyone may have written, and keeps them. What it accepts cannot
-// name anything outside the build's folder. The caller must still compare ID with the build that it asked for.
+// name anything outside the build's folder.
 func ParseManifest(b []byte) (*Manifest, error) {
 	m, err := parseManifest(b)
 	if err != nil {

@@ -12,7 +12,10 @@ import (
 // maxLinkHops bounds the symlinks that one path may pass through. It is Linux's own limit.
 const maxLinkHops = 40
 
-var errEscapes = errors.New("leads outside the build's folder; copy what it points to into the build")
+var (
+	errEscapes = errors.New("leads outside the build's folder; copy what it points to into the build")
+	errLoop    = errors.New("is part of a loop of links")
+)
 
 // checkTree refuses a list of entries that is not a tree, or that reaches outside its folder. Every entry's parent
 // is a real folder, so nothing is ever written through a link.
@@ -31,55 +34,121 @@ func checkTree(files []File) error {
 			strings.ContainsRune(f.Target, 0):
 			return fmt.Errorf("path %q has a size or a target that does not suit its kind", f.Path)
 		}
-		if dir := path.Dir(f.Path); dir != "." && find(files[:i], dir).Kind != Folder {
-			return fmt.Errorf("path %q lies under %q, which is not a folder of the build", f.Path, dir)
+		if _, ok := parentOf(files, i); !ok {
+			return fmt.Errorf("path %q lies under %q, which is not a folder of the build", f.Path, path.Dir(f.Path))
 		}
 		if total += f.Size; total > MaxBuildBytes {
 			return fmt.Errorf("the build is over the limit of %d bytes", MaxBuildBytes)
 		}
 	}
-	for _, f := range files {
+	return checkLinks(files)
+}
+
+// topFolder stands for the build's own folder among the indexes of its entries.
+const topFolder = -1
+
+// A place is where a path leads: an entry, or so many levels below it through names that the build lacks. Such a name is
+// taken for a folder, which is the worst that it can become.
+type place struct{ entry, below int }
+
+// A linkChecker follows links as the kernel would. Cleaning a path is not enough: "a/.." is the parent of wherever a
+// leads. It follows each link once, and no step depends on the length of the path so far, so its work is proportional to
+// the size of the manifest.
+type linkChecker struct {
+	files    []File
+	parents  []int
+	children map[child]int
+	followed map[int]route // by the link's index
+}
+
+type child struct {
+	parent int
+	name   string
+}
+
+// A route is where a link leads, and how many links that passes through, the link itself included.
+type route struct {
+	end  place
+	hops int
+}
+
+// checkLinks takes entries that are known to form a tree.
+func checkLinks(files []File) error {
+	if !slices.ContainsFunc(files, func(f File) bool { return f.Kind == Symlink }) {
+		return nil
+	}
+	c := linkChecker{files, make([]int, len(files)), make(map[child]int, len(files)), map[int]route{}}
+	for i, f := range files {
+		c.parents[i], _ = parentOf(files, i)
+		c.children[child{c.parents[i], path.Base(f.Path)}] = i
+	}
+	for i, f := range files {
 		if f.Kind != Symlink {
 			continue
 		}
-		hops := 0
-		if _, err := resolve(files, path.Dir(f.Path), f.Target, &hops); err != nil {
+		if _, err := c.follow(i, 1); err != nil {
 			return fmt.Errorf("symlink %q -> %q %w", f.Path, f.Target, err)
 		}
 	}
 	return nil
 }
 
-// resolve follows target from the folder at, as the kernel would. Cleaning the path is not enough: "a/.." is the
-// parent of wherever a leads. A name that the build lacks is taken for a folder, which is the worst that it can become.
-func resolve(files []File, at, target string, hops *int) (string, error) {
-	if path.IsAbs(target) {
-		return "", errEscapes
+// follow resolves a link. depth counts the links that are being resolved, this one included.
+func (c *linkChecker) follow(link, depth int) (route, error) {
+	if known, ok := c.followed[link]; ok {
+		return known, nil
 	}
-	if *hops++; *hops > maxLinkHops {
-		return "", errors.New("is part of a loop of links")
+	if path.IsAbs(c.files[link].Target) {
+		return route{}, errEscapes
 	}
-	for name := range strings.SplitSeq(target, "/") {
-		if name == ".." && at == "." {
-			return "", errEscapes
+	if depth > maxLinkHops {
+		return route{}, errLoop
+	}
+	at, hops := place{entry: c.parents[link]}, 1
+	for name := range strings.SplitSeq(c.files[link].Target, "/") {
+		var err error
+		if at, err = c.step(at, name); err != nil {
+			return route{}, err
 		}
-		next := path.Join(at, name)
-		if f := find(files, next); f.Kind == Symlink {
-			var err error
-			if next, err = resolve(files, at, f.Target, hops); err != nil {
-				return "", err
-			}
+		if at.entry == topFolder || c.files[at.entry].Kind != Symlink {
+			continue
 		}
-		at = next
+		onward, err := c.follow(at.entry, depth+1)
+		if err != nil {
+			return route{}, err
+		}
+		if at, hops = onward.end, hops+onward.hops; hops > maxLinkHops {
+			return route{}, errLoop
+		}
 	}
-	return at, nil
+	c.followed[link] = route{at, hops}
+	return c.followed[link], nil
 }
 
-// find returns the entry at p, or the zero File.
-func find(files []File, p string) File {
-	i, ok := slices.BinarySearchFunc(files, p, func(f File, p string) int { return strings.Compare(f.Path, p) })
-	if !ok {
-		return File{}
+// step takes one name of a path, without following a link that it names.
+func (c *linkChecker) step(at place, name string) (place, error) {
+	switch {
+	case name == "" || name == ".":
+		return at, nil
+	case name == ".." && at.below > 0:
+		return place{at.entry, at.below - 1}, nil
+	case name == ".." && at.entry == topFolder:
+		return place{}, errEscapes
+	case name == "..":
+		return place{entry: c.parents[at.entry]}, nil
 	}
-	return files[i]
+	if entry, ok := c.children[child{at.entry, name}]; ok && at.below == 0 {
+		return place{entry: entry}, nil
+	}
+	return place{at.entry, at.below + 1}, nil
+}
+
+// parentOf returns the index of the folder that holds entry i, if the entries before it have that folder.
+func parentOf(files []File, i int) (int, bool) {
+	dir := path.Dir(files[i].Path)
+	if dir == "." {
+		return topFolder, true
+	}
+	parent, ok := slices.BinarySearchFunc(files[:i], dir, func(f File, p string) int { return strings.Compare(f.Path, p) })
+	return parent, ok && files[parent].Kind == Folder
 }

@@ -164,12 +164,9 @@ func unseal(offer *api.Offer, open func(*api.Signed, proto.Message) error) (*art
 	if err := open(offer.Seal, seal); err != nil {
 		return nil, fmt.Errorf("the build has no seal of this fleet; register it first: %w", err)
 	}
-	m, err := artifact.ParseManifest(offer.Manifest)
+	m, err := artifact.ParseManifestOf(seal.Build, offer.Manifest)
 	if err != nil {
-		return nil, err
-	}
-	if m.ID() != seal.Build {
-		return nil, fmt.Errorf("the seal is for build %s, not %s", fleet.Short(seal.Build), fleet.Short(m.ID()))
+		return nil, fmt.Errorf("the seal is for build %s: %w", fleet.Short(seal.Build), err)
 	}
 	return m, nil
 }

@@ -199,7 +199,7 @@ func (n *Node) setTrouble(h *holding, err error) {
 	h.trouble = err
 }
 
-// checkManifest checks what a peer sent as the build's manifest.
+// checkManifest checks what a peer sent as the build's manifest: first the signature, then the hash, and only then the contents.
 func (n *Node) checkManifest(id string, answer []byte) (*artifact.Manifest, *api.Signed, error) {
 	var sealed api.SealedManifest
 	if err := proto.Unmarshal(answer, &sealed); err != nil {
@@ -209,12 +209,13 @@ func (n *Node) checkManifest(id string, answer []byte) (*artifact.Manifest, *api
 	if err := n.Identity.Recall(sealed.Seal, &seal); err != nil {
 		return nil, nil, fmt.Errorf("the manifest's seal: %w", err)
 	}
-	manifest, err := artifact.ParseManifest(sealed.Manifest)
+	if seal.Build != id {
+		return nil, nil, errors.New("the seal is of another build")
+	}
+	manifest, err := artifact.ParseManifestOf(id, sealed.Manifest)
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case manifest.ID() != id || seal.Build != id:
-		return nil, nil, errors.New("the manifest or its seal is of another build")
 	case manifest.NumChunks() > swarm.MaxPieces:
 		return nil, nil, fmt.Errorf("the manifest has %d chunks, and the limit is %d", manifest.NumChunks(), swarm.MaxPieces)
 	}

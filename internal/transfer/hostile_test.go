@@ -2,13 +2,17 @@ package transfer
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/artifact"
 	"github.com/fleetwave/fleetwave/internal/depot"
 	"github.com/fleetwave/fleetwave/internal/identity/identitytest"
 	"github.com/fleetwave/fleetwave/internal/swarm"
@@ -53,6 +57,33 @@ func (i impostor) await(kind swarm.Kind) swarm.Note {
 	}
 }
 
+// chainedLinks is a manifest of a thousand links, each of which leads through a chain of long ones.
+func chainedLinks() []byte {
+	const chain, links = 39, 1000
+	b := binary.AppendUvarint(binary.AppendUvarint([]byte("fleetwave build 1\n"), artifact.MinChunkBytes), links)
+	for i := range links {
+		target := "0000"
+		if i < chain-1 {
+			target = fmt.Sprintf("%04d/", i+1) + strings.Repeat("x/", 1000)
+		} else if i == chain-1 {
+			target = "missing"
+		}
+		b = fmt.Appendf(b, "\x04%04d%c\x00", i, artifact.Symlink)
+		b = append(binary.AppendUvarint(b, uint64(len(target))), target...)
+	}
+	return b
+}
+
+func TestAManifestIsNotParsedUntilItsSealAndHashAreKnownToBeRight(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	victim, b := f.addHost("east", "r0", depot.Options{}), f.newBuild(100)
+	answer := must(proto.Marshal(&api.SealedManifest{Manifest: []byte("nonsense"), Seal: b.seal}))
+	if _, _, err := victim.checkManifest(b.stage.Build, answer); !errors.Is(err, artifact.ErrOtherBuild) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAFalseManifestIsNeverStored(t *testing.T) {
 	t.Parallel()
 	for name, forge := range map[string]func(f *testFleet, b *testBuild) *api.SealedManifest{
@@ -67,6 +98,9 @@ func TestAFalseManifestIsNeverStored(t *testing.T) {
 			return &api.SealedManifest{
 				Manifest: b.Manifest.Bytes(), Seal: identitytest.NewFleet(f.t).Sign(&api.Seal{Build: b.stage.Build}),
 			}
+		},
+		"of chained links": func(f *testFleet, b *testBuild) *api.SealedManifest {
+			return &api.SealedManifest{Manifest: chainedLinks(), Seal: b.seal}
 		},
 		"with no seal": func(f *testFleet, b *testBuild) *api.SealedManifest {
 			return &api.SealedManifest{Manifest: b.Manifest.Bytes()}
