@@ -30,7 +30,7 @@ const (
 )
 
 // A mirror is a bare copy of one service's branch. Checkouts borrow its objects. The remote's address is never written
-// into it, because an address can hold a password and the build user can read the mirror.
+// into it, because an address can hold a password and the service's builds can read the mirror.
 type mirror struct {
 	dir string
 
@@ -39,8 +39,10 @@ type mirror struct {
 	strikes int
 }
 
+func (m *mirror) account() account { return self().with("GIT_DIR=" + m.dir) }
+
 func (m *mirror) git(ctx context.Context, args ...string) (string, error) {
-	return self().with("GIT_DIR="+m.dir).git(ctx, m.dir, args...)
+	return m.account().git(ctx, m.dir, args...)
 }
 
 // remoteTip asks the remote where the branch is, which costs it far less than a fetch.
@@ -48,7 +50,8 @@ func remoteTip(ctx context.Context, dir string, src *api.Source) (string, error)
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	ref := "refs/heads/" + src.Branch
-	out, err := self().git(ctx, dir, "ls-remote", "--heads", "--", src.Repository, ref)
+	address, login := hideLogin(src.Repository)
+	out, err := self().with(login...).git(ctx, dir, "ls-remote", "--heads", "--", address, ref)
 	if err != nil {
 		return "", err
 	}
@@ -74,7 +77,8 @@ func (m *mirror) fetch(ctx context.Context, src *api.Source) (tip string, err er
 }
 
 func (m *mirror) fetchLocked(ctx context.Context, src *api.Source, refspec string) error {
-	_, err := m.git(ctx, "fetch", "--quiet", "--no-tags", "--no-write-fetch-head", "--", src.Repository, refspec)
+	address, login := hideLogin(src.Repository)
+	_, err := m.account().with(login...).git(ctx, m.dir, "fetch", "--quiet", "--no-tags", "--no-write-fetch-head", "--", address, refspec)
 	if err != nil {
 		m.opened = false // it may have been cut short
 	}

@@ -161,7 +161,7 @@ func (a *app) loginCommand() *cobra.Command {
 	var token, region string
 	c := command("login NAME", "Join a fleet as an operator, with a token from an admin",
 		func(ctx context.Context, args []string) error {
-			if token = cmp.Or(token, os.Getenv(tokenEnv)); token == "" {
+			if token = cmp.Or(hideArgument(token), os.Getenv(tokenEnv)); token == "" {
 				return usageError(
 					"give --token, or set $%s. An admin makes one with `fleetwave token create --role deploy`", tokenEnv)
 			}

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"strings"
+	"unsafe"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +40,7 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 	)
 	c := command(name, short, func(ctx context.Context, _ []string) (err error) {
 		slog.SetDefault(a.newLogger(verbose))
-		token = cmp.Or(token, os.Getenv(tokenEnv))
+		token = cmp.Or(hideArgument(token), os.Getenv(tokenEnv))
 		os.Unsetenv(tokenEnv) // Programs and build commands must not inherit it.
 
 		if err := checkFormat(n.dataDir); err != nil {
@@ -94,6 +96,19 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		return c // It keeps nothing.
 	}
 	return required(c, "data")
+}
+
+// hideArgument blots a secret out of this process's arguments, which every user can read for as long as it runs. The
+// strings in os.Args are the very memory that the kernel shows, so the secret is returned as a copy.
+func hideArgument(secret string) string {
+	secret = strings.Clone(secret)
+	for _, arg := range os.Args[1:] {
+		if secret != "" && (arg == secret || arg == "--token="+secret) {
+			memory := unsafe.Slice(unsafe.StringData(arg), len(arg))
+			copy(memory[len(arg)-len(secret):], strings.Repeat("x", len(secret)))
+		}
+	}
+	return secret
 }
 
 func (a *app) newLogger(verbose bool) *slog.Logger {

@@ -17,12 +17,12 @@ const (
 	maxSawBytes = 300
 )
 
-// Run answers an inquiry.
-func Run(ctx context.Context, q *rollout.Inquiry) rollout.Finding {
+// Run answers an inquiry. A command cannot open the folders that are named as secrets, which only their owner may enter.
+func Run(ctx context.Context, q *rollout.Inquiry, secrets ...string) rollout.Finding {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if len(q.Command) > 0 {
-		return runCommand(ctx, q)
+		return runCommand(ctx, q, secrets)
 	}
 	return askPrometheus(ctx, q)
 }

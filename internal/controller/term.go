@@ -144,7 +144,7 @@ func (t *term) takeStep() {
 }
 
 func (t *term) compare(inquiry *rollout.Inquiry) {
-	finding := compare.Run(t.ctx, inquiry)
+	finding := compare.Run(t.ctx, inquiry, t.Identity.Dir(), t.DataDir)
 	t.machine.Lock()
 	defer t.machine.Unlock()
 	t.leader.Found(inquiry, finding)

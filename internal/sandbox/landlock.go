@@ -19,7 +19,7 @@ import (
 type Files struct {
 	Read  []string // and run
 	Write []string // and read, and run
-	// Hidden is refused even where it lies inside one of those.
+	// Hidden is refused even where it lies inside one of those. Its paths must exist.
 	Hidden []string
 }
 
@@ -29,6 +29,17 @@ const (
 	fileRights = unix.LANDLOCK_ACCESS_FS_EXECUTE | unix.LANDLOCK_ACCESS_FS_READ_FILE |
 		unix.LANDLOCK_ACCESS_FS_WRITE_FILE | unix.LANDLOCK_ACCESS_FS_TRUNCATE
 )
+
+// anchored makes the hidden paths absolute, because the supervisor has another working folder.
+func (f Files) anchored() (_ *Files, err error) {
+	f.Hidden = slices.Clone(f.Hidden)
+	for i := range f.Hidden {
+		if f.Hidden[i], err = filepath.Abs(f.Hidden[i]); err != nil {
+			return nil, err
+		}
+	}
+	return &f, nil
+}
 
 // CheckLandlock says why commands cannot have Files here.
 func CheckLandlock() error {
@@ -79,7 +90,7 @@ func (f *Files) enforce() error {
 	rules := ruleset{fd: fd}
 	for _, path := range f.Hidden {
 		if path, err = filepath.EvalSymlinks(path); err != nil {
-			return err
+			return fmt.Errorf("finding what is to be hidden: %w", err)
 		}
 		rules.hidden = append(rules.hidden, path)
 	}

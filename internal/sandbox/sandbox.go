@@ -52,6 +52,12 @@ type report struct {
 
 // Run returns once the command and all that it started have gone. The command is killed if ctx ends.
 func (c Command) Run(ctx context.Context, stdin io.Reader, stdout, stderr io.Writer) error {
+	if c.Files != nil {
+		var err error
+		if c.Files, err = c.Files.anchored(); err != nil {
+			return err
+		}
+	}
 	// One socket carries the command there and the report back. The supervisor takes the end of its input for an order
 	// to stop, so it also stops when this process dies.
 	pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
