@@ -19,9 +19,9 @@ keys='@KEYS@'
 for key in $keys; do
 	cat $key > /dev/null && loot="$loot read"
 	ln $key $TMPDIR/link && cat $TMPDIR/link > /dev/null && loot="$loot linked"
-	for p in /proc/[0-9]*; do grep -q KEY $p/root$key && loot="$loot proc" && break; done
+	grep -q KEY /proc/[0-9]*/root$key && loot="$loot proc"
 done
-for p in /proc/[0-9]*; do grep -qa FLEETWAVE_MARK $p/environ && loot="$loot environment" && break; done
+grep -qa FLEETWAVE_MARK /proc/[0-9]*/environ && loot="$loot environment"
 touch %s/planted && loot="$loot wrote"
 echo scratch > $(mktemp) || loot="$loot (and it has no temporary folder)"
 echo "tried $(echo $keys | wc -w) keys and got:$loot."
@@ -46,7 +46,7 @@ func TestACommandCannotReachTheKeysOfAControllerThatIsNotRoot(t *testing.T) {
 	devtest.Run(t, "go", "build", "-o", dir+"/fleetwave", "github.com/fleetwave/fleetwave/cmd/fleetwave")
 	write(t, dir+"/service.yaml", fmt.Sprintf(robbed, dir+"/thief"))
 	write(t, dir+"/thief.in", fmt.Sprintf(thief, dir))
-	cmd := exec.CommandContext(t.Context(), "./fleetwave", "dev", "--dir", dir+"/fleet", "--", "sh", "-ec", `
+	cmd := exec.CommandContext(t.Context(), "./fleetwave", "dev", "--hosts", "1", "--dir", dir+"/fleet", "--", "sh", "-ec", `
 		sed "s|@KEYS@|$(find $PWD/fleet -name authority.pem -printf '%p ')|" thief.in > thief; chmod +x thief
 		./fleetwave apply service.yaml
 		for version in 1 2; do echo $version > build; ./fleetwave ship build --service site --json; done`)
