@@ -23,6 +23,9 @@ const (
 
 func (in *Injector) strikeNode(a *Active, n *testbed.Node) error {
 	spec, network := a.Spec, in.bed.Network
+	if spec.Target.Role == scenario.Supervisor {
+		return strikeSupervisors(a, n)
+	}
 	scope := machine.Scope(spec.Target.Role == scenario.Agent)
 	switch spec.Do {
 	case scenario.Kill:
@@ -70,6 +73,20 @@ func (in *Injector) strikeNode(a *Active, n *testbed.Node) error {
 		return errors.New("the lab knows no such fault")
 	}
 	return a.keep(in.adjust(n, &a.Spec))
+}
+
+func strikeSupervisors(a *Active, n *testbed.Node) error {
+	var count int
+	var resume func() error
+	if a.Spec.Do == scenario.Pause {
+		count, resume = n.PauseSupervisors()
+	} else {
+		count = n.KillSupervisors()
+	}
+	if count == 0 {
+		a.note("%s had no supervisor to %s", n.Name, a.Spec.Do)
+	}
+	return a.keep(resume, nil)
 }
 
 // cutPower takes the node off the network first, since a machine without power closes no connection.

@@ -160,7 +160,8 @@ type Fault struct {
 	ID     int           `json:"id"`
 	Began  time.Duration `json:"began"`
 	Undone bool          `json:"undone,omitempty"`
-	// Spec is what was asked for. If its target's role is "agent", a kill or pause spared keepers and programs.
+	// Spec is what was asked for. If its target's role is "agent", a kill or pause spared keepers and programs. If it
+	// is "supervisor", it struck only the keepers that were running then.
 	Spec scenario.Fault `json:"spec"`
 	// Nodes are those that were struck, or that joined. A partition has none.
 	Nodes []string `json:"nodes,omitempty"`
@@ -208,7 +209,17 @@ const (
 	// BadPayload: its payload is not what it was built with. It is logged right after Started, or when the lab asks for
 	// a whole check at the end of the run.
 	BadPayload = "bad_payload"
+	// ChangedBuild: it tried to write to its own build, and could.
+	ChangedBuild = "changed_build"
+	// ForkedAway: it started a child, which serves and logs under its parent's PID from then on.
+	ForkedAway = "forked_away"
+	// Orphaned: the parent of such a child has ended.
+	Orphaned = "orphaned"
 )
+
+// Alive is not logged by a program but by the lab, which has just seen one of its processes. The lab looks once a
+// second, and records what it sees only while a host has more than one program of the service.
+const Alive = "alive"
 
 // A Process is a line from a program's own log, which no fault on its host can touch.
 type Process struct {
@@ -219,6 +230,8 @@ type Process struct {
 	Program string `json:"program"`
 	Build   string `json:"build"`
 	PID     int    `json:"pid"`
+	// Child is the PID of the child, in a ForkedAway.
+	Child int `json:"child,omitempty"`
 	// Forked is when the kernel made the process, rounded down to 10 ms. Its exec came between that and Started. A
 	// process that is frozen after its exec logs Started late.
 	Forked time.Duration `json:"forked"`

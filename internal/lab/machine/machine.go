@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -41,6 +42,8 @@ type Machine struct {
 	main         int // 0 while there is none
 	cpu          map[life]time.Duration
 	peakRSSBytes int64
+	// holds counts, for a process, the faults that keep it frozen when the rest of the machine is thawed.
+	holds map[life]int
 }
 
 // Boot starts a machine's init, but not yet its main process.
@@ -49,7 +52,7 @@ func Boot(c Config) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{started: make(chan struct{}, 1), cpu: map[life]time.Duration{}}
+	m := &Machine{started: make(chan struct{}, 1), cpu: map[life]time.Duration{}, holds: map[life]int{}}
 	if m.binary, err = os.Stat(c.Command[0]); err != nil {
 		return nil, err
 	}
@@ -132,11 +135,11 @@ func (m *Machine) InitPID() int { return m.init.Process.Pid }
 // Freeze stops processes where they are.
 func (m *Machine) Freeze(s Scope) { freeze(func() []int { return m.PIDs(s) }) }
 
-// Thaw lets them go on, except for the main process if it is to stay frozen.
+// Thaw lets them go on, except for those that are held, and for the main process if it is to stay frozen.
 func (m *Machine) Thaw(exceptMain bool) {
 	main := m.PIDs(Main)
 	for _, pid := range m.PIDs(Everything) {
-		if !exceptMain || len(main) == 0 || pid != main[0] {
+		if !m.held(pid) && !(exceptMain && slices.Contains(main, pid)) {
 			syscall.Kill(pid, syscall.SIGCONT)
 		}
 	}

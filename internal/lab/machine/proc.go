@@ -72,25 +72,36 @@ type life struct {
 }
 
 type stat struct {
-	life  life
-	state string
-	cpu   time.Duration
+	life   life
+	state  string
+	parent int
+	cpu    time.Duration
 }
 
 func readStat(pid int) (s stat, ok bool) {
 	// These are the positions after the name, which may hold anything.
-	const state, user, system, began = 0, 11, 12, 19
+	const state, parent, user, system, began = 0, 1, 11, 12, 19
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	fields := strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:]))
 	if len(fields) <= began {
 		return s, false
 	}
 	s = stat{life: life{pid, fields[began]}, state: fields[state]}
+	s.parent, _ = strconv.Atoi(fields[parent])
 	for _, field := range []int{user, system} {
 		ticks, _ := strconv.ParseInt(fields[field], 10, 64)
 		s.cpu += time.Duration(ticks) * tick
 	}
 	return s, true
+}
+
+// Follow returns a function that reports whether a process is still alive, even if its PID is used again.
+func Follow(pid int) (alive func() bool) {
+	first, _ := readStat(pid)
+	return func() bool {
+		s, ok := readStat(pid)
+		return ok && s.life == first.life && s.state != "Z"
+	}
 }
 
 // memoryBytes reads one of the sizes in a process's status.

@@ -191,6 +191,26 @@ func Build(sourcePath, dir, cache string) error {
 	if source.Recipe.Behaviour.Kind == scenario.BuildFails {
 		return fmt.Errorf("%s: this commit does not compile, as the scenario says", sourcePath)
 	}
+	if source.Recipe.Behaviour.Kind == scenario.BuildFlaky {
+		if err := failOnce(cache, source.Recipe.ID()); err != nil {
+			return fmt.Errorf("%s: %w", sourcePath, err)
+		}
+	}
 	_, err = source.Recipe.Make(dir, cache)
+	return err
+}
+
+// failOnce returns an error to the first of the builders that share a cache to call it for a program.
+func failOnce(cache, id string) error {
+	if err := os.MkdirAll(cache, 0o755); err != nil {
+		return err
+	}
+	err := os.Mkdir(filepath.Join(cache, "failed-"+id), 0o755)
+	switch {
+	case err == nil:
+		return errors.New("this commit fails to build the first time, as the scenario says")
+	case errors.Is(err, os.ErrExist):
+		return nil
+	}
 	return err
 }

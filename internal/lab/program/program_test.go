@@ -3,6 +3,7 @@ package program
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -78,6 +79,20 @@ func TestAnyBuilderMakesTheSameBytes(t *testing.T) {
 	same, fresh := p.Next(scenario.Content{Kind: scenario.Same}), p.Next(scenario.Content{Kind: scenario.Fresh})
 	if id := (Recipe{Payload: p}).ID(); id != (Recipe{Payload: same}).ID() || id == (Recipe{Payload: fresh}).ID() {
 		t.Error("same must keep a program's ID, and fresh must change it")
+	}
+}
+
+func TestAFlakyCommitFailsToBuildOnce(t *testing.T) {
+	source, cache := filepath.Join(t.TempDir(), "source"), t.TempDir()
+	recipe := Recipe{Payload: NewPayload(1000, 1), Behaviour: scenario.Behaviour{Kind: scenario.BuildFlaky}}
+	text, _ := json.Marshal(Source{Recipe: recipe})
+	if err := os.WriteFile(source, text, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	for attempt := range 3 {
+		if err := Build(source, t.TempDir(), cache); (err != nil) != (attempt == 0) {
+			t.Errorf("attempt %d ended with %v", attempt, err)
+		}
 	}
 }
 

@@ -56,10 +56,13 @@ type server struct {
 	payload *os.File
 	self    history.Process
 	sick    atomic.Bool
+	// isChild says that this process has forked away from the one that self describes.
+	isChild bool
 }
 
-// Serve runs the build in dir, on $PORT or on the socket that it inherits, until it is told to stop.
-func Serve(dir string) error {
+// Serve runs the build in dir, on $PORT or on the socket that it inherits, until it is told to stop. It calls
+// killSupervisor if its behaviour says so.
+func Serve(dir string, killSupervisor func() error) error {
 	started := clock.Boot()
 	term := make(chan os.Signal, 1)
 	signal.Notify(term, syscall.SIGTERM)
@@ -69,6 +72,23 @@ func Serve(dir string) error {
 	if !Applies(b, s.Hosts, s.self.Host, os.Getenv("FLEETWAVE_REGION")) {
 		b = scenario.Behaviour{Kind: scenario.Healthy}
 	}
+	switch {
+	case b.Kind == scenario.WritesToBuild:
+		s.writeToBuild(dir)
+	case s.isChild:
+		go s.awaitParent()
+	case b.Kind == scenario.ForksAway:
+		return s.forkAway(term)
+	}
+	err := s.behave(b, term)
+	if errors.Is(err, ErrCrashed) && b.Kind == scenario.KillsSupervisor {
+		return errors.Join(err, killSupervisor())
+	}
+	return err
+}
+
+// behave gets ready, fails and stops as the behaviour says.
+func (s *server) behave(b scenario.Behaviour, term <-chan os.Signal) error {
 	var ready, turn <-chan time.Time
 	switch b.Kind {
 	case scenario.CrashOnStart:
@@ -86,11 +106,11 @@ func Serve(dir string) error {
 			if stop, err = s.listen(); err != nil {
 				return err
 			}
-			if b.Kind == scenario.CrashAfter || b.Kind == scenario.UnhealthyAfter {
+			if b.Crashes() || b.Kind == scenario.UnhealthyAfter {
 				turn = time.After(b.S.Duration())
 			}
 		case <-turn:
-			if b.Kind != scenario.UnhealthyAfter {
+			if b.Crashes() {
 				s.log(clock.Boot(), history.Crashed, nil)
 				return ErrCrashed
 			}
@@ -98,12 +118,14 @@ func Serve(dir string) error {
 			s.sick.Store(true)
 		case <-term:
 			s.log(clock.Boot(), history.Terminated, nil)
-			if b.Kind != scenario.IgnoresSigterm {
+			if b.Kind != scenario.IgnoresSigterm && !s.isChild {
 				return stop()
 			}
 		}
 	}
 }
+
+func inheritsSocket() bool { return os.Getenv("LISTEN_FDS") != "" }
 
 // load reads the build and logs its start. A damaged build runs on, as a real one might, and says so in the log.
 func load(dir string, started time.Duration) *server {
@@ -119,7 +141,10 @@ func load(dir string, started time.Duration) *server {
 		err = json.Unmarshal(text, &s.card)
 	}
 	s.self.Program = s.ID
-	s.log(started, history.Started, nil)
+	s.isChild = json.Unmarshal([]byte(os.Getenv(envParent)), &s.self) == nil
+	if !s.isChild {
+		s.log(started, history.Started, nil)
+	}
 	if err == nil {
 		// It stays open, so that a later check reads the very file that was started.
 		s.payload, err = os.Open(filepath.Join(dir, PayloadFile))
@@ -166,7 +191,7 @@ func (s *server) log(at time.Duration, what string, detail error) {
 // drop one whose request has not been read yet, and the failure would be blamed on the switch.
 func (s *server) listen() (stop func() error, err error) {
 	var l net.Listener
-	if os.Getenv("LISTEN_FDS") != "" {
+	if inheritsSocket() {
 		socket := os.NewFile(firstListenFD, "inherited socket")
 		defer socket.Close()
 		l, err = net.FileListener(socket)

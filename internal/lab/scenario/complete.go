@@ -192,7 +192,8 @@ func (c *completion) step(s Step) {
 			s.Ship.Behaviour = c.behaviourBefore(s)
 		}
 		c.behaviour(&s.Ship.Behaviour)
-		c.need(s.Ship.Behaviour.Kind != BuildFails, "build_fails is for commits only")
+		kind := s.Ship.Behaviour.Kind
+		c.need(kind != BuildFails && kind != BuildFlaky, "%s is for commits only", kind)
 		c.within("read_s", float64(s.Ship.Shipper.Read), maxNumber)
 		if dies := s.Ship.Shipper.Dies; dies != 0 {
 			c.need(dies > 0 && dies < s.Ship.Shipper.Read, "dies_s must fall within read_s")
@@ -268,8 +269,8 @@ func (c *completion) content(v *Content) {
 
 func (c *completion) behaviour(b *Behaviour) {
 	orDefault(&b.Kind, Healthy)
-	c.oneOf("behaviour.kind", b.Kind,
-		Healthy, CrashOnStart, NeverReady, UnhealthyAfter, CrashAfter, IgnoresSigterm, BuildFails)
+	c.oneOf("behaviour.kind", b.Kind, Healthy, CrashOnStart, NeverReady, UnhealthyAfter, CrashAfter, IgnoresSigterm,
+		ForksAway, WritesToBuild, KillsSupervisor, BuildFails, BuildFlaky)
 	c.time("behaviour.start_s", &b.Start)
 	c.time("behaviour.s", &b.S)
 	c.within("behaviour.hosts_percent", b.HostsPercent, 100)
@@ -362,7 +363,8 @@ func (c *completion) fault(f *Fault) {
 		c.need(t.Role == Controller, "only a controller can be the leader")
 	}
 	c.oneOf("target.role", string(t.Role),
-		string(Host), string(Agent), string(Controller), string(Store), string(Builder), string(Relay))
+		string(Host), string(Agent), string(Supervisor), string(Controller), string(Store), string(Builder), string(Relay))
+	c.need(t.Role != Supervisor || f.Do == Kill || f.Do == Pause, "a supervisor can only be killed or paused")
 	c.need(t.Count == 0 || t.Percent == 0, "target has both count and percent: keep one")
 	c.within("target.count", float64(t.Count), maxHosts)
 	c.within("target.percent", t.Percent, 100)

@@ -89,7 +89,7 @@ type Target struct {
 // Matches reports whether the node has the target's role and place.
 func (t Target) Matches(n Node) bool {
 	role := t.Role
-	if role == Agent {
+	if role == Agent || role == Supervisor {
 		role = Host
 	}
 	return (role == "" || role == n.Role) &&
@@ -163,7 +163,8 @@ func (f Fault) WithLeaderIn(region string, fleet *Fleet) Fault {
 	return f
 }
 
-// StopsHost reports whether the fault stops the whole of each node that it strikes, programs and all.
+// StopsHost reports whether the fault keeps the nodes that it strikes from serving: it stops the whole of each, or the
+// supervisors on which its programs depend.
 func (f Fault) StopsHost() bool {
 	switch f.Do {
 	case Kill, Pause:

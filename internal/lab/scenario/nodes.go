@@ -17,6 +17,8 @@ const (
 	Relay Role = "infra"
 	// Agent is a target only: a host's agent, without its program.
 	Agent Role = "agent"
+	// Supervisor is a target only: the processes that run a host's programs, without the agent or those programs.
+	Supervisor Role = "supervisor"
 )
 
 const hostsPerRelay = 8000

@@ -4,6 +4,7 @@ package scenario
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -89,6 +90,9 @@ type Service struct {
 
 // SizeBytes is the size of a fresh payload.
 func (s *Service) SizeBytes() int64 { return int64(s.SizeMB*1e6 + 0.5) }
+
+// Drain is how long a program that is being stopped may take to finish. It shrinks with the rollback deadline.
+func (s *Service) Drain() Seconds { return min(max(s.RollbackDeadline/10, 1), 30) }
 
 // A Step has exactly one of its fields set.
 type Step struct {
@@ -210,7 +214,15 @@ const (
 	UnhealthyAfter = "unhealthy_after"
 	CrashAfter     = "crash_after"
 	IgnoresSigterm = "ignores_sigterm"
-	BuildFails     = "build_fails"
+	// ForksAway serves from a child in a session of its own, and leaves that child behind when it is told to stop.
+	ForksAway = "forks_away"
+	// WritesToBuild tries to change its own build as it starts. If S is set, it crashes that long after it is ready.
+	WritesToBuild = "writes_to_build"
+	// KillsSupervisor kills the process that supervises it, S after it is ready.
+	KillsSupervisor = "kills_supervisor"
+	BuildFails      = "build_fails"
+	// BuildFlaky is a sound commit whose build command fails the first time that it is run.
+	BuildFlaky = "build_flaky"
 )
 
 // A Behaviour is what a build does once started. On the hosts that it is not confined to, the build is healthy.
@@ -223,7 +235,14 @@ type Behaviour struct {
 }
 
 // Sound reports whether a program with this behaviour builds and runs.
-func (b Behaviour) Sound() bool { return b.Kind == Healthy || b.Kind == IgnoresSigterm }
+func (b Behaviour) Sound() bool {
+	return !b.Crashes() && b.Kind != NeverReady && b.Kind != UnhealthyAfter && b.Kind != BuildFails
+}
+
+// Crashes reports whether a program with this behaviour ends by itself, at its start or later.
+func (b Behaviour) Crashes() bool {
+	return b.Kind == CrashOnStart || b.Kind == CrashAfter || b.Kind == KillsSupervisor || b.Kind == WritesToBuild && b.S > 0
+}
 
 // Readers are people who watch the status.
 type Readers struct {
@@ -271,6 +290,21 @@ func Load(path string) (*Scenario, error) {
 func isFile(path string) bool {
 	info, err := os.Stat(path)
 	return err == nil && info.Mode().IsRegular()
+}
+
+// Behaviours lists those of the programs that the step ships or merges.
+func (s Step) Behaviours() []Behaviour {
+	switch {
+	case s.Ship != nil:
+		return []Behaviour{s.Ship.Behaviour}
+	case s.Commits != nil:
+		all := []Behaviour{s.Commits.Behaviour}
+		for _, position := range slices.Sorted(maps.Keys(s.Commits.Bad)) {
+			all = append(all, s.Commits.Bad[position])
+		}
+		return all
+	}
+	return nil
 }
 
 func (s Step) content() *Content {

@@ -125,6 +125,9 @@ func (b *builder) build(svc *service, c *commit, attempt uint32) {
 		case over:
 		case c.build.behaviour.Kind == scenario.BuildFails:
 			finish(&api.FinishCommitRequest{Failure: "exit status 1", Attempt: attempt})
+		case c.build.behaviour.Kind == scenario.BuildFlaky && !c.flaked:
+			c.flaked = true
+			finish(&api.FinishCommitRequest{Failure: "exit status 1", Attempt: attempt})
 		default:
 			turn := max(0, b.cutAt-b.now())
 			b.cutAt = b.now() + turn + readTime(c.build.size, b.w.Fleet.DiskMBPerS)

@@ -17,6 +17,8 @@ func checkFaults(s *scenario.Scenario) error {
 		role, lacks := f.Target.Role, ""
 		movesBytes := role == scenario.Host || role == scenario.Agent || role == scenario.Store
 		switch {
+		case role == scenario.Supervisor:
+			lacks = "supervisors that can fail apart from their hosts"
 		case f.Do == scenario.ClockSkew:
 			lacks = "wall clocks"
 		case f.Do == scenario.Delay:
@@ -33,6 +35,20 @@ func checkFaults(s *scenario.Scenario) error {
 		refusals = append(refusals,
 			fmt.Errorf("fault %d: the simulator has no %s, and cannot do %s to a %s: use `fleetwave-lab run`",
 				i+1, lacks, f.Do, role))
+	}
+	return errors.Join(refusals...)
+}
+
+// checkBehaviours refuses programs that act on their host, since the model has neither process trees nor files.
+func checkBehaviours(s *scenario.Scenario) error {
+	var refusals []error
+	for i, step := range s.Steps {
+		for _, b := range step.Behaviours() {
+			if b.Kind == scenario.ForksAway || b.Kind == scenario.WritesToBuild || b.Kind == scenario.KillsSupervisor {
+				refusals = append(refusals, fmt.Errorf(
+					"step %d: the simulator has no real processes, and cannot play %s: use `fleetwave-lab run`", i+1, b.Kind))
+			}
+		}
 	}
 	return errors.Join(refusals...)
 }

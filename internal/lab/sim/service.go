@@ -78,6 +78,8 @@ type commit struct {
 	id       string
 	build    *build
 	mergedAt time.Duration
+	// flaked says that the first build of a flaky commit has failed.
+	flaked bool
 }
 
 type shown struct {

@@ -14,6 +14,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -29,7 +30,7 @@ const mode = "sim"
 
 // Run plays the scenario. What goes wrong in it is a violation in the result. An error means that it cannot be simulated.
 func Run(s *scenario.Scenario, res Resolution, log *slog.Logger) (*result.Result, []history.Event, error) {
-	if err := checkFaults(s); err != nil {
+	if err := errors.Join(checkFaults(s), checkBehaviours(s)); err != nil {
 		return nil, nil, err
 	}
 	res = res.orDefault(s)

@@ -180,6 +180,21 @@ func TestFaultsWithNoMeaningAreRefusedByName(t *testing.T) {
 	}
 }
 
+func TestWhatNeedsRealProcessesIsRefusedByName(t *testing.T) {
+	for name, text := range map[string]string{
+		"delay":            oneShip + "faults: [{when: {at_s: 1}, do: delay, rtt_ms: 900, target: {role: host}}]",
+		"supervisor":       oneShip + "faults: [{when: {at_s: 1}, do: pause, target: {role: supervisor}}]",
+		"forks_away":       "steps: [{ship: {service: search, behaviour: {kind: forks_away}}}]",
+		"writes_to_build":  "steps: [{commits: {service: search, count: 1, behaviour: {kind: writes_to_build}}}]",
+		"kills_supervisor": "steps: [{commits: {service: search, count: 1, bad: {1: {kind: kills_supervisor}}}}]",
+	} {
+		_, _, err := Run(parse(t, smallFleet+text), Resolution{}, slog.New(slog.DiscardHandler))
+		if err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
 func TestRacksThatRunSideBySideGiveTheSameRunOnAnyNumberOfCores(t *testing.T) {
 	run := func(cores int) string {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))

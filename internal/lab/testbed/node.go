@@ -269,6 +269,21 @@ func (n *Node) Kill(scope machine.Scope, before, after func() error) (restart fu
 	})
 }
 
+// PauseSupervisors freezes the host's supervisors until resume is called, and returns how many it found.
+func (n *Node) PauseSupervisors() (count int, resume func() error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	count, release := n.machine.HoldSupervisors()
+	return count, func() error { return n.change(func() error { release(); return nil }) }
+}
+
+// KillSupervisors kills the host's supervisors, and returns how many it found. Starting others is the agent's job.
+func (n *Node) KillSupervisors() (count int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.machine.KillSupervisors()
+}
+
 // Frozen calls f while nothing on the node runs, and no fault starts or ends there.
 func (n *Node) Frozen(f func() error) error {
 	var err error

@@ -131,7 +131,7 @@ func (s *Service) Serving(builds ...string) (hosts []string) {
 
 func (b *Bed) processLog() string { return b.scratch("processes.jsonl") }
 
-// followProcessLog copies what the programs log into the history.
+// followProcessLog copies what the programs log into the history, and looks out for their processes.
 func (b *Bed) followProcessLog() error {
 	file, err := os.Create(b.processLog())
 	if err != nil {
@@ -140,6 +140,7 @@ func (b *Bed) followProcessLog() error {
 	b.workers.Go(func() {
 		defer file.Close()
 		var unread bytes.Buffer
+		lookout := &lookout{followed: map[[2]string][]followed{}}
 		for more := true; more; {
 			more = wait.Sleep(b.life, processLogPoll)
 			unread.ReadFrom(file)
@@ -149,13 +150,18 @@ func (b *Bed) followProcessLog() error {
 					b.Log.Error("a program's log is damaged", "line", string(line))
 					continue
 				}
-				if b.Recorder.Record(e); e.Process != nil && e.Process.What == history.Terminated {
+				if b.Recorder.Record(e); e.Process == nil {
+					continue
+				}
+				lookout.heard(e.Process)
+				if e.Process.What == history.Terminated {
 					s := b.Service(e.Process.Service)
 					s.mu.Lock()
 					s.told[e.Process.Host] = e.At
 					s.mu.Unlock()
 				}
 			}
+			lookout.look(b.Recorder.Record)
 		}
 	})
 	return nil

@@ -110,7 +110,7 @@ func (s *Service) Spec() *api.Service {
 		Name: s.Name,
 		Run: &api.Run{
 			Command: []string{program.Command}, Env: env, Front: fronts[s.Front], Listen: fmt.Sprintf(":%d", s.port),
-			DrainMs: millis(s.drain()), Health: &api.Health{HttpPath: program.HealthPath, StartTimeoutMs: millis(startTimeout)},
+			DrainMs: millis(s.Drain()), Health: &api.Health{HttpPath: program.HealthPath, StartTimeoutMs: millis(startTimeout)},
 		},
 		Hosts: &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: s.Regions}}},
 		Policy: &api.Policy{
@@ -134,14 +134,9 @@ func quote(word string) string { return "'" + strings.ReplaceAll(word, "'", `'\'
 
 func (s *Service) longestStart() (longest scenario.Seconds) {
 	for _, step := range s.bed.Scenario.Steps {
-		switch _, service, _ := step.Head(); {
-		case service != s.Name:
-		case step.Ship != nil:
-			longest = max(longest, step.Ship.Behaviour.Start)
-		case step.Commits != nil:
-			longest = max(longest, step.Commits.Behaviour.Start)
-			for _, bad := range step.Commits.Bad {
-				longest = max(longest, bad.Start)
+		if _, service, _ := step.Head(); service == s.Name {
+			for _, b := range step.Behaviours() {
+				longest = max(longest, b.Start)
 			}
 		}
 	}
@@ -275,5 +270,3 @@ func (s *Service) allAnswerWith(ctx context.Context, want program.Recipe) error 
 	return fmt.Errorf("%d do not serve %s, such as %s",
 		len(astray), want.ID(), strings.Join(astray[:min(shown, len(astray))], ", "))
 }
-
-func (s *Service) drain() scenario.Seconds { return min(max(s.RollbackDeadline/10, 1), 30) }

@@ -248,7 +248,7 @@ const (
 func Internal(args []string) (handled bool, err error) {
 	switch {
 	case len(args) == 2 && args[0] == serveCommand:
-		return true, program.Serve(args[1])
+		return true, program.Serve(args[1], machine.KillOwnSupervisor)
 	case len(args) == 4 && args[0] == buildCommand:
 		return true, program.Build(args[1], args[2], args[3])
 	case len(args) == 2 && args[0] == verifyCommand:

@@ -178,7 +178,7 @@ func (s *Service) lastAnswers(ctx context.Context) {
 		told, wasTold := s.told[n.Name]
 		s.mu.Unlock()
 		if inherits && wasTold {
-			wait.Sleep(ctx, told+s.drain().Duration()+killedWithin-clock.Boot())
+			wait.Sleep(ctx, told+s.Drain().Duration()+killedWithin-clock.Boot())
 		}
 		s.bed.Recorder.Record(history.Event{Last: s.ask(ctx, n, program.CheckPath)})
 		return nil

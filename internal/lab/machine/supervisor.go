@@ -1,0 +1,74 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// isSupervisor reports whether a process is a keeper, which runs one service's programs on a host.
+func isSupervisor(pid int) bool {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return strings.HasPrefix(string(text), "fleetwave\x00keeper\x00serve\x00")
+}
+
+// KillOwnSupervisor sends SIGKILL to the nearest supervisor among the ancestors of this process.
+func KillOwnSupervisor() error {
+	for pid := os.Getppid(); pid > 1; {
+		if isSupervisor(pid) {
+			return syscall.Kill(pid, syscall.SIGKILL)
+		}
+		s, _ := readStat(pid)
+		pid = s.parent
+	}
+	return errors.New("there is no supervisor to kill")
+}
+
+func (m *Machine) supervisors() []int {
+	return slices.DeleteFunc(m.PIDs(Everything), func(pid int) bool { return !isSupervisor(pid) })
+}
+
+// KillSupervisors sends SIGKILL to the machine's supervisors, and returns how many there were.
+func (m *Machine) KillSupervisors() int {
+	m.Usage()
+	pids := m.supervisors()
+	for _, pid := range pids {
+		syscall.Kill(pid, syscall.SIGKILL)
+	}
+	return len(pids)
+}
+
+// HoldSupervisors freezes the machine's supervisors, and returns how many there were. Thaw passes over them until
+// release has been called. A supervisor that is started later, in the place of one of them, is not held.
+func (m *Machine) HoldSupervisors() (count int, release func()) {
+	pids := m.supervisors()
+	var lives []life
+	for _, pid := range pids {
+		if s, ok := readStat(pid); ok {
+			lives = append(lives, s.life)
+		}
+	}
+	hold := func(by int) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		for _, l := range lives {
+			m.holds[l] += by
+		}
+	}
+	hold(1)
+	freeze(func() []int { return slices.Clone(pids) })
+	return len(lives), func() { hold(-1) }
+}
+
+func (m *Machine) held(pid int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.holds) == 0 {
+		return false
+	}
+	s, _ := readStat(pid)
+	return m.holds[s.life] > 0
+}
