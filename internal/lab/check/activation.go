@@ -6,7 +6,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
 const (
@@ -14,8 +13,11 @@ const (
 	loneliness = 15 * second
 	// settling is how long a host that is in touch may take to learn of a success.
 	settling = 3 * second
-	// recovery is how long a cut-off host may take to serve its last good build again.
+	// recovery is how long a host with nothing healthy may take to serve again.
 	recovery = 30 * second
+	// slowLinkAllowance is what a host under a delay is given to roll back, beyond the deadline. A lab's deadline is
+	// seconds where a real one is minutes, but round trips do not shrink with it.
+	slowLinkAllowance = 8 * longestRoundTrip
 )
 
 // An activation is a start of a program, or a switch of traffic to it, at some instant between two moments.
@@ -214,9 +216,12 @@ func (r *record) rollbacksAreFast() {
 					return p.Build == o.Previous.Build && p.started < from
 				})
 			limit := millis(o.Policy.GetRollbackDeadlineMs())
-			if due := r.stretch(from, min(back, until), limit, func(t moment) bool {
-				return r.inTouch(h, t) && (!needsDownload || len(r.tickAt(t).faults) == 0)
-			}); due != never {
+			able := func(t moment) bool { return r.inTouch(h, t) && (!needsDownload || len(r.tickAt(t).faults) == 0) }
+			undelayed := func(t moment) bool { return able(t) && r.tickAt(t).roundTrip(h.node) == 0 }
+			if due := min(
+				r.stretch(from, min(back, until), limit, undelayed),
+				r.stretch(from, min(back, until), limit+slowLinkAllowance, able),
+			); due != never {
 				r.broken("P5", "rollout %s was undone at %v, and %s was due back by %v, but got there at %v",
 					o.Id, from, h.Name, due, back)
 			}
@@ -237,8 +242,9 @@ func (h *instance) leaves(build string, until moment) (at moment) {
 	return at
 }
 
-// P8: a cut-off host with nothing running returns to its last good build.
-func (r *record) cutOffHostsRecover() {
+// P8: a host with nothing healthy and a last good build soon serves again, whatever state the network and the control
+// plane are in. Only a fault of the host's own agent or disk is an excuse. A frozen supervisor is none: it can be replaced.
+func (r *record) hostsRecover() {
 	for _, h := range r.instances {
 		for i, p := range h.probes {
 			if p.Error == "" || i > 0 && h.probes[i-1].Error != "" {
@@ -248,17 +254,15 @@ func (r *record) cutOffHostsRecover() {
 			if j := slices.IndexFunc(h.probes[i:], func(p probe) bool { return p.Error == "" }); j >= 0 {
 				back = h.probes[i+j].at
 			}
-			due := r.stretch(p.at, back, recovery, func(t moment) bool {
-				faults := r.tickAt(t).faults
-				cutOff := r.tickAt(t).leaderless || slices.ContainsFunc(faults, func(f *fault) bool {
-					return (f.Spec.Do == scenario.Isolate || f.Spec.Do == scenario.Partition) &&
-						f.Spec.CutsOff(&r.Scenario.Fleet, f.Nodes, h.Node)
+			since := moment(p.Sent)
+			due := r.stretch(since, back, recovery, func(t moment) bool {
+				return !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool {
+					return f.on(h.Name) && f.is(upsets) && !(f.ofSupervisors() && f.placed < t)
 				})
-				return cutOff && !slices.ContainsFunc(faults, func(f *fault) bool { return f.on(h.Name) && f.is(upsets) })
 			})
 			if due != never && r.hasGoodBuild(h, p.at) && !r.struck(h.Name, 0, due, damages...) {
-				r.broken("P8", "%s was cut off with nothing running from %v, and served its last good build only at %v",
-					h.Name, p.at, back)
+				r.broken("P8", "%s had nothing healthy of %s from %v, and was due to serve again by %v, but did so at %v",
+					h.Name, h.service, since, due, back)
 			}
 		}
 	}

@@ -25,12 +25,14 @@ var rules = []func(*record){
 	(*record).hostsDoNotFlip,           // P4
 	(*record).rollbacksAreFast,         // P5
 	(*record).rejectedBuildsStayBarred, // P5
+	(*record).crashingBuildsAreJudged,  // P5
 	(*record).successesAreExact,        // P6
+	(*record).frozenHostsAreNotHealthy, // P6
 	(*record).hostsReachTheGoal,        // P6
 	(*record).readyMeansTwoRegions,     // P7
 	(*record).onlyOrdersAreCarriedOut,  // P8
 	(*record).noMajorityNoChange,       // P8
-	(*record).cutOffHostsRecover,       // P8
+	(*record).hostsRecover,             // P8
 	(*record).commitsArrive,            // P9
 	(*record).confirmedFactsStay,       // P10
 	(*record).writesAreLinearizable,    // P10
@@ -40,7 +42,9 @@ var rules = []func(*record){
 // These hold across a restore, which undoes what the others are about.
 var lastingRules = []func(*record){
 	(*record).bytesAreRight,              // P2
+	(*record).buildsCannotBeWritten,      // P2
 	(*record).requestsNeverFail,          // P3
+	(*record).stoppedProgramsEnd,         // P5
 	(*record).epochsNeverGoBack,          // P10
 	(*record).nodesDoNotStopByThemselves, // P10
 	(*record).thievesAreShutOut,          // P11

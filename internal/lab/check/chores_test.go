@@ -31,7 +31,7 @@ func TestStoriesOfChores(t *testing.T) {
 		"one that was put back is":           {counting(1).chore(6, 7, history.Exclude, h2).chore(8, 9, history.Include, h2), "P6.*without naming west.*\nP6.*counted 1"},
 		"an excluded host that counts":       {shipped().chore(7, 8, history.Exclude, h2), "P6.*counted 2"},
 		"health from a revoked host":         {shipped().chore(7, 8, history.Revoke, h2), "P6.*without naming west.*\nP6"},
-		"a request that a restart fails":     {s().chore(8, 10, history.Restart, h1).fails(9), "P3"},
+		"a request that a restart fails":     {s().chore(8, 10, history.Restart, h1).fails(9).recovers(), "P3"},
 
 		"late without the new majority":   {late("controller-2", "controller-3"), ""},
 		"late without the old majority":   {late("controller-2", "controller-1"), "P1"},

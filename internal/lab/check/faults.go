@@ -12,6 +12,8 @@ const (
 	tickLength = second / 20
 	// vouching is how long a restarted controller is given to be vouched for, once those that can do so are in reach.
 	vouching = 5 * second
+	// longestRoundTrip is the longest delay under which a host must still follow its goal.
+	longestRoundTrip = 3 * second
 )
 
 // A fault may have had its effect from began until gone, and surely had it from placed until lifting.
@@ -34,9 +36,20 @@ func (f *fault) is(kinds []string) bool { return slices.Contains(kinds, f.Spec.D
 func (f *fault) on(name string) bool    { return slices.Contains(f.Nodes, name) }
 func (f *fault) surelyAt(t moment) bool { return f.placed <= t && t <= f.lifting }
 
-// during reports whether the fault may have acted in a range of time. A corruption acts once, as it is put in place.
+// during reports whether the fault may have acted in a range of time. A corruption, or the kill of a supervisor, acts
+// once, as it is put in place.
 func (f *fault) during(from, until moment) bool {
-	return f.began <= until && from <= f.gone && (f.Spec.Do != scenario.Corrupt || from <= f.placed)
+	once := f.Spec.Do == scenario.Corrupt || f.Spec.Do == scenario.Kill && f.ofSupervisors()
+	return f.began <= until && from <= f.gone && (!once || from <= f.placed)
+}
+
+// ofSupervisors reports whether the fault struck only the supervisors that were running when it began. Their hosts are
+// still heard, and are free to start others.
+func (f *fault) ofSupervisors() bool { return f.Spec.Target.Role == scenario.Supervisor }
+
+// freezes reports whether, at some moment, the fault surely held the supervisor of a process frozen.
+func (f *fault) freezes(p *process, t moment) bool {
+	return f.ofSupervisors() && f.Spec.Do == scenario.Pause && f.on(p.Host) && p.started < f.began && f.surelyAt(t)
 }
 
 // parts reports whether the fault is a partition that keeps two regions from talking.
@@ -68,7 +81,9 @@ func (r *record) stopped(host string, from, until moment) bool {
 
 // silent reports whether a node surely could not be heard at a moment.
 func (r *record) silent(name string, t moment) bool {
-	return slices.ContainsFunc(r.faults, func(f *fault) bool { return f.surelyAt(t) && f.is(silences) && f.on(name) })
+	return slices.ContainsFunc(r.faults, func(f *fault) bool {
+		return f.surelyAt(t) && f.is(silences) && f.on(name) && !f.ofSupervisors()
+	})
 }
 
 // A tick is the state of the servers for one tickLength.
@@ -84,6 +99,23 @@ type tick struct {
 
 func (k *tick) sound(n node) bool {
 	return !slices.ContainsFunc(k.faults, func(f *fault) bool { return f.is(hinders) && f.on(n.Name) })
+}
+
+// responsive is like sound, but allows for delays of up to longestRoundTrip in all.
+func (k *tick) responsive(n node) bool {
+	return k.roundTrip(n) <= longestRoundTrip && !slices.ContainsFunc(k.faults, func(f *fault) bool {
+		return f.is(hinders) && f.on(n.Name) && f.Spec.Do != scenario.Delay
+	})
+}
+
+// roundTrip is what delays add to a node's round trips.
+func (k *tick) roundTrip(n node) (sum moment) {
+	for _, f := range k.faults {
+		if f.Spec.Do == scenario.Delay && f.on(n.Name) {
+			sum += millis(int64(f.Spec.RTTMs))
+		}
+	}
+	return sum
 }
 
 func (k *tick) joined(a, b node) bool {
@@ -184,11 +216,11 @@ func (r *record) ever(from, until moment, holds func(moment) bool) bool {
 	return from <= until && (r.stretch(max(from, r.began), until, 0, holds) != never || holds(min(until, r.finished)))
 }
 
-// inTouch reports whether nothing keeps a host from acting on a new decision: it is sound, a majority is up and can have
-// its decisions witnessed, and some relay joins the two, whichever controller leads.
+// inTouch reports whether nothing keeps a host from acting on a new decision: it is responsive, a majority is up and can
+// have its decisions witnessed, and some relay joins the two, whichever controller leads.
 func (r *record) inTouch(h *instance, t moment) bool {
 	k := r.tickAt(t)
-	if !k.governed || !k.sound(h.node) {
+	if !k.governed || !k.responsive(h.node) {
 		return false
 	}
 	relays, stores := r.role(scenario.Relay), r.role(scenario.Store)

@@ -11,6 +11,8 @@ const (
 	verifiedBefore = 3 * second
 	// switching is how long after a program is ready it may still get the traffic unseen by a client.
 	switching = second
+	// killing is how long after its drain a process may take to be gone.
+	killing = 5 * second
 )
 
 // P2: every program that starts is the one that its build names, with every byte right.
@@ -38,7 +40,47 @@ func (r *record) bytesAreRight() {
 	}
 }
 
-// P3: no request fails, unless its whole host was stopped or a bad build failed after its switch. An excuse lasts from
+// P2: a program cannot change its build. Without root and namespaces nothing can keep it from that.
+func (r *record) buildsCannotBeWritten() {
+	for _, h := range r.instances {
+		for _, p := range h.processes {
+			switch e := p.changedBuild; {
+			case e == nil:
+			case r.Shaped:
+				r.broken("P2", "on %s, the program of build %s could write to that build at %v: %s",
+					h.Name, short(p.Build), moment(e.At), e.Process.Detail)
+			default:
+				r.note("a program could write to its build, which is not judged in a run without namespaces")
+			}
+		}
+	}
+}
+
+// P5: no process of a program that has been stopped outlives its drain, whichever session it is in.
+func (r *record) stoppedProgramsEnd() {
+	for _, h := range r.instances {
+		service := r.Scenario.Service(h.service)
+		for i, p := range h.processes {
+			stopped := min(p.told, p.orphaned)
+			// Behind a proxy, an answer from a later program proves the switch away from this one.
+			// On a shared socket it does not.
+			for _, later := range h.processes[i+1:] {
+				if service.Front != "inherit" && p.serving < later.serving {
+					stopped = min(stopped, later.serving)
+				}
+			}
+			due := r.stretch(stopped, p.lastSeen, moment(service.Drain().Duration())+killing, func(t moment) bool {
+				return !r.stopped(h.Name, t, t+tickLength) && !r.struck(h.Name, t, t+tickLength, scenario.SlowDisk)
+			})
+			if due != never {
+				r.broken("P5", "%s stopped build %s of %s at %v, and all of it was due to be gone by %v, but a process was alive at %v",
+					h.Name, short(p.Build), h.service, stopped, due, p.lastSeen)
+			}
+		}
+	}
+}
+
+// P3: no request fails, unless its host or supervisor was stopped or a bad build failed after its switch. An excuse lasts from
 // its cause until the host next answers well.
 func (r *record) requestsNeverFail() {
 	for _, h := range r.instances {

@@ -97,7 +97,9 @@ type process struct {
 	forked, started, ready moment
 	// failed is when it crashed or fell sick, and told is when it got SIGTERM.
 	failed, told moment
-	badPayload   *history.Event
+	// orphaned is when it ended and left a child behind, and lastSeen when the lab last saw it or that child alive.
+	orphaned, lastSeen       moment
+	badPayload, changedBuild *history.Event
 	// serving is when a client was first answered by it.
 	serving moment
 }
@@ -237,7 +239,7 @@ func (h *instance) logged(e history.Event) {
 	case what == history.Started:
 		h.processes = append(h.processes, &process{
 			Process: e.Process, forked: moment(e.Process.Forked), started: at, ready: never, failed: never, told: never,
-			serving: never,
+			orphaned: never, serving: never,
 		})
 	case p == nil:
 	case what == history.Ready:
@@ -248,6 +250,12 @@ func (h *instance) logged(e history.Event) {
 		p.told = min(p.told, at)
 	case what == history.BadPayload && p.badPayload == nil:
 		p.badPayload = &e
+	case what == history.ChangedBuild:
+		p.changedBuild = &e
+	case what == history.Orphaned:
+		p.orphaned = at
+	case what == history.Alive:
+		p.lastSeen = at
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	failover = 5 * second
 	// deadSilence is how long the hosts that started a build must be silent for that to be a verdict on it.
 	deadSilence = 60 * second
+	// A crashing build has its verdict within judging, and the time that it takes to crash crashesToJudge times.
+	judging, crashesToJudge = 15 * second, 4
 )
 
 // A rollout is all that anybody was told of one. Its message is the fullest answer.
@@ -235,11 +237,64 @@ func (r *record) mayBeLifted(o, later *rollout) bool {
 	})
 }
 
-// P10: a fault must not get a sound build barred.
+// P5: a build that crashes, where the build before it does not, is not excused until the deadline.
+func (r *record) crashingBuildsAreJudged() {
+	for _, o := range r.rollouts {
+		made, hosts := r.programOf(o.Release), r.hostsOf(o.Service)
+		if made == nil || !made.Behaviour.Crashes() ||
+			slices.ContainsFunc(hosts, func(h *instance) bool { return badOn(r.programOf(o.Previous), h) }) {
+			continue
+		}
+		// One crash is enough if it would crash anywhere. Otherwise it takes two hosts, and more than a success may lack.
+		needed := 1
+		if slices.ContainsFunc(hosts, func(h *instance) bool { return !badOn(made, h) }) {
+			needed = max(2, len(hosts)-scenario.Quorum(len(hosts))+1)
+		}
+		crashes := firstCrashes(o, hosts)
+		if len(crashes) < needed {
+			continue
+		}
+		// A second host may have to fetch the build before it can be asked.
+		fetching := 2 * r.Scenario.ShipFloor(o.Service, r.Scenario.Service(o.Service).SizeBytes())
+		limit := judging + moment((fetching + crashesToJudge*(made.Behaviour.Start+made.Behaviour.S)).Duration())
+		if due := r.stretch(crashes[needed-1], o.ended, limit, func(t moment) bool {
+			return r.tickAt(t).allUp && len(r.tickAt(t).faults) == 0
+		}); due != never {
+			r.broken("P5", "the build of rollout %s crashed at %v, and its verdict was due by %v, but the rollout ended at %v",
+				o.Id, crashes[needed-1], due, o.ended)
+		}
+	}
+}
+
+// firstCrashes lists, in order, when each host first saw a rollout's build crash during that rollout.
+func firstCrashes(o *rollout, hosts []*instance) (crashes []moment) {
+	for _, h := range hosts {
+		if i := slices.IndexFunc(h.processes, func(p *process) bool {
+			return p.Build == o.build() && p.started > o.seen && p.failed < o.ended
+		}); i >= 0 {
+			crashes = append(crashes, h.processes[i].failed)
+		}
+	}
+	slices.Sort(crashes)
+	return crashes
+}
+
+// supervisorsLost counts the hosts' supervisors that were killed or frozen from outside while a rollout ran.
+func (r *record) supervisorsLost(o *rollout) (lost int) {
+	for _, f := range r.faults {
+		if f.ofSupervisors() && f.during(o.ordered, o.ended) {
+			lost += len(f.Nodes)
+		}
+	}
+	return lost
+}
+
+// P10: a fault must not get a sound build barred. But a host cannot tell who killed or froze a supervisor, so two such
+// losses look like a build that does it.
 func (r *record) onlyBadBuildsAreBlamed() {
 	for _, o := range r.rollouts {
 		made := r.programOf(o.Release)
-		if o.Ending.GetCause() != api.Cause_CAUSE_VERDICT || made == nil || !made.Behaviour.Sound() {
+		if o.Ending.GetCause() != api.Cause_CAUSE_VERDICT || made == nil || !made.Behaviour.Sound() || r.supervisorsLost(o) >= 2 {
 			continue
 		}
 		if !slices.ContainsFunc(r.hostsOf(o.Service), func(h *instance) bool {

@@ -154,8 +154,11 @@ func (s *story) runs(t float64, build string, hosts ...string) *story {
 
 func (s *story) fails(t float64) *story {
 	return s.add(t, history.Event{Probe: &history.Probe{Host: h1, Service: "web", Error: "refused",
-		PreviousSent: at(t - 0.1)}})
+		Sent: at(t), PreviousSent: at(t - 0.1)}})
 }
+
+// recovers ends a story about a failed request before it becomes one about a host that stays down.
+func (s *story) recovers() *story { return s.answers(15, "old", h1) }
 
 func (s *story) fault(from, until float64, do string, role scenario.Role, nodes ...string) *story {
 	f := history.Fault{ID: len(s.events), Began: at(from),

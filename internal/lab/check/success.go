@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -13,6 +14,8 @@ const (
 	freshness = 6 * second
 	// noticing is how long a health check takes to find a program sick: three failures, half a second apart.
 	noticing = 2 * second
+	// noticingFreeze is how long a host whose supervisor is frozen may still be shown as healthy.
+	noticingFreeze = 10 * second
 	// A service keeps the builds of its last keptGood successes, and the last keptSpare that were registered.
 	keptGood, keptSpare = 5, 10
 	// It lists a commit that has shipped until this many have followed it.
@@ -83,14 +86,60 @@ func (r *record) baked(h *instance, o *rollout) bool {
 		}
 		until := min(o.ended, p.failed+noticing, p.told)
 		for _, f := range r.faults {
-			if f.on(h.Name) && f.Spec.StopsHost() && f.is(restarts) && f.placed > p.started {
+			// A supervisor's successor may start a program before the lab has recorded the kill.
+			running := p.started < f.began || p.started < f.placed && !f.ofSupervisors()
+			if f.on(h.Name) && f.Spec.StopsHost() && f.is(restarts) && running {
 				until = min(until, f.placed)
 			}
 		}
 		return r.ever(max(p.ready+bake, r.decidedAfter(o)-freshness), until, func(t moment) bool {
-			return !r.silent(h.Name, t)
+			return !r.silent(h.Name, t) && !slices.ContainsFunc(r.faults, func(f *fault) bool { return f.freezes(p, t) })
 		})
 	})
+}
+
+// P6: the status does not count a host as healthy while its supervisor is frozen. A reading is recorded only when it
+// changes, so the last one is taken to stand only while no other fault could keep the lab from hearing the next.
+func (r *record) frozenHostsAreNotHealthy() {
+	for _, f := range r.faults {
+		if !f.ofSupervisors() || f.Spec.Do != scenario.Pause {
+			continue
+		}
+		for _, service := range r.Scenario.Services {
+			hosts := r.hostsOf(service.Name)
+			counts := slices.DeleteFunc(slices.Clone(r.readings), func(s reading) bool {
+				return s.Service != service.Name || s.Hosts == 0
+			})
+			due := r.stretch(f.placed, f.lifting, noticingFreeze, func(t moment) bool {
+				k := r.tickAt(t)
+				heard, _ := slices.BinarySearchFunc(counts, t, func(s reading, t moment) int { return cmp.Compare(s.at, t) })
+				if heard == 0 || !k.allUp || slices.ContainsFunc(k.faults, func(f *fault) bool { return !f.ofSupervisors() }) {
+					return false
+				}
+				frozen := r.frozenBy(f, hosts, t)
+				return frozen > 0 && counts[heard-1].Healthy > counts[heard-1].Hosts-frozen
+			})
+			if due != never {
+				r.broken("P6", "the supervisors of %v were frozen at %v, and the status of %s still counted one as healthy at %v",
+					f.Nodes, f.placed, service.Name, due)
+			}
+		}
+	}
+}
+
+// frozenBy counts the hosts whose newest program, at some moment, has a supervisor that the fault holds frozen.
+func (r *record) frozenBy(f *fault, hosts []*instance, t moment) (frozen int) {
+	for _, h := range hosts {
+		var newest *process
+		for _, p := range h.processes {
+			if p.forked <= t {
+				newest = p
+			}
+		}
+		mayBeOut, _ := r.excluded(h.Name, f.began, t)
+		frozen += count(newest != nil && f.freezes(newest, t) && !mayBeOut)
+	}
+	return frozen
 }
 
 // P6: once the faults are undone the fleet comes to rest, with every host on the newest success that stands.
