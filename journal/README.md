@@ -69,6 +69,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 |---|---|
 | [credentials](credentials.md) | Everything is in the certificate, and revocation is in the roster. |
 | [key-rotation](key-rotation.md) | Replacing the fleet's keys while some hosts are switched off. |
+| [sandbox](sandbox.md) | Keeping builds from each other, comparisons from the keys, and passwords out of arguments. |
 | [break-in](break-in.md) | What stolen credentials could do, and the choices made in closing that. |
 
 ## Running it

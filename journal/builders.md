@@ -20,7 +20,7 @@ commit's the second, or it would be retried for ever.
 **Leaving nothing behind.** `PR_SET_PDEATHSIG` reaches `sh` but not the compiler that it started. So each command's
 process group is led by a one-line guard that waits on a pipe from the builder, and kills the group when that closes.
 `TestABuildDiesWithItsBuilder` kills a builder and waits for the grandchild to go. A process that calls `setsid` still
-escapes; under systemd the unit's cgroup catches it.
+escapes that guard, so builds have since moved into a [sandbox](sandbox.md).
 
 A checkout keeps what `.gitignore` names, so builds are incremental. The output is removed before each build, and a
 checkout whose build was cut short is made anew, because a half-written object file looks up to date.
