@@ -187,18 +187,19 @@ func (c *census) failures(service, rollout string) (counts failureCounts) {
 	return counts
 }
 
+// failuresOn returns one host's count, without building any set.
+func (c *census) failuresOn(host uint32, service, rollout string) uint32 {
+	n := uint32(fleet.MaxFailuresReported)
+	for n > 0 && !c.merge(service, fact{api.Fact_KIND_FAILURES, rollout, n}).Contains(host) {
+		n--
+	}
+	return n
+}
+
 // failureCounts holds, at index i, the hosts with more than i failures. The sets are shared, and must not be changed.
 type failureCounts [fleet.MaxFailuresReported]*roaring.Bitmap
 
 func (f failureCounts) atLeast(n int) *roaring.Bitmap { return f[n-1] }
-
-// of returns one host's count.
-func (f failureCounts) of(host uint32) (n uint32) {
-	for int(n) < len(f) && f[n].Contains(host) {
-		n++
-	}
-	return n
-}
 
 // sum adds up the failures of some hosts.
 func (f failureCounts) sum(hosts *roaring.Bitmap) (total uint32) {

@@ -137,7 +137,7 @@ func (l *Leader) HostStatus(host *api.Node, services []*ledger.Service) *api.Hos
 		goal := fleet.Assign(svc.Goal, host).Release
 		hs := &api.HostService{
 			Service: svc.Name(), GoalBuild: goal.GetBuild(), Trouble: l.census.trouble(svc.Name(), host.Number),
-			Failures: l.census.failures(svc.Name(), goal.GetRollout()).of(host.Number), OverdueFrom: l.overdueFrom(svc, host.Number),
+			Failures: l.census.failuresOn(host.Number, svc.Name(), goal.GetRollout()), OverdueFrom: l.overdueFrom(svc, host.Number),
 		}
 		for _, release := range append([]*api.Release{svc.Latest().GetRelease()}, svc.Good...) {
 			if release != nil && says(api.Fact_KIND_SERVES, release.Id) {
