@@ -14,8 +14,9 @@ const (
 	freshness = 6 * second
 	// noticing is how long a health check takes to find a program sick: three failures, half a second apart.
 	noticing = 2 * second
-	// noticingFreeze is how long a host whose supervisor is frozen may still be shown as healthy.
-	noticingFreeze = 10 * second
+	// noticingFreeze is how long a host whose supervisor is frozen may still be shown as healthy. It is well short
+	// of the 10 s after which a supervisor is replaced, so that replacing it is not enough to pass.
+	noticingFreeze = 7 * second
 	// A service keeps the builds of its last keptGood successes, and the last keptSpare that were registered.
 	keptGood, keptSpare = 5, 10
 	// It lists a commit that has shipped until this many have followed it.
