@@ -87,6 +87,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [lab](lab.md) | A lab that does not flatter, and the ways in which it did. |
 | [separate-machines](separate-machines.md) | One address for a rack, one clock for a history, and the sizes that were never had. |
 | [checker](checker.md) | A checker that complains only with proof. |
+| [impatient-checker](impatient-checker.md) | Programs that misbehave, a slow link without netem, and rules that do not wait for the healing. |
 | [simulator](simulator.md) | 120,000 hosts in virtual time: what is left out, and the check that this does not flatter. |
 | [baseline](baseline.md) | The first whole version, against which later ones are timed. |
 | [rivals](rivals.md) | Tuning libtorrent, so that the comparison is fair. |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -75,6 +76,25 @@ func TestSmoke(t *testing.T) {
 			t.Error("the bad build, the commits or the clients were not seen")
 		}
 	})
+}
+
+func TestProgramsThatMisbehave(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	lab := buildLab(t)
+	for _, name := range []string{"forks-away", "writes-to-build", "kills-supervisor", "flaky-build"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := runLab(t, lab, "run", "../../scenarios/faults/"+name+".yaml")
+			if !r.OK {
+				t.Fatal("want an ok run")
+			}
+			// The lab knows a supervisor by its command line. If that changed, these runs would pass without a kill.
+			if text, _ := json.Marshal(r); strings.Contains(string(text), "no supervisor to") {
+				t.Error("no supervisor was found")
+			}
+		})
+	}
 }
 
 func TestARunFailsForAWrongEndingAndAFaultThatNeverFired(t *testing.T) {

@@ -17,6 +17,9 @@ func TestMain(m *testing.M) {
 		Init(os.Args[2:])
 		return
 	}
+	if isSupervisor(os.Getpid()) {
+		time.Sleep(time.Hour)
+	}
 	os.Exit(m.Run())
 }
 
@@ -54,6 +57,40 @@ func TestOrphansStayOfTheirMachine(t *testing.T) {
 	m.Close()
 	if _, alive := readStat(child); alive {
 		t.Error("the orphan outlived its machine")
+	}
+}
+
+func TestAHeldSupervisorStaysFrozenWhenItsMachineIsThawed(t *testing.T) {
+	m, err := Boot(Config{
+		Command: []string{"/bin/bash", "-c", `(exec -a fleetwave "$0" keeper serve dir) & exec sleep 600`, os.Args[0]},
+		Log:     os.Stderr,
+		Within:  func(start func() error) error { return start() },
+	})
+	must(t, err)
+	defer m.Close()
+	must(t, m.Start())
+	eventually(t, "a supervisor", func() bool { return len(m.supervisors()) == 1 })
+	supervisor, main := m.supervisors()[0], m.PIDs(Main)[0]
+	frozen := func(pid int) bool { s, _ := readStat(pid); return s.state == "T" }
+
+	_, release := m.HoldSupervisors()
+	eventually(t, "the supervisor frozen", func() bool { return frozen(supervisor) })
+	m.Freeze(Everything)
+	m.Thaw(false)
+	if !frozen(supervisor) || frozen(main) {
+		t.Errorf("after a thaw, the supervisor is frozen: %t, and the main process: %t", frozen(supervisor), frozen(main))
+	}
+	release()
+	m.Thaw(false)
+	eventually(t, "the supervisor thawed", func() bool { return !frozen(supervisor) })
+
+	alive := Follow(supervisor)
+	if !alive() || m.KillSupervisors() != 1 {
+		t.Fatal("there was no living supervisor to kill")
+	}
+	eventually(t, "the supervisor gone", func() bool { return !alive() })
+	if !Follow(main)() {
+		t.Error("the main process was killed with the supervisor")
 	}
 }
 
