@@ -52,3 +52,6 @@ a whole large fleet boots with no leader has not been measured.
   the moment that its program crashed, before it had asked for the fallback. A transcript showed it.
 - The first test of a crash on a slow link passed in half a second, on a permit left over from the step before. The crash now
   comes first.
+- The degraded states of `explore` first missed two planted bugs: a leader that forgets extended permits, and a host that tries no
+  other region. No host was in the middle of a start when the withdrawal came, and the model's hosts skipped a frozen relay at once.
+  Programs now crash just before the order, and a frozen relay holds up a dial.

@@ -75,10 +75,21 @@ func (w *world) demandRestarts(state string) {
 	w.demand("P8", state, servingWithin, "serves nothing", func(h *host) bool { return h.keeper.serving().GetHealthy() })
 }
 
-// demandWithdrawal has one host miss the order. That host must find out about it before it starts anything.
+// demandWithdrawal gives the order while hosts are restarting the build, and sometimes just after the leader has changed. One
+// host is off, and must find out about the order before it starts anything.
 func (w *world) demandWithdrawal(state string) {
 	bad, absent := w.log.service().Stable(), pick(w, w.hosts)
 	absent.powerOff()
+	for _, h := range w.hosts {
+		h.after(w.between(0, 6*time.Second), func() { h.keeper.crash(h.keeper.serving()) })
+	}
+	w.pass(5 * time.Second)
+	if w.chance(0.3) {
+		w.log.current.end()
+	}
+
+	// Nothing excuses a start of the build once it is withdrawn: every host can hear the leader.
+	w.judge.knownToAll = bad.Build
 	order := &api.Command{By: "operator", Key: "withdrawal", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}}
 	withdrawn := func() bool {
 		w.people.send(order)
@@ -89,9 +100,6 @@ func (w *world) demandWithdrawal(state string) {
 	}
 	w.pass(5 * time.Second)
 	absent.boots()
-
-	// Nothing now excuses a start of the withdrawn build: every host can fetch the goal that withdraws it.
-	w.judge.knownToAll = bad.Build
 	w.demand("P5", state, backWhenDegradedWithin, "is not back from build "+fleet.Short(bad.Build), func(h *host) bool {
 		return h.keeper.serving().GetRelease().GetId() == w.log.service().Stable().GetId()
 	})
@@ -164,10 +172,11 @@ func freezeAllRelaysButOne(w *world) (string, func()) {
 	spared := pick(w, w.relays)
 	frozen := slices.DeleteFunc(slices.Clone(w.relays), func(r *relay) bool { return r == spared })
 	for _, r := range frozen {
-		r.frozen = true
+		r.frozen, r.stallsDials = true, true
 	}
 	return "every relay but " + spared.name + " is frozen", func() {
 		for _, r := range frozen {
+			r.stallsDials = false
 			r.thaw()
 		}
 	}

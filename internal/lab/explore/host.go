@@ -60,6 +60,8 @@ type agent struct {
 	leaderAt   time.Duration
 	report     *api.Report
 	reportedAt time.Duration
+	// stalledUntil is when the host gives up on a dial that a frozen relay has taken.
+	stalledUntil time.Duration
 
 	search       switchover.Search
 	spares       []*hostLink
@@ -224,13 +226,15 @@ func (a *agent) tendLink() {
 	if a.link != nil && a.w.now-a.leaderAt > relayPatience {
 		a.hangUp()
 	}
-	if a.link != nil {
+	if a.link != nil || a.w.now < a.stalledUntil {
 		return
 	}
 	a.nextRelay++
 	if r := a.w.relays[a.nextRelay%len(a.w.relays)]; talk(a.machine, r.machine) {
 		a.link = a.connect(r)
 		a.leaderAt, a.reportedAt = a.w.now, -fleet.ReportEvery
+	} else if r.stallsDials {
+		a.stalledUntil = a.w.now + relayPatience
 	}
 }
 

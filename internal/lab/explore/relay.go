@@ -20,6 +20,9 @@ type relay struct {
 	links    map[*tally.Host]*hostLink
 	pumpAt   time.Duration
 
+	// stallsDials says that its machine takes connections although it is frozen, so that a host has to wait to find out.
+	stallsDials bool
+
 	stolen bool
 	// said is what it has told each host, for a thief to say again.
 	said map[*host][]*api.RelayToHost
