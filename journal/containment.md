@@ -25,6 +25,9 @@ reset it, and then the cgroup still holds the process. Only one that does both g
 The cgroups' names and the marks both derive from the keeper's folder. So an agent that finds no keeper can kill what one left,
 before it reports that nothing runs. If something does not die, the agent lists a draining program in its place.
 
+From the order to ready takes about what it did: 24.2 ms before and 25.4 ms after, with the cgroup and the mount (medians of three
+runs of `-bench Start/FRONT_HTTP -benchtime 40x`, on 32 cores with a load of 130, where runs differ by more than that).
+
 A program whose first process exits with status 0 and leaves others is still refused, now whether or not they listen yet.
 Keeping it would leave nobody to tell its exit status.
 

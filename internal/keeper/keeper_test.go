@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -329,7 +330,12 @@ func TestAnUnprivilegedProgramCanReachNeitherKeysNorKeeper(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { os.RemoveAll(open) })
+	t.Cleanup(func() {
+		r.disconnect()
+		if err := errors.Join(Stop(context.Background(), r.dir), os.RemoveAll(open)); err != nil {
+			t.Error(err)
+		}
+	})
 	r.dir, command[0], r.run.User = filepath.Join(open, "keeper"), "./program", "nobody"
 	r.disconnect()
 	r.connect()
