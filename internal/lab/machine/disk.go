@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -103,13 +104,34 @@ func (d *Disk) CutPower() error {
 // Recover mounts the disk again, as at boot. Nothing may be using it.
 func (d *Disk) Recover() error {
 	// A process that the lab is just starting holds the lab's open files for a moment.
+	if err := whileBusy(func() error { return unix.Unmount(d.Dir, 0) }); err != nil {
+		return fmt.Errorf("unmounting %s: %w", d.Dir, err)
+	}
+	// A mount namespace that another machine has made can hold a copy of the mount for longer. Mounting the device
+	// meanwhile would succeed, and bring back the file system that has been shut down.
+	if err := whileBusy(d.checkUnused); err != nil {
+		return fmt.Errorf("waiting for other mount namespaces to let go of %s: %w", d.Dir, err)
+	}
+	return d.mount()
+}
+
+// checkUnused fails with EBUSY while the device is mounted anywhere.
+func (d *Disk) checkUnused() error {
+	// A child that is forked while the device is open would keep it claimed until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	fd, err := unix.Open(d.loop.Name(), unix.O_RDONLY|unix.O_EXCL|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return unix.Close(fd)
+}
+
+// whileBusy repeats a call for as long as it fails with EBUSY, up to unmountWait.
+func whileBusy(call func() error) error {
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		err := unix.Unmount(d.Dir, 0)
-		if err == nil {
-			return d.mount()
-		}
-		if err != unix.EBUSY || time.Since(began) > unmountWait {
-			return fmt.Errorf("unmounting %s: %w", d.Dir, err)
+		if err := call(); err != unix.EBUSY || time.Since(began) > unmountWait {
+			return err
 		}
 	}
 }

@@ -120,6 +120,11 @@ func TestADiskLosesWhatWasNotSyncedAndFillsUp(t *testing.T) {
 		must(t, errors.Join(f.Sync(), f.Close()))
 	}
 	must(t, os.WriteFile(unsynced, []byte("lost"), 0o644))
+	// Another mount namespace has a copy of the mount for a while, as that of a program on another machine may.
+	holder := exec.Command("sleep", "1")
+	holder.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	must(t, holder.Start())
+	defer holder.Wait()
 	must(t, errors.Join(d.CutPower(), d.Recover()))
 	if text, _ := os.ReadFile(synced); string(text) != "kept" {
 		t.Errorf("a synced file came back as %q", text)
