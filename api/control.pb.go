@@ -789,9 +789,9 @@ func (x *RegisterBuildRequest) GetCommit() string {
 
 type RegisterBuildResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A signed Seal.
-	Seal   *Signed `protobuf:"bytes,1,opt,name=seal,proto3" json:"seal,omitempty"`
-	Stores []*Node `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	// A signed BuildSignature.
+	Signature *Signed `protobuf:"bytes,1,opt,name=signature,json=seal,proto3" json:"signature,omitempty"`
+	Stores    []*Node `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
 	// The build that the fleet holds.
 	Base          string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -828,9 +828,9 @@ func (*RegisterBuildResponse) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *RegisterBuildResponse) GetSeal() *Signed {
+func (x *RegisterBuildResponse) GetSignature() *Signed {
 	if x != nil {
-		return x.Seal
+		return x.Signature
 	}
 	return nil
 }
@@ -850,27 +850,27 @@ func (x *RegisterBuildResponse) GetBase() string {
 }
 
 // The fleet's word that a manifest came from a builder, or from an operator who may deploy.
-type Seal struct {
+type BuildSignature struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Seal) Reset() {
-	*x = Seal{}
+func (x *BuildSignature) Reset() {
+	*x = BuildSignature{}
 	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Seal) String() string {
+func (x *BuildSignature) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Seal) ProtoMessage() {}
+func (*BuildSignature) ProtoMessage() {}
 
-func (x *Seal) ProtoReflect() protoreflect.Message {
+func (x *BuildSignature) ProtoReflect() protoreflect.Message {
 	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -882,12 +882,12 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
-func (*Seal) Descriptor() ([]byte, []int) {
+// Deprecated: Use BuildSignature.ProtoReflect.Descriptor instead.
+func (*BuildSignature) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Seal) GetBuild() string {
+func (x *BuildSignature) GetBuild() string {
 	if x != nil {
 		return x.Build
 	}
@@ -3806,7 +3806,7 @@ type Credentials struct {
 	Certificate []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// Hosts only: the key that their proofs of health are made with.
 	ProofKey      []byte  `protobuf:"bytes,2,opt,name=proof_key,json=proofKey,proto3" json:"proof_key,omitempty"`
-	Roster        *Signed `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	MemberList    *Signed `protobuf:"bytes,3,opt,name=member_list,json=roster,proto3" json:"member_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3855,9 +3855,9 @@ func (x *Credentials) GetProofKey() []byte {
 	return nil
 }
 
-func (x *Credentials) GetRoster() *Signed {
+func (x *Credentials) GetMemberList() *Signed {
 	if x != nil {
-		return x.Roster
+		return x.MemberList
 	}
 	return nil
 }
@@ -4312,12 +4312,12 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x14\n" +
 	"\x05draft\x18\x04 \x01(\bR\x05draft\x12\x16\n" +
-	"\x06commit\x18\x05 \x01(\tR\x06commit\"\x81\x01\n" +
-	"\x15RegisterBuildResponse\x12(\n" +
-	"\x04seal\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
+	"\x06commit\x18\x05 \x01(\tR\x06commit\"\x86\x01\n" +
+	"\x15RegisterBuildResponse\x12-\n" +
+	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
 	"\x06stores\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\x06stores\x12\x12\n" +
-	"\x04base\x18\x03 \x01(\tR\x04base\"\x1c\n" +
-	"\x04Seal\x12\x14\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\"&\n" +
+	"\x0eBuildSignature\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"'\n" +
 	"\x0fGetBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\xaf\x01\n" +
@@ -4560,11 +4560,11 @@ const file_control_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\"(\n" +
 	"\fRenewRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"z\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x7f\n" +
 	"\vCredentials\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1b\n" +
-	"\tproof_key\x18\x02 \x01(\fR\bproofKey\x12,\n" +
-	"\x06roster\x18\x03 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\"\x12\n" +
+	"\tproof_key\x18\x02 \x01(\fR\bproofKey\x121\n" +
+	"\vmember_list\x18\x03 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\"\x12\n" +
 	"\x10GetRosterRequest\"\xa9\x01\n" +
 	"\x15ObserveCommitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
@@ -4675,7 +4675,7 @@ var file_control_proto_goTypes = []any{
 	(*ListServicesResponse)(nil),        // 11: fleetwave.v1.ListServicesResponse
 	(*RegisterBuildRequest)(nil),        // 12: fleetwave.v1.RegisterBuildRequest
 	(*RegisterBuildResponse)(nil),       // 13: fleetwave.v1.RegisterBuildResponse
-	(*Seal)(nil),                        // 14: fleetwave.v1.Seal
+	(*BuildSignature)(nil),              // 14: fleetwave.v1.BuildSignature
 	(*GetBuildRequest)(nil),             // 15: fleetwave.v1.GetBuildRequest
 	(*StartRolloutRequest)(nil),         // 16: fleetwave.v1.StartRolloutRequest
 	(*GetRolloutRequest)(nil),           // 17: fleetwave.v1.GetRolloutRequest
@@ -4747,7 +4747,7 @@ var file_control_proto_depIdxs = []int32{
 	69, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
 	9,  // 3: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	8,  // 4: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	70, // 5: fleetwave.v1.RegisterBuildResponse.seal:type_name -> fleetwave.v1.Signed
+	70, // 5: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
 	71, // 6: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
 	72, // 7: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,  // 8: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
@@ -4779,7 +4779,7 @@ var file_control_proto_depIdxs = []int32{
 	55, // 34: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
 	53, // 35: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
 	71, // 36: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	70, // 37: fleetwave.v1.Credentials.roster:type_name -> fleetwave.v1.Signed
+	70, // 37: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
 	73, // 38: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
 	67, // 39: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
 	68, // 40: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service

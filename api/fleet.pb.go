@@ -316,7 +316,7 @@ type Signed struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Body      []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
 	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The fleet's roots, newest first, once it has several. Goals and grants go without: a roster has come before them.
+	// The fleet's roots, newest first, once it has several. Goals and grants go without: a member list has come before them.
 	Roots         [][]byte `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -565,7 +565,7 @@ func (x *Node) GetGeneration() uint32 {
 }
 
 // What every node needs to know about the rest. It travels signed, and a node keeps the highest version.
-type Roster struct {
+type MemberList struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Controllers, relays and stores.
@@ -582,20 +582,20 @@ type Roster struct {
 	sizeCache        protoimpl.SizeCache
 }
 
-func (x *Roster) Reset() {
-	*x = Roster{}
+func (x *MemberList) Reset() {
+	*x = MemberList{}
 	mi := &file_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Roster) String() string {
+func (x *MemberList) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Roster) ProtoMessage() {}
+func (*MemberList) ProtoMessage() {}
 
-func (x *Roster) ProtoReflect() protoreflect.Message {
+func (x *MemberList) ProtoReflect() protoreflect.Message {
 	mi := &file_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -607,54 +607,54 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
-func (*Roster) Descriptor() ([]byte, []int) {
+// Deprecated: Use MemberList.ProtoReflect.Descriptor instead.
+func (*MemberList) Descriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Roster) GetVersion() uint64 {
+func (x *MemberList) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *Roster) GetServers() []*Node {
+func (x *MemberList) GetServers() []*Node {
 	if x != nil {
 		return x.Servers
 	}
 	return nil
 }
 
-func (x *Roster) GetRevokedKeys() [][]byte {
+func (x *MemberList) GetRevokedKeys() [][]byte {
 	if x != nil {
 		return x.RevokedKeys
 	}
 	return nil
 }
 
-func (x *Roster) GetLimits() *Limits {
+func (x *MemberList) GetLimits() *Limits {
 	if x != nil {
 		return x.Limits
 	}
 	return nil
 }
 
-func (x *Roster) GetHostNumberLimit() uint32 {
+func (x *MemberList) GetHostNumberLimit() uint32 {
 	if x != nil {
 		return x.HostNumberLimit
 	}
 	return 0
 }
 
-func (x *Roster) GetKeys() *Keys {
+func (x *MemberList) GetKeys() *Keys {
 	if x != nil {
 		return x.Keys
 	}
 	return nil
 }
 
-func (x *Roster) GetTokenRevocations() uint32 {
+func (x *MemberList) GetTokenRevocations() uint32 {
 	if x != nil {
 		return x.TokenRevocations
 	}
@@ -2767,8 +2767,9 @@ const file_fleet_proto_rawDesc = "" +
 	"generation\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x02\n" +
-	"\x06Roster\x12\x18\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa6\x02\n" +
+	"\n" +
+	"MemberList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
 	"\aservers\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\aservers\x12!\n" +
 	"\frevoked_keys\x18\x03 \x03(\fR\vrevokedKeys\x12,\n" +
@@ -3046,7 +3047,7 @@ var file_fleet_proto_goTypes = []any{
 	(*Signed)(nil),       // 5: fleetwave.v1.Signed
 	(*Stamp)(nil),        // 6: fleetwave.v1.Stamp
 	(*Node)(nil),         // 7: fleetwave.v1.Node
-	(*Roster)(nil),       // 8: fleetwave.v1.Roster
+	(*MemberList)(nil),   // 8: fleetwave.v1.MemberList
 	(*Keys)(nil),         // 9: fleetwave.v1.Keys
 	(*Envelope)(nil),     // 10: fleetwave.v1.Envelope
 	(*Limits)(nil),       // 11: fleetwave.v1.Limits
@@ -3077,9 +3078,9 @@ var file_fleet_proto_goTypes = []any{
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
 	32, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	7,  // 2: fleetwave.v1.Roster.servers:type_name -> fleetwave.v1.Node
-	11, // 3: fleetwave.v1.Roster.limits:type_name -> fleetwave.v1.Limits
-	9,  // 4: fleetwave.v1.Roster.keys:type_name -> fleetwave.v1.Keys
+	7,  // 2: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	11, // 3: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	9,  // 4: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
 	6,  // 5: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
 	10, // 6: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
 	12, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit

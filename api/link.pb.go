@@ -37,7 +37,7 @@ const (
 	// The subject is a rollout: its release has been started here.
 	Fact_KIND_STARTED Fact_Kind = 4
 	// The subject is a rollout: its release has crashed, failed its check or never got ready here, at least once.
-	Fact_KIND_FALTERED Fact_Kind = 5
+	Fact_KIND_FAILED Fact_Kind = 5
 	// The subject is a rollout: the host has stopped trying its release, and runs the fallback.
 	Fact_KIND_GAVE_UP Fact_Kind = 6
 	// The subject is a rollout: its release has failed here more than once, and has not run well for some minutes since.
@@ -54,7 +54,7 @@ var (
 		2: "KIND_SERVES",
 		3: "KIND_HEALTHY",
 		4: "KIND_STARTED",
-		5: "KIND_FALTERED",
+		5: "KIND_FAILED",
 		6: "KIND_GAVE_UP",
 		7: "KIND_KEEPS_FAILING",
 		8: "KIND_FAILURES",
@@ -65,7 +65,7 @@ var (
 		"KIND_SERVES":        2,
 		"KIND_HEALTHY":       3,
 		"KIND_STARTED":       4,
-		"KIND_FALTERED":      5,
+		"KIND_FAILED":        5,
 		"KIND_GAVE_UP":       6,
 		"KIND_KEEPS_FAILING": 7,
 		"KIND_FAILURES":      8,
@@ -170,7 +170,7 @@ func (x *HostToRelay) GetRepeat() bool {
 
 type RelayToHost struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Roster         *Signed                `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	MemberList     *Signed                `protobuf:"bytes,1,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
 	Goals          []*Signed              `protobuf:"bytes,2,rep,name=goals,proto3" json:"goals,omitempty"`
 	Neighbourhoods []*Neighbourhood       `protobuf:"bytes,3,rep,name=neighbourhoods,proto3" json:"neighbourhoods,omitempty"`
 	Permit         *Permit                `protobuf:"bytes,4,opt,name=permit,proto3" json:"permit,omitempty"`
@@ -178,8 +178,8 @@ type RelayToHost struct {
 	// True in the answer to a report while the relay hears no leader, so that the host can try another relay.
 	Leaderless bool `protobuf:"varint,6,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
 	// How many hosts the relay has. The more there are, the longer each should hesitate before it leaves.
-	Herd uint32 `protobuf:"varint,7,opt,name=herd,proto3" json:"herd,omitempty"`
-	// Comes with the roster, and holds for the connection.
+	FanIn uint32 `protobuf:"varint,7,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"`
+	// Comes with the member list, and holds for the connection.
 	TakesRepeats  bool           `protobuf:"varint,8,opt,name=takes_repeats,json=takesRepeats,proto3" json:"takes_repeats,omitempty"`
 	Forewarnings  []*Forewarning `protobuf:"bytes,12,rep,name=forewarnings,proto3" json:"forewarnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -216,9 +216,9 @@ func (*RelayToHost) Descriptor() ([]byte, []int) {
 	return file_link_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *RelayToHost) GetRoster() *Signed {
+func (x *RelayToHost) GetMemberList() *Signed {
 	if x != nil {
-		return x.Roster
+		return x.MemberList
 	}
 	return nil
 }
@@ -258,9 +258,9 @@ func (x *RelayToHost) GetLeaderless() bool {
 	return false
 }
 
-func (x *RelayToHost) GetHerd() uint32 {
+func (x *RelayToHost) GetFanIn() uint32 {
 	if x != nil {
-		return x.Herd
+		return x.FanIn
 	}
 	return 0
 }
@@ -1046,9 +1046,9 @@ func (x *Greeting) GetDirectoryVersion() uint64 {
 // The leader sends one at least twice a second, and expects as much back. Fields hold only what has changed; the first
 // has everything.
 type FromLeader struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Term   uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Roster *Signed                `protobuf:"bytes,2,opt,name=roster,proto3" json:"roster,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Term       uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	MemberList *Signed                `protobuf:"bytes,2,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
 	// Hosts, in order of version.
 	Directory []*Node `protobuf:"bytes,3,rep,name=directory,proto3" json:"directory,omitempty"`
 	// Hosts that have been silent for so long that the swarm should do without them.
@@ -1103,9 +1103,9 @@ func (x *FromLeader) GetTerm() uint64 {
 	return 0
 }
 
-func (x *FromLeader) GetRoster() *Signed {
+func (x *FromLeader) GetMemberList() *Signed {
 	if x != nil {
-		return x.Roster
+		return x.MemberList
 	}
 	return nil
 }
@@ -1170,8 +1170,8 @@ func (x *FromLeader) GetForewarnings() []*Forewarning {
 type Summary struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	PresentHosts []byte                 `protobuf:"bytes,1,opt,name=present_hosts,json=presentHosts,proto3,oneof" json:"present_hosts,omitempty"`
-	// Each replaces the relay's last tally of that service.
-	Tallies       []*Tally `protobuf:"bytes,2,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	// Each replaces the relay's last aggregate of that service.
+	Aggregates    []*Aggregate `protobuf:"bytes,2,rep,name=aggregates,proto3" json:"aggregates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,14 +1213,14 @@ func (x *Summary) GetPresentHosts() []byte {
 	return nil
 }
 
-func (x *Summary) GetTallies() []*Tally {
+func (x *Summary) GetAggregates() []*Aggregate {
 	if x != nil {
-		return x.Tallies
+		return x.Aggregates
 	}
 	return nil
 }
 
-type Tally struct {
+type Aggregate struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Service  string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Facts    []*FactSet             `protobuf:"bytes,2,rep,name=facts,proto3" json:"facts,omitempty"`
@@ -1231,20 +1231,20 @@ type Tally struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Tally) Reset() {
-	*x = Tally{}
+func (x *Aggregate) Reset() {
+	*x = Aggregate{}
 	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Tally) String() string {
+func (x *Aggregate) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Tally) ProtoMessage() {}
+func (*Aggregate) ProtoMessage() {}
 
-func (x *Tally) ProtoReflect() protoreflect.Message {
+func (x *Aggregate) ProtoReflect() protoreflect.Message {
 	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1256,33 +1256,33 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
-func (*Tally) Descriptor() ([]byte, []int) {
+// Deprecated: Use Aggregate.ProtoReflect.Descriptor instead.
+func (*Aggregate) Descriptor() ([]byte, []int) {
 	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *Tally) GetService() string {
+func (x *Aggregate) GetService() string {
 	if x != nil {
 		return x.Service
 	}
 	return ""
 }
 
-func (x *Tally) GetFacts() []*FactSet {
+func (x *Aggregate) GetFacts() []*FactSet {
 	if x != nil {
 		return x.Facts
 	}
 	return nil
 }
 
-func (x *Tally) GetTroubles() map[uint32]string {
+func (x *Aggregate) GetTroubles() map[uint32]string {
 	if x != nil {
 		return x.Troubles
 	}
 	return nil
 }
 
-func (x *Tally) GetFlows() []*Flow {
+func (x *Aggregate) GetFlows() []*Flow {
 	if x != nil {
 		return x.Flows
 	}
@@ -1675,17 +1675,18 @@ const file_link_proto_rawDesc = "" +
 	"\x06report\x18\x01 \x01(\v2\x14.fleetwave.v1.ReportR\x06report\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x11.fleetwave.v1.AskR\x03ask\x12)\n" +
 	"\x05proof\x18\x03 \x01(\v2\x13.fleetwave.v1.ProofR\x05proof\x12\x16\n" +
-	"\x06repeat\x18\x04 \x01(\bR\x06repeat\"\xa9\x03\n" +
-	"\vRelayToHost\x12,\n" +
-	"\x06roster\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\x12*\n" +
+	"\x06repeat\x18\x04 \x01(\bR\x06repeat\"\xb5\x03\n" +
+	"\vRelayToHost\x125\n" +
+	"\vmember_list\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
+	"memberList\x12*\n" +
 	"\x05goals\x18\x02 \x03(\v2\x14.fleetwave.v1.SignedR\x05goals\x12C\n" +
 	"\x0eneighbourhoods\x18\x03 \x03(\v2\x1b.fleetwave.v1.NeighbourhoodR\x0eneighbourhoods\x12,\n" +
 	"\x06permit\x18\x04 \x01(\v2\x14.fleetwave.v1.PermitR\x06permit\x125\n" +
 	"\tchallenge\x18\x05 \x01(\v2\x17.fleetwave.v1.ChallengeR\tchallenge\x12\x1e\n" +
 	"\n" +
 	"leaderless\x18\x06 \x01(\bR\n" +
-	"leaderless\x12\x12\n" +
-	"\x04herd\x18\a \x01(\rR\x04herd\x12#\n" +
+	"leaderless\x12\x15\n" +
+	"\x06fan_in\x18\a \x01(\rR\x05fanIn\x12#\n" +
 	"\rtakes_repeats\x18\b \x01(\bR\ftakesRepeats\x12=\n" +
 	"\fforewarnings\x18\f \x03(\v2\x19.fleetwave.v1.ForewarningR\fforewarnings\"Y\n" +
 	"\x06Report\x12\x16\n" +
@@ -1696,19 +1697,19 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\x97\x02\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\x95\x02\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xb1\x01\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xaf\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_HOLDS\x10\x01\x12\x0f\n" +
 	"\vKIND_SERVES\x10\x02\x12\x10\n" +
 	"\fKIND_HEALTHY\x10\x03\x12\x10\n" +
-	"\fKIND_STARTED\x10\x04\x12\x11\n" +
-	"\rKIND_FALTERED\x10\x05\x12\x10\n" +
+	"\fKIND_STARTED\x10\x04\x12\x0f\n" +
+	"\vKIND_FAILED\x10\x05\x12\x10\n" +
 	"\fKIND_GAVE_UP\x10\x06\x12\x16\n" +
 	"\x12KIND_KEEPS_FAILING\x10\a\x12\x11\n" +
 	"\rKIND_FAILURES\x10\b\"\x8a\x01\n" +
@@ -1752,11 +1753,12 @@ const file_link_proto_rawDesc = "" +
 	"\x06proofs\x18\x04 \x03(\v2\x18.fleetwave.v1.ProofBatchR\x06proofs\x125\n" +
 	"\tinventory\x18\x05 \x01(\v2\x17.fleetwave.v1.InventoryR\tinventory\"7\n" +
 	"\bGreeting\x12+\n" +
-	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\"\xff\x03\n" +
+	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\"\x88\x04\n" +
 	"\n" +
 	"FromLeader\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12,\n" +
-	"\x06roster\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\x120\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x125\n" +
+	"\vmember_list\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
+	"memberList\x120\n" +
 	"\tdirectory\x18\x03 \x03(\v2\x12.fleetwave.v1.NodeR\tdirectory\x12&\n" +
 	"\fabsent_hosts\x18\x04 \x01(\fH\x00R\vabsentHosts\x88\x01\x01\x12*\n" +
 	"\x05goals\x18\x05 \x03(\v2\x14.fleetwave.v1.SignedR\x05goals\x120\n" +
@@ -1767,15 +1769,17 @@ const file_link_proto_rawDesc = "" +
 	"\bstatuses\x18\b \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bstatuses\x125\n" +
 	"\tcatalogue\x18\t \x01(\v2\x17.fleetwave.v1.CatalogueR\tcatalogue\x12=\n" +
 	"\fforewarnings\x18\f \x03(\v2\x19.fleetwave.v1.ForewarningR\fforewarningsB\x0f\n" +
-	"\r_absent_hosts\"t\n" +
+	"\r_absent_hosts\"~\n" +
 	"\aSummary\x12(\n" +
-	"\rpresent_hosts\x18\x01 \x01(\fH\x00R\fpresentHosts\x88\x01\x01\x12-\n" +
-	"\atallies\x18\x02 \x03(\v2\x13.fleetwave.v1.TallyR\atalliesB\x10\n" +
-	"\x0e_present_hosts\"\xf4\x01\n" +
-	"\x05Tally\x12\x18\n" +
+	"\rpresent_hosts\x18\x01 \x01(\fH\x00R\fpresentHosts\x88\x01\x01\x127\n" +
+	"\n" +
+	"aggregates\x18\x02 \x03(\v2\x17.fleetwave.v1.AggregateR\n" +
+	"aggregatesB\x10\n" +
+	"\x0e_present_hosts\"\xfc\x01\n" +
+	"\tAggregate\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12+\n" +
-	"\x05facts\x18\x02 \x03(\v2\x15.fleetwave.v1.FactSetR\x05facts\x12=\n" +
-	"\btroubles\x18\x03 \x03(\v2!.fleetwave.v1.Tally.TroublesEntryR\btroubles\x12(\n" +
+	"\x05facts\x18\x02 \x03(\v2\x15.fleetwave.v1.FactSetR\x05facts\x12A\n" +
+	"\btroubles\x18\x03 \x03(\v2%.fleetwave.v1.Aggregate.TroublesEntryR\btroubles\x12(\n" +
 	"\x05flows\x18\x04 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\x1a;\n" +
 	"\rTroublesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -1837,7 +1841,7 @@ var file_link_proto_goTypes = []any{
 	(*Greeting)(nil),       // 14: fleetwave.v1.Greeting
 	(*FromLeader)(nil),     // 15: fleetwave.v1.FromLeader
 	(*Summary)(nil),        // 16: fleetwave.v1.Summary
-	(*Tally)(nil),          // 17: fleetwave.v1.Tally
+	(*Aggregate)(nil),      // 17: fleetwave.v1.Aggregate
 	(*FactSet)(nil),        // 18: fleetwave.v1.FactSet
 	(*AskBatch)(nil),       // 19: fleetwave.v1.AskBatch
 	(*GrantReply)(nil),     // 20: fleetwave.v1.GrantReply
@@ -1845,7 +1849,7 @@ var file_link_proto_goTypes = []any{
 	(*Catalogue)(nil),      // 22: fleetwave.v1.Catalogue
 	(*CatalogueEntry)(nil), // 23: fleetwave.v1.CatalogueEntry
 	(*Inventory)(nil),      // 24: fleetwave.v1.Inventory
-	nil,                    // 25: fleetwave.v1.Tally.TroublesEntry
+	nil,                    // 25: fleetwave.v1.Aggregate.TroublesEntry
 	(*Signed)(nil),         // 26: fleetwave.v1.Signed
 	(*Neighbourhood)(nil),  // 27: fleetwave.v1.Neighbourhood
 	(*Flow)(nil),           // 28: fleetwave.v1.Flow
@@ -1857,7 +1861,7 @@ var file_link_proto_depIdxs = []int32{
 	3,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
 	6,  // 1: fleetwave.v1.HostToRelay.ask:type_name -> fleetwave.v1.Ask
 	12, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
-	26, // 3: fleetwave.v1.RelayToHost.roster:type_name -> fleetwave.v1.Signed
+	26, // 3: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
 	26, // 4: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
 	27, // 5: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
 	9,  // 6: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
@@ -1876,7 +1880,7 @@ var file_link_proto_depIdxs = []int32{
 	19, // 19: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
 	21, // 20: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
 	24, // 21: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	26, // 22: fleetwave.v1.FromLeader.roster:type_name -> fleetwave.v1.Signed
+	26, // 22: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
 	29, // 23: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
 	26, // 24: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
 	20, // 25: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
@@ -1884,10 +1888,10 @@ var file_link_proto_depIdxs = []int32{
 	30, // 27: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
 	22, // 28: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
 	10, // 29: fleetwave.v1.FromLeader.forewarnings:type_name -> fleetwave.v1.Forewarning
-	17, // 30: fleetwave.v1.Summary.tallies:type_name -> fleetwave.v1.Tally
-	18, // 31: fleetwave.v1.Tally.facts:type_name -> fleetwave.v1.FactSet
-	25, // 32: fleetwave.v1.Tally.troubles:type_name -> fleetwave.v1.Tally.TroublesEntry
-	28, // 33: fleetwave.v1.Tally.flows:type_name -> fleetwave.v1.Flow
+	17, // 30: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	18, // 31: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	25, // 32: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	28, // 33: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
 	5,  // 34: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
 	7,  // 35: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
 	26, // 36: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed

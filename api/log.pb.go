@@ -720,8 +720,8 @@ type BeginTerm struct {
 	MinSerial uint64 `protobuf:"varint,2,opt,name=min_serial,json=minSerial,proto3" json:"min_serial,omitempty"`
 	// The controllers that the fleet was created with. Ignored once the log names any.
 	Founders []*Node `protobuf:"bytes,3,rep,name=founders,proto3" json:"founders,omitempty"`
-	// In an amnesic term, the roster that the leader keeps with its credentials. After a restore it is the newer.
-	Roster        *Roster `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
+	// In an amnesic term, the member list that the leader keeps with its credentials. After a restore it is the newer.
+	MemberList    *MemberList `protobuf:"bytes,4,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,9 +777,9 @@ func (x *BeginTerm) GetFounders() []*Node {
 	return nil
 }
 
-func (x *BeginTerm) GetRoster() *Roster {
+func (x *BeginTerm) GetMemberList() *MemberList {
 	if x != nil {
-		return x.Roster
+		return x.MemberList
 	}
 	return nil
 }
@@ -1349,7 +1349,7 @@ func (x *Fail) GetReason() string {
 }
 
 // All that the log has added up to. This is what a snapshot holds.
-type Ledger struct {
+type Snapshot struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	// The last entry applied, and the last that did more than carry the clock.
@@ -1359,33 +1359,33 @@ type Ledger struct {
 	// Rises with every change. Epochs and versions are drawn from it.
 	Serial uint64 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The serial after the last jump. Copies of the directory from before then may hold entries that were lost.
-	JumpedTo uint64           `protobuf:"varint,6,opt,name=jumped_to,json=jumpedTo,proto3" json:"jumped_to,omitempty"`
-	Nodes    []*Node          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Tokens   []*Token         `protobuf:"bytes,8,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	Roster   *Roster          `protobuf:"bytes,9,opt,name=roster,proto3" json:"roster,omitempty"`
-	Services []*ServiceRecord `protobuf:"bytes,10,rep,name=services,proto3" json:"services,omitempty"`
-	Receipts []*OrderReceipt  `protobuf:"bytes,11,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	Audit    []*AuditRecord   `protobuf:"bytes,12,rep,name=audit,proto3" json:"audit,omitempty"`
+	JumpedTo   uint64           `protobuf:"varint,6,opt,name=jumped_to,json=jumpedTo,proto3" json:"jumped_to,omitempty"`
+	Nodes      []*Node          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Tokens     []*Token         `protobuf:"bytes,8,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	MemberList *MemberList      `protobuf:"bytes,9,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
+	Services   []*ServiceRecord `protobuf:"bytes,10,rep,name=services,proto3" json:"services,omitempty"`
+	Receipts   []*OrderReceipt  `protobuf:"bytes,11,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Audit      []*AuditRecord   `protobuf:"bytes,12,rep,name=audit,proto3" json:"audit,omitempty"`
 	// Numbers up to this one may have been given to hosts that the log has lost.
 	SpentHostNumbers uint32 `protobuf:"varint,13,opt,name=spent_host_numbers,json=spentHostNumbers,proto3" json:"spent_host_numbers,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
-func (x *Ledger) Reset() {
-	*x = Ledger{}
+func (x *Snapshot) Reset() {
+	*x = Snapshot{}
 	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Ledger) String() string {
+func (x *Snapshot) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Ledger) ProtoMessage() {}
+func (*Snapshot) ProtoMessage() {}
 
-func (x *Ledger) ProtoReflect() protoreflect.Message {
+func (x *Snapshot) ProtoReflect() protoreflect.Message {
 	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1397,96 +1397,96 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
-func (*Ledger) Descriptor() ([]byte, []int) {
+// Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
+func (*Snapshot) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Ledger) GetFormat() uint32 {
+func (x *Snapshot) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
 	}
 	return 0
 }
 
-func (x *Ledger) GetIndex() uint64 {
+func (x *Snapshot) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *Ledger) GetDecidedIndex() uint64 {
+func (x *Snapshot) GetDecidedIndex() uint64 {
 	if x != nil {
 		return x.DecidedIndex
 	}
 	return 0
 }
 
-func (x *Ledger) GetNow() *Stamp {
+func (x *Snapshot) GetNow() *Stamp {
 	if x != nil {
 		return x.Now
 	}
 	return nil
 }
 
-func (x *Ledger) GetSerial() uint64 {
+func (x *Snapshot) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
 	}
 	return 0
 }
 
-func (x *Ledger) GetJumpedTo() uint64 {
+func (x *Snapshot) GetJumpedTo() uint64 {
 	if x != nil {
 		return x.JumpedTo
 	}
 	return 0
 }
 
-func (x *Ledger) GetNodes() []*Node {
+func (x *Snapshot) GetNodes() []*Node {
 	if x != nil {
 		return x.Nodes
 	}
 	return nil
 }
 
-func (x *Ledger) GetTokens() []*Token {
+func (x *Snapshot) GetTokens() []*Token {
 	if x != nil {
 		return x.Tokens
 	}
 	return nil
 }
 
-func (x *Ledger) GetRoster() *Roster {
+func (x *Snapshot) GetMemberList() *MemberList {
 	if x != nil {
-		return x.Roster
+		return x.MemberList
 	}
 	return nil
 }
 
-func (x *Ledger) GetServices() []*ServiceRecord {
+func (x *Snapshot) GetServices() []*ServiceRecord {
 	if x != nil {
 		return x.Services
 	}
 	return nil
 }
 
-func (x *Ledger) GetReceipts() []*OrderReceipt {
+func (x *Snapshot) GetReceipts() []*OrderReceipt {
 	if x != nil {
 		return x.Receipts
 	}
 	return nil
 }
 
-func (x *Ledger) GetAudit() []*AuditRecord {
+func (x *Snapshot) GetAudit() []*AuditRecord {
 	if x != nil {
 		return x.Audit
 	}
 	return nil
 }
 
-func (x *Ledger) GetSpentHostNumbers() uint32 {
+func (x *Snapshot) GetSpentHostNumbers() uint32 {
 	if x != nil {
 		return x.SpentHostNumbers
 	}
@@ -2091,13 +2091,14 @@ const file_log_proto_rawDesc = "" +
 	"\x05steer\x18. \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steer\x12\x1c\n" +
 	"\bnotified\x18/ \x01(\tH\x00R\bnotified\x129\n" +
 	"\blift_bar\x18S \x01(\v2\x1c.fleetwave.v1.LiftBarRequestH\x00R\aliftBarB\x06\n" +
-	"\x04kind\"\xa2\x01\n" +
+	"\x04kind\"\xaf\x01\n" +
 	"\tBeginTerm\x12\x18\n" +
 	"\aamnesic\x18\x01 \x01(\bR\aamnesic\x12\x1d\n" +
 	"\n" +
 	"min_serial\x18\x02 \x01(\x04R\tminSerial\x12.\n" +
-	"\bfounders\x18\x03 \x03(\v2\x12.fleetwave.v1.NodeR\bfounders\x12,\n" +
-	"\x06roster\x18\x04 \x01(\v2\x14.fleetwave.v1.RosterR\x06roster\"E\n" +
+	"\bfounders\x18\x03 \x03(\v2\x12.fleetwave.v1.NodeR\bfounders\x129\n" +
+	"\vmember_list\x18\x04 \x01(\v2\x18.fleetwave.v1.MemberListR\n" +
+	"memberList\"E\n" +
 	"\n" +
 	"Enrolments\x127\n" +
 	"\n" +
@@ -2142,8 +2143,8 @@ const file_log_proto_rawDesc = "" +
 	"\x04Fail\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x8c\x04\n" +
-	"\x06Ledger\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x9b\x04\n" +
+	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
 	"\rdecided_index\x18\x03 \x01(\x04R\fdecidedIndex\x12%\n" +
@@ -2151,8 +2152,9 @@ const file_log_proto_rawDesc = "" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12\x1b\n" +
 	"\tjumped_to\x18\x06 \x01(\x04R\bjumpedTo\x12(\n" +
 	"\x05nodes\x18\a \x03(\v2\x12.fleetwave.v1.NodeR\x05nodes\x12+\n" +
-	"\x06tokens\x18\b \x03(\v2\x13.fleetwave.v1.TokenR\x06tokens\x12,\n" +
-	"\x06roster\x18\t \x01(\v2\x14.fleetwave.v1.RosterR\x06roster\x127\n" +
+	"\x06tokens\x18\b \x03(\v2\x13.fleetwave.v1.TokenR\x06tokens\x129\n" +
+	"\vmember_list\x18\t \x01(\v2\x18.fleetwave.v1.MemberListR\n" +
+	"memberList\x127\n" +
 	"\bservices\x18\n" +
 	" \x03(\v2\x1b.fleetwave.v1.ServiceRecordR\bservices\x126\n" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
@@ -2240,7 +2242,7 @@ var file_log_proto_goTypes = []any{
 	(*ReachWave)(nil),               // 8: fleetwave.v1.ReachWave
 	(*Succeed)(nil),                 // 9: fleetwave.v1.Succeed
 	(*Fail)(nil),                    // 10: fleetwave.v1.Fail
-	(*Ledger)(nil),                  // 11: fleetwave.v1.Ledger
+	(*Snapshot)(nil),                // 11: fleetwave.v1.Snapshot
 	(*ServiceRecord)(nil),           // 12: fleetwave.v1.ServiceRecord
 	(*Recall)(nil),                  // 13: fleetwave.v1.Recall
 	(*Notice)(nil),                  // 14: fleetwave.v1.Notice
@@ -2264,7 +2266,7 @@ var file_log_proto_goTypes = []any{
 	(*RollbackRequest)(nil),         // 32: fleetwave.v1.RollbackRequest
 	(*SteerRequest)(nil),            // 33: fleetwave.v1.SteerRequest
 	(*LiftBarRequest)(nil),          // 34: fleetwave.v1.LiftBarRequest
-	(*Roster)(nil),                  // 35: fleetwave.v1.Roster
+	(*MemberList)(nil),              // 35: fleetwave.v1.MemberList
 	(Role)(0),                       // 36: fleetwave.v1.Role
 	(Cause)(0),                      // 37: fleetwave.v1.Cause
 	(*AuditRecord)(nil),             // 38: fleetwave.v1.AuditRecord
@@ -2308,7 +2310,7 @@ var file_log_proto_depIdxs = []int32{
 	33, // 30: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
 	34, // 31: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	19, // 32: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	35, // 33: fleetwave.v1.BeginTerm.roster:type_name -> fleetwave.v1.Roster
+	35, // 33: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
 	3,  // 34: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
 	19, // 35: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
 	36, // 36: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
@@ -2316,13 +2318,13 @@ var file_log_proto_depIdxs = []int32{
 	18, // 38: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
 	17, // 39: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
 	37, // 40: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	18, // 41: fleetwave.v1.Ledger.now:type_name -> fleetwave.v1.Stamp
-	19, // 42: fleetwave.v1.Ledger.nodes:type_name -> fleetwave.v1.Node
-	4,  // 43: fleetwave.v1.Ledger.tokens:type_name -> fleetwave.v1.Token
-	35, // 44: fleetwave.v1.Ledger.roster:type_name -> fleetwave.v1.Roster
-	12, // 45: fleetwave.v1.Ledger.services:type_name -> fleetwave.v1.ServiceRecord
-	16, // 46: fleetwave.v1.Ledger.receipts:type_name -> fleetwave.v1.OrderReceipt
-	38, // 47: fleetwave.v1.Ledger.audit:type_name -> fleetwave.v1.AuditRecord
+	18, // 41: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	19, // 42: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	4,  // 43: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	35, // 44: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	12, // 45: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	16, // 46: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	38, // 47: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
 	25, // 48: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
 	39, // 49: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
 	40, // 50: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout

@@ -28,9 +28,9 @@ const (
 // publisher sends one Delivery.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A signed Seal, from RegisterBuild.
-	Seal     *Signed `protobuf:"bytes,1,opt,name=seal,proto3" json:"seal,omitempty"`
-	Manifest []byte  `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// A signed BuildSignature, from RegisterBuild.
+	Signature *Signed `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	Manifest  []byte  `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// The build that the fleet holds. Chunks that it shares with this one are not sent.
 	Base          string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -67,9 +67,9 @@ func (*Offer) Descriptor() ([]byte, []int) {
 	return file_store_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Offer) GetSeal() *Signed {
+func (x *Offer) GetSignature() *Signed {
 	if x != nil {
-		return x.Seal
+		return x.Signature
 	}
 	return nil
 }
@@ -401,9 +401,9 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\"a\n" +
-	"\x05Offer\x12(\n" +
-	"\x04seal\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12\x1a\n" +
+	"\vstore.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\"k\n" +
+	"\x05Offer\x122\n" +
+	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\tsignature\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\tR\x04base\"A\n" +
 	"\bDelivery\x12\x14\n" +
@@ -456,7 +456,7 @@ var file_store_proto_goTypes = []any{
 	(*Done)(nil),            // 7: fleetwave.v1.Done
 }
 var file_store_proto_depIdxs = []int32{
-	6, // 0: fleetwave.v1.Offer.seal:type_name -> fleetwave.v1.Signed
+	6, // 0: fleetwave.v1.Offer.signature:type_name -> fleetwave.v1.Signed
 	3, // 1: fleetwave.v1.BuildLogs.WriteLog:input_type -> fleetwave.v1.WriteLogRequest
 	4, // 2: fleetwave.v1.BuildLogs.ReadLog:input_type -> fleetwave.v1.ReadLogRequest
 	7, // 3: fleetwave.v1.BuildLogs.WriteLog:output_type -> fleetwave.v1.Done

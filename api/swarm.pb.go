@@ -30,14 +30,14 @@ type Neighbourhood struct {
 	// Each has only its name, role, region, rack and address.
 	Neighbours []*Node `protobuf:"bytes,2,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
 	// For each lane of pieces, the host that brings it into this rack.
-	Doors []string `protobuf:"bytes,3,rep,name=doors,proto3" json:"doors,omitempty"`
-	// This host's crew: for each lane, the host that brings it into this region. Empty unless this host is one of them.
+	RackGateways []string `protobuf:"bytes,3,rep,name=rack_gateways,json=rackGateways,proto3" json:"rack_gateways,omitempty"`
+	// This host's gateway group: for each lane, the host that brings it into this region. Empty unless this host is one of them.
 	Gateways []string `protobuf:"bytes,4,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// How many of the service's hosts the region has, rounded up to a power of two so that it seldom changes.
 	RegionHosts uint32 `protobuf:"varint,5,opt,name=region_hosts,json=regionHosts,proto3" json:"region_hosts,omitempty"`
-	// The pieces that the region's other crews bring in. Bit n stands for every piece whose number is n, modulo 64.
-	OtherCrewsPieces uint64 `protobuf:"fixed64,6,opt,name=other_crews_pieces,json=otherCrewsPieces,proto3" json:"other_crews_pieces,omitempty"`
-	// The doors and gateways that are neighbours only so that their claims are heard.
+	// The pieces that the region's other gateway groups bring in. Bit n stands for every piece whose number is n, modulo 64.
+	OtherGroupsPieces uint64 `protobuf:"fixed64,6,opt,name=other_groups_pieces,json=otherGroupsPieces,proto3" json:"other_groups_pieces,omitempty"`
+	// The rack gateways and gateways that are neighbours only so that their claims are heard.
 	Quiet         []string `protobuf:"bytes,7,rep,name=quiet,proto3" json:"quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -87,9 +87,9 @@ func (x *Neighbourhood) GetNeighbours() []*Node {
 	return nil
 }
 
-func (x *Neighbourhood) GetDoors() []string {
+func (x *Neighbourhood) GetRackGateways() []string {
 	if x != nil {
-		return x.Doors
+		return x.RackGateways
 	}
 	return nil
 }
@@ -108,9 +108,9 @@ func (x *Neighbourhood) GetRegionHosts() uint32 {
 	return 0
 }
 
-func (x *Neighbourhood) GetOtherCrewsPieces() uint64 {
+func (x *Neighbourhood) GetOtherGroupsPieces() uint64 {
 	if x != nil {
-		return x.OtherCrewsPieces
+		return x.OtherGroupsPieces
 	}
 	return 0
 }
@@ -123,29 +123,29 @@ func (x *Neighbourhood) GetQuiet() []string {
 }
 
 // What a peer sends in answer to a request for a build's manifest.
-type SealedManifest struct {
+type SignedManifest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Manifest []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// A signed Seal.
-	Seal          *Signed `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	// A signed BuildSignature.
+	Signature     *Signed `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SealedManifest) Reset() {
-	*x = SealedManifest{}
+func (x *SignedManifest) Reset() {
+	*x = SignedManifest{}
 	mi := &file_swarm_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SealedManifest) String() string {
+func (x *SignedManifest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SealedManifest) ProtoMessage() {}
+func (*SignedManifest) ProtoMessage() {}
 
-func (x *SealedManifest) ProtoReflect() protoreflect.Message {
+func (x *SignedManifest) ProtoReflect() protoreflect.Message {
 	mi := &file_swarm_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -157,21 +157,21 @@ func (x *SealedManifest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SealedManifest.ProtoReflect.Descriptor instead.
-func (*SealedManifest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SignedManifest.ProtoReflect.Descriptor instead.
+func (*SignedManifest) Descriptor() ([]byte, []int) {
 	return file_swarm_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *SealedManifest) GetManifest() []byte {
+func (x *SignedManifest) GetManifest() []byte {
 	if x != nil {
 		return x.Manifest
 	}
 	return nil
 }
 
-func (x *SealedManifest) GetSeal() *Signed {
+func (x *SignedManifest) GetSignature() *Signed {
 	if x != nil {
-		return x.Seal
+		return x.Signature
 	}
 	return nil
 }
@@ -180,20 +180,20 @@ var File_swarm_proto protoreflect.FileDescriptor
 
 const file_swarm_proto_rawDesc = "" +
 	"\n" +
-	"\vswarm.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\xf6\x01\n" +
+	"\vswarm.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\x87\x02\n" +
 	"\rNeighbourhood\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x122\n" +
 	"\n" +
 	"neighbours\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\n" +
-	"neighbours\x12\x14\n" +
-	"\x05doors\x18\x03 \x03(\tR\x05doors\x12\x1a\n" +
+	"neighbours\x12#\n" +
+	"\rrack_gateways\x18\x03 \x03(\tR\frackGateways\x12\x1a\n" +
 	"\bgateways\x18\x04 \x03(\tR\bgateways\x12!\n" +
-	"\fregion_hosts\x18\x05 \x01(\rR\vregionHosts\x12,\n" +
-	"\x12other_crews_pieces\x18\x06 \x01(\x06R\x10otherCrewsPieces\x12\x14\n" +
-	"\x05quiet\x18\a \x03(\tR\x05quiet\"V\n" +
-	"\x0eSealedManifest\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12(\n" +
-	"\x04seal\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\x04sealB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\fregion_hosts\x18\x05 \x01(\rR\vregionHosts\x12.\n" +
+	"\x13other_groups_pieces\x18\x06 \x01(\x06R\x11otherGroupsPieces\x12\x14\n" +
+	"\x05quiet\x18\a \x03(\tR\x05quiet\"`\n" +
+	"\x0eSignedManifest\x12\x1a\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x122\n" +
+	"\tsignature\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\tsignatureB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_swarm_proto_rawDescOnce sync.Once
@@ -210,13 +210,13 @@ func file_swarm_proto_rawDescGZIP() []byte {
 var file_swarm_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_swarm_proto_goTypes = []any{
 	(*Neighbourhood)(nil),  // 0: fleetwave.v1.Neighbourhood
-	(*SealedManifest)(nil), // 1: fleetwave.v1.SealedManifest
+	(*SignedManifest)(nil), // 1: fleetwave.v1.SignedManifest
 	(*Node)(nil),           // 2: fleetwave.v1.Node
 	(*Signed)(nil),         // 3: fleetwave.v1.Signed
 }
 var file_swarm_proto_depIdxs = []int32{
 	2, // 0: fleetwave.v1.Neighbourhood.neighbours:type_name -> fleetwave.v1.Node
-	3, // 1: fleetwave.v1.SealedManifest.seal:type_name -> fleetwave.v1.Signed
+	3, // 1: fleetwave.v1.SignedManifest.signature:type_name -> fleetwave.v1.Signed
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/dev/devtest"
-	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 )
 
 func read(t *testing.T, path string) string {
@@ -34,8 +34,8 @@ func write(t *testing.T, path, text string) {
 func awaitHealth(t *testing.T, fleet devtest.Fleet, want string, nodes ...*api.Node) {
 	t.Helper()
 	for _, n := range nodes {
-		keepertest.Eventually(t, n.Name+" says "+want, func() bool {
-			return regexp.MustCompile(want).MatchString(keepertest.Get(fleet.MetricsAddress(n), "/healthz"))
+		supervisortest.Eventually(t, n.Name+" says "+want, func() bool {
+			return regexp.MustCompile(want).MatchString(supervisortest.Get(fleet.MetricsAddress(n), "/healthz"))
 		})
 	}
 }
@@ -64,17 +64,17 @@ func TestAlertsAreAboutWhatARealFleetReports(t *testing.T) {
 		`fleetwave_relay_hosts 1`,
 		`fleetwave_agent_serving{service="nap"} 1`,
 	} {
-		keepertest.Eventually(t, want, func() bool {
+		supervisortest.Eventually(t, want, func() bool {
 			all = ""
 			for _, n := range fleet.Nodes {
-				all += keepertest.Get(fleet.MetricsAddress(n), "/metrics")
+				all += supervisortest.Get(fleet.MetricsAddress(n), "/metrics")
 			}
 			return strings.Contains(all, want+"\n")
 		})
 	}
 	for _, n := range fleet.Nodes {
 		lint := exec.Command("promtool", "check", "metrics")
-		lint.Stdin = strings.NewReader(keepertest.Get(fleet.MetricsAddress(n), "/metrics"))
+		lint.Stdin = strings.NewReader(supervisortest.Get(fleet.MetricsAddress(n), "/metrics"))
 		if output, err := lint.CombinedOutput(); err != nil {
 			t.Errorf("the metrics of %s: %v\n%s", n.Name, err, output)
 		}
@@ -113,9 +113,9 @@ func TestAHostThatMissesTheRollbackDeadlineIsCounted(t *testing.T) {
 	fleet.Do(t, "rollback", "nap")
 
 	const want = `fleetwave_rollback_overdue_hosts{service="nap",state="silent"} 1` + "\n"
-	keepertest.Eventually(t, want, func() bool {
+	supervisortest.Eventually(t, want, func() bool {
 		return slices.ContainsFunc(fleet.Of(api.Role_ROLE_CONTROLLER), func(n *api.Node) bool {
-			return strings.Contains(keepertest.Get(fleet.MetricsAddress(n), "/metrics"), want)
+			return strings.Contains(supervisortest.Get(fleet.MetricsAddress(n), "/metrics"), want)
 		})
 	})
 }

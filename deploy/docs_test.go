@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/agent"
-	"github.com/fleetwave/fleetwave/internal/dev/devtest"
-	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
+	"github.com/fleetwave/fleetwave/internal/host/agent"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 )
 
 const scriptTimeout = 3 * time.Minute
@@ -40,7 +40,7 @@ func follow(t *testing.T, script, program string, env ...string) string {
 		t.Errorf("%v\n%s", err, output)
 		hosts, _ := filepath.Glob(dir + "/data/web*")
 		for _, host := range hosts {
-			keepertest.Eventually(t, "the programs stop", func() bool { return agent.StopPrograms(host) == nil })
+			supervisortest.Eventually(t, "the programs stop", func() bool { return agent.StopPrograms(host) == nil })
 		}
 		t.FailNow()
 	}
@@ -52,7 +52,7 @@ func TestTheGuideWordForWord(t *testing.T) {
 	devtest.Need(t, "/usr/sbin/nginx", "wrk", "curl")
 	program := filepath.Join(t.TempDir(), "fleetwave")
 	devtest.Run(t, "go", "build", "-o", program, "../cmd/fleetwave")
-	address := keepertest.Address()
+	address := supervisortest.Address()
 	output := follow(t, commandsOf(t, "../docs/GUIDE.md"), program, "NET="+address[:strings.LastIndex(address, ".")])
 
 	served := regexp.MustCompile(`[1-9]\d* requests in .*`).FindString(output)

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/fleetwave/fleetwave/internal/dev/devtest"
-	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 )
 
 // startUnit runs a unit's command as systemd would, but under another root.
@@ -76,7 +76,7 @@ func checkThatATokenStaysInNoArguments(t *testing.T, root, token string) {
 		"as an argument":     {join, "builder", token},
 		"as a flag":          {root + "/usr/bin/fleetwave", "builder", "--identity", folder, "--data", folder, "--token", token},
 	} {
-		health := keepertest.Address()
+		health := supervisortest.Address()
 		cmd := exec.Command(args[0], append(args[1:], "--region", "eu", "--metrics-listen", health)...)
 		cmd.Env, cmd.Stdin, cmd.Stderr = append(os.Environ(), "FLEETWAVE_ROOT="+root), strings.NewReader(token), t.Output()
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -85,8 +85,8 @@ func checkThatATokenStaysInNoArguments(t *testing.T, root, token string) {
 		}
 		stop := sync.OnceFunc(func() { _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL); _ = cmd.Wait() })
 		defer stop()
-		keepertest.Eventually(t, "enrolment with the token "+name, func() bool {
-			return strings.Contains(keepertest.Get(health, "/metrics"), "# HELP")
+		supervisortest.Eventually(t, "enrolment with the token "+name, func() bool {
+			return strings.Contains(supervisortest.Get(health, "/metrics"), "# HELP")
 		})
 		files, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 		for _, file := range files {
@@ -138,20 +138,20 @@ func TestThePackageMakesAFleet(t *testing.T) {
 	admin := func(args ...string) string {
 		return strings.TrimSpace(devtest.Run(t, program, append(args, "--identity", dir+"/keys/admin")...))
 	}
-	address := keepertest.Address()
+	address := supervisortest.Address()
 	devtest.Run(t, program, "fleet", "create", "--dir", dir+"/keys", "--controller", "c1=eu="+address)
 	devtest.Run(t, "env", join("controller", dir+"/keys/c1", "--listen", address)...)
 	controller := startUnit(t, root, "controller")
-	keepertest.Eventually(t, "the controller leads", func() bool {
+	supervisortest.Eventually(t, "the controller leads", func() bool {
 		return exec.Command(program, "audit", "--identity", dir+"/keys/admin").Run() == nil
 	})
 	for _, role := range [][2]string{{"relay", "relay"}, {"store", "store"}, {"agent", "host"}} {
-		address, health := keepertest.Address(), keepertest.Address()
+		address, health := supervisortest.Address(), supervisortest.Address()
 		flags := []string{"--region", "eu", "--advertise", address, "--listen", address, "--metrics-listen", health}
 		expectFailure(t, exec.Command("env", join(role[0], "fw1.wrong", flags...)...), "copy the whole line")
 		devtest.Run(t, "env", join(role[0], admin("token", "create", "--role", role[1]), flags...)...)
 		startUnit(t, root, role[0])
-		keepertest.Eventually(t, role[0]+" is well", func() bool { return keepertest.Get(health, "/healthz") == "ok\n" })
+		supervisortest.Eventually(t, role[0]+" is well", func() bool { return supervisortest.Get(health, "/healthz") == "ok\n" })
 	}
 	t.Run("a token stays in no arguments", func(t *testing.T) {
 		token := admin("token", "create", "--role", "builder")

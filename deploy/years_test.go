@@ -12,14 +12,14 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/client"
-	"github.com/fleetwave/fleetwave/internal/dev/devtest"
-	"github.com/fleetwave/fleetwave/internal/identity"
-	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 func TestMain(m *testing.M) {
-	keepertest.RunProgram()
+	supervisortest.RunProgram()
 	os.Exit(m.Run())
 }
 
@@ -35,15 +35,15 @@ func prepare(t *testing.T, fleet devtest.Fleet, service, version, bake string) [
 	file := filepath.Join(t.TempDir(), "service.yaml")
 	write(t, file, fmt.Sprintf("name: %s\nrun: {command: [%s], listen: ':%s', health: {http: /health}}\n"+
 		"rollout: {waves: [1, 100], bake: %s, deadline: 90s}\n",
-		service, strings.Join(keepertest.Command(version), ", "), ports[service], bake))
+		service, strings.Join(supervisortest.Command(version), ", "), ports[service], bake))
 	fleet.Do(t, "apply", file)
 	return []string{"ship", file, "--service", service}
 }
 
 func awaitVersion(t *testing.T, service, version string, host *api.Node) {
 	t.Helper()
-	keepertest.Eventually(t, host.Name+" serves "+version, func() bool {
-		return keepertest.Get(addressOf(service, host), "/") == version
+	supervisortest.Eventually(t, host.Name+" serves "+version, func() bool {
+		return supervisortest.Get(addressOf(service, host), "/") == version
 	})
 }
 
@@ -75,16 +75,16 @@ func TestUpgradeOneNodeAtATimeUnderLoad(t *testing.T) {
 	fleet := devtest.Start(t)
 	hosts := fleet.Of(api.Role_ROLE_HOST)
 	next := fleet.Program + ".next"
-	devtest.Run(t, "go", "build", "-o", next, "-ldflags=-X github.com/fleetwave/fleetwave/internal/cli.release=next",
+	devtest.Run(t, "go", "build", "-o", next, "-ldflags=-X github.com/fleetwave/fleetwave/internal/operator/cli.release=next",
 		"../cmd/fleetwave")
 	fleet.Do(t, prepare(t, fleet, "web", "one", "0s")...)
 	programs := func() (pids string) {
 		for _, host := range hosts {
-			pids += strings.SplitAfter(keepertest.Get(addressOf("web", host), "/self"), "\n")[0]
+			pids += strings.SplitAfter(supervisortest.Get(addressOf("web", host), "/self"), "\n")[0]
 		}
 		return pids
 	}
-	before, clients := programs(), keepertest.StartLoad(addressOf("web", hosts[0]), 2)
+	before, clients := programs(), supervisortest.StartLoad(addressOf("web", hosts[0]), 2)
 	defer clients.Stop(t)
 	clients.Await(t, "one")
 
@@ -93,7 +93,7 @@ func TestUpgradeOneNodeAtATimeUnderLoad(t *testing.T) {
 	}
 	for _, n := range fleet.Nodes {
 		restart(t, fleet, n)
-		if page := keepertest.Get(fleet.MetricsAddress(n), "/metrics"); !strings.Contains(page, `version="next"`) {
+		if page := supervisortest.Get(fleet.MetricsAddress(n), "/metrics"); !strings.Contains(page, `version="next"`) {
 			t.Fatalf("%s runs the old version:\n%s", n.Name, page)
 		}
 		fleet.Do(t, "limits", "set", "--host", "0")
@@ -101,7 +101,7 @@ func TestUpgradeOneNodeAtATimeUnderLoad(t *testing.T) {
 	if after := programs(); after != before || strings.Count(after, "pid ") != len(hosts) {
 		t.Errorf("the programs were\n%sand are\n%s", before, after)
 	}
-	// The keepers are still those of the first binary, which is no longer on the disk.
+	// The supervisors are still those of the first binary, which is no longer on the disk.
 	fleet.Do(t, prepare(t, fleet, "web", "two", "0s")...)
 	clients.Await(t, "two")
 
@@ -124,7 +124,7 @@ func TestRotateTheKeysUnderLoad(t *testing.T) {
 	loaded, wiped, away := hosts[0], hosts[1], hosts[2]
 	fleet.Do(t, prepare(t, fleet, "old", "sealed-long-ago", "0s")...)
 	fleet.Do(t, prepare(t, fleet, "web", "before", "0s")...)
-	clients := keepertest.StartLoad(addressOf("web", loaded), 2)
+	clients := supervisortest.StartLoad(addressOf("web", loaded), 2)
 	defer clients.Stop(t)
 	clients.Await(t, "before")
 
@@ -142,9 +142,9 @@ func TestRotateTheKeysUnderLoad(t *testing.T) {
 
 	// The keys change between two waves, with a bare majority.
 	fleet.Do(t, append(prepare(t, fleet, "web", "during", "2s"), "--detach")...)
-	keepertest.Eventually(t, "the first wave has switched", func() bool {
-		return keepertest.Get(addressOf("web", loaded), "/") == "during" ||
-			keepertest.Get(addressOf("web", wiped), "/") == "during"
+	supervisortest.Eventually(t, "the first wave has switched", func() bool {
+		return supervisortest.Get(addressOf("web", loaded), "/") == "during" ||
+			supervisortest.Get(addressOf("web", wiped), "/") == "during"
 	})
 	fleet.Do(t, "keys", "rotate")
 	fleet.Do(t, "watch", "web")
@@ -153,7 +153,7 @@ func TestRotateTheKeysUnderLoad(t *testing.T) {
 	expectFailure(t, fleet.Command("keys", "retire"), controllers[2].Name)
 	restart(t, fleet, controllers[2])
 	retire := func() {
-		keepertest.Eventually(t, "the keys can be retired", func() bool { return fleet.Command("keys", "retire").Run() == nil })
+		supervisortest.Eventually(t, "the keys can be retired", func() bool { return fleet.Command("keys", "retire").Run() == nil })
 	}
 	fleet.Do(t, append(prepare(t, fleet, "web", "retiring", "4s"), "--detach")...)
 	retire()
@@ -199,7 +199,7 @@ func TestRotateTheKeysUnderLoad(t *testing.T) {
 	devtest.Run(t, fleet.Program, "history", "--identity", filepath.Join(dir, "on-holiday"))
 	devtest.Run(t, fleet.Program, login("newcomer", token()).Args[1:]...)
 
-	// A build with the first key's seal still reaches an empty disk.
+	// A build with the first key's signature still reaches an empty disk.
 	data := filepath.Join(fleet.Dir, "data", wiped.Name)
 	fleet.Halt(wiped)
 	fleet.Do(t, "drain", "--data", data)

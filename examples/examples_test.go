@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/dev/devtest"
-	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 )
 
 var examples = []struct {
@@ -46,20 +46,20 @@ func TestNoRequestFailsThroughARolloutAndARollback(t *testing.T) {
 			}
 			fleet.Do(t, "apply", e.name+"/service.yaml")
 			fleet.Do(t, "ship", build, "--service", e.name)
-			first := keepertest.Get(address, "/")
+			first := supervisortest.Get(address, "/")
 
 			stopLoad := startWrk(t, address, e.connections)
 			if err := os.WriteFile(filepath.Join(build, e.page), []byte("the second version"), 0o644); err != nil {
 				t.Fatal(err)
 			}
 			fleet.Do(t, "ship", build, "--service", e.name)
-			if second := keepertest.Get(address, "/"); second == first {
+			if second := supervisortest.Get(address, "/"); second == first {
 				t.Errorf("both versions answer %q", first)
 			}
 			fleet.Do(t, "rollback", e.name)
-			keepertest.Eventually(t, "the first version is back", func() bool { return keepertest.Get(address, "/") == first })
+			supervisortest.Eventually(t, "the first version is back", func() bool { return supervisortest.Get(address, "/") == first })
 			// The load goes on until the withdrawn program has been drained and stopped.
-			keepertest.Eventually(t, "two programs have stopped", func() bool {
+			supervisortest.Eventually(t, "two programs have stopped", func() bool {
 				log, _ := os.ReadFile(filepath.Join(fleet.Dir, "data", host.Name, "services", e.name, "program.log"))
 				return bytes.Count(log, []byte(" stopped\n")) == 2
 			})

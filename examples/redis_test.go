@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/dev/devtest"
-	"github.com/fleetwave/fleetwave/internal/keeper/keepertest"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 )
 
 func TestRedisLosesNoAcknowledgedWriteThroughTenShipsAndARollback(t *testing.T) {
@@ -55,7 +55,7 @@ func TestRedisLosesNoAcknowledgedWriteThroughTenShipsAndARollback(t *testing.T) 
 		fleet.Do(t, "ship", build, "--service", "redis")
 	}
 	fleet.Do(t, "rollback", "redis")
-	keepertest.Eventually(t, "every replaced program has stopped", func() bool {
+	supervisortest.Eventually(t, "every replaced program has stopped", func() bool {
 		log, _ := os.ReadFile(filepath.Join(fleet.Dir, "data", host.Name, "services", "redis", "program.log"))
 		return strings.Count(string(log), " stopped\n") == ships+1
 	})
@@ -114,7 +114,7 @@ func (c *counter) incrementOnOneConnection(ctx context.Context) {
 }
 
 func (c *counter) increment(conn net.Conn) error {
-	_ = conn.SetDeadline(time.Now().Add(keepertest.Patience))
+	_ = conn.SetDeadline(time.Now().Add(supervisortest.Patience))
 	fmt.Fprint(conn, "INCR counter\r\n")
 	reply, err := bufio.NewReader(conn).ReadString('\n')
 	if err != nil {
@@ -138,5 +138,5 @@ func (c *counter) awaitWrites(t *testing.T) {
 		return len(c.values)
 	}
 	before := count()
-	keepertest.Eventually(t, "more writes are acknowledged", func() bool { return count() > before+10 })
+	supervisortest.Eventually(t, "more writes are acknowledged", func() bool { return count() > before+10 })
 }

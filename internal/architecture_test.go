@@ -15,10 +15,12 @@ import (
 const module = "github.com/fleetwave/fleetwave/"
 
 // The deciding code, which the lab runs in virtual time.
-var pure = []string{"fleet", "ledger", "rollout", "swarm", "switchover", "tally"}
+var pure = []string{
+	"fleet", "control/state", "control/rollout", "distribution/swarm", "host/reconcile", "relay/aggregate",
+}
 
 // The roles meet only over the network.
-var roles = []string{"agent", "builder", "controller", "relay", "store"}
+var roles = []string{"host/agent", "builder", "control/controller", "relay", "distribution/store"}
 
 func packages(t *testing.T) map[string]*build.Package {
 	all := map[string]*build.Package{}
@@ -89,12 +91,13 @@ func TestEveryPackageSaysWhatItIsForAndIsOnTheMap(t *testing.T) {
 		if p.Doc == "" {
 			t.Errorf("%s does not open with what it is for", name)
 		}
-		if top, _, _ := strings.Cut(name, "/"); !strings.Contains(string(document), "`"+top+"`") {
-			t.Errorf("docs/ARCHITECTURE.md does not mention %s", top)
+		if !strings.HasSuffix(name, "test") && !strings.Contains(string(document), "`"+filepath.Base(name)+"`") {
+			t.Errorf("docs/ARCHITECTURE.md does not mention %s", name)
 		}
 	}
 	for _, named := range regexp.MustCompile("`([a-z]+/[a-z]+\\.go)`").FindAllSubmatch(document, -1) {
-		if _, err := os.Stat(string(named[1])); err != nil {
+		nested, _ := filepath.Glob("*/" + string(named[1]))
+		if _, err := os.Stat(string(named[1])); err != nil && len(nested) == 0 {
 			t.Errorf("docs/ARCHITECTURE.md names %s, which is not there", named[1])
 		}
 	}

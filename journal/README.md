@@ -9,7 +9,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 
 | | |
 |---|---|
-| [ledger-and-leader](ledger-and-leader.md) | Decisions go in the log, and reports stay in the leader's memory. |
+| [replicated state-and-leader](replicated state-and-leader.md) | Decisions go in the log, and reports stay in the leader's memory. |
 | [permits-without-a-halt](permits-without-a-halt.md) | A goal changes only when its permits are dead, and that needs no extra entry. |
 | [answers-and-permits](answers-and-permits.md) | When a host is cut off; extended permits for slow links; trying other regions. |
 | [proofs-of-health](proofs-of-health.md) | A success rests on a roll call, because a relay can say anything. |
@@ -37,8 +37,8 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [chunks](chunks.md) | How a build is named and cut. |
 | [upload](upload.md) | Which store gets a build first, and in what order the second fetches. |
 | [drafts](drafts.md) | Chunks set out before their build has a name. |
-| [store-bucket](store-bucket.md) | Why a store's folder is its depot, and when it removes a build. |
-| [retention](retention.md) | The ledger decides what everybody keeps; a soak of 5,000 commits. |
+| [store-bucket](store-bucket.md) | Why a store's folder is its cache, and when it removes a build. |
+| [retention](retention.md) | The replicated state decides what everybody keeps; a soak of 5,000 commits. |
 
 ## From a store to every disk
 
@@ -46,9 +46,9 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 |---|---|
 | [swarm-contest](swarm-contest.md) | Four ways to choose peers, and where the winner stands. |
 | [swarm-pacing](swarm-pacing.md) | Windows, brakes, CPU and the operator's caps. |
-| [swarm-depth](swarm-depth.md) | Where the swarm lost time as regions grew, and crews of gateways. |
+| [swarm-depth](swarm-depth.md) | Where the swarm lost time as regions grew, and gateway groups of gateways. |
 | [deltas](deltas.md) | Sending about 1% of a relinked program, chunk by chunk. |
-| [depot](depot.md) | What is read before a start, and why nothing on disk says what is held. |
+| [cache](cache.md) | What is read before a start, and why nothing on disk says what is held. |
 | [one-port](one-port.md) | What is worth buffering under TLS, and how a crowd is let in. |
 
 ## From a goal to a switch
@@ -60,14 +60,14 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [status-to-relays](status-to-relays.md) | Status once crowded out permits, and is now paced. |
 | [switchover](switchover.md) | When a host blames a build, gives up, and comes back. |
 | [containment](containment.md) | Stopping all that a program started, and keeping it from writing to its build. |
-| [keeper](keeper.md) | Starting inside a permit, and switching without losing a request. |
+| [supervisor](supervisor.md) | Starting inside a permit, and switching without losing a request. |
 | [stop-first](stop-first.md) | Replacing a program that must not run twice at once, and what a host does when it then has nothing. |
 
 ## Trust
 
 | | |
 |---|---|
-| [credentials](credentials.md) | Everything is in the certificate, and revocation is in the roster. |
+| [credentials](credentials.md) | Everything is in the certificate, and revocation is in the member list. |
 | [key-rotation](key-rotation.md) | Replacing the fleet's keys while some hosts are switched off. |
 | [sandbox](sandbox.md) | Keeping builds from each other, comparisons from the keys, and passwords out of arguments. |
 | [break-in](break-in.md) | What stolen credentials could do, and the choices made in closing that. |

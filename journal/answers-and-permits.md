@@ -42,7 +42,7 @@ that with a permit. One ask names both, because a host that took turns between t
 
 The link's own failover is tuned for thousands of hosts that move at once: it gives a relay that has taken the connection 3 s, then
 the next 6 s, and so on. Hurrying it would bring back the stampedes of [swell](swell.md). And it finds one relay, when the newest goal
-may be at any. So the link is unchanged, and a host that is down opens spare connections beside it (`switchover.Search`). They are
+may be at any. So the link is unchanged, and a host that is down opens spare connections beside it (`reconcile.Search`). They are
 dialled 200 ms apart and the dialling stops at the first permit, so one or two handshakes are the usual cost. What it costs when
 a whole large fleet boots with no leader has not been measured.
 

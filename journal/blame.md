@@ -7,7 +7,7 @@ the first host that found none. Use from outside showed both halves to be wrong:
 |---|---|
 | The one program of a first wave is killed once | A sound build was barred after 2 s. |
 | A program truncates one of its files and crashes | Each crash was excused as disk damage, and "failing" stayed at 0. |
-| A program kills its keeper after 1 s | Nothing was recorded. It reached every host, and the rollout ran to its deadline. |
+| A program kills its supervisor after 1 s | Nothing was recorded. It reached every host, and the rollout ran to its deadline. |
 | 4 of 1,200 hosts are dead, and the build fails on 4 | It stayed on all the others for 44 minutes. It now ends after 142 s. |
 
 **The rule** is `evidence.blame` in `rollout/evidence.go`: two hosts on which the build fails and the stable build does not.
@@ -50,9 +50,9 @@ is not barred, and the train tries it again every five minutes until a newer com
 program that was never started is excused for ever: permits that run out on thousands of hosts of an overloaded fleet say
 nothing about bytes that never ran. Those failures are counted all the same, and five of them let a stalled rollout end.
 
-**A keeper's death** is noticed by the state machine, and not by the keeper's client. The client sees only a connection that
-closes, and would miss `kill $PPID`, after which the keeper drains its programs in good order. Only the wanted program is
+**A supervisor's death** is noticed by the state machine, and not by the supervisor's client. The client sees only a connection that
+closes, and would miss `kill $PPID`, after which the supervisor drains its programs in good order. Only the wanted program is
 blamed. Blaming the stable program that died beside it would make the trouble look shared, and excuse the killer.
 
-**Counts travel as facts,** one set of hosts for each count up to 20, so that relays still only merge bitmaps. The ledger
+**Counts travel as facts,** one set of hosts for each count up to 20, so that relays still only merge bitmaps. The replicated state
 keeps their sum at the start of a bake, which lets a new leader see that the bake was interrupted.

@@ -6,7 +6,7 @@ untested idea for a bare majority: a mark in the stores. This is what became of 
 
 ## Mute means not running
 
-The first design ran Raft behind a transport that refused everything. That leaves many doors to watch (the heartbeat
+The first design ran Raft behind a transport that refused everything. That leaves many rack gateways to watch (the heartbeat
 fast path, `TimeoutNow`, snapshots), and a single voter elects itself without using the transport at all. Now Raft is
 not started until the verdict is in. What is left to guard is the floor: votes in, votes out, and the first write of a
 leader. The last is for a disk so old that it names this controller as the only voter.
@@ -42,7 +42,7 @@ log and mark, so nothing has to be erased.
 - Marks are signed by a controller. Otherwise a stolen store could name a mark that no log reaches, and stop every restart.
 - An empty store takes a mark only with its nonce, after the leader has been confirmed. Otherwise a deposed leader's
   mark would pass for everything there is to know.
-- A leader counts a store only once a majority has a roster that names it. Rosters ride on every connection between
+- A leader counts a store only once a majority has a member list that names it. Member lists ride on every connection between
   controllers and stores. A mark lists the stores that counted, so retiring one does not hide its last mark.
 - The marks are read after a power cut even when enough peers answer. That saves the case of two old disks of five,
   which peers alone lose.
@@ -67,11 +67,11 @@ round them.
 
 ## Evidence
 
-`go test ./internal/consensus` runs the real nodes in virtual time: 17 schedules, and 12 pairs of a schedule and a flawed
+`go test ./internal/control/consensus` runs the real nodes in virtual time: 17 schedules, and 12 pairs of a schedule and a flawed
 guard (none, no fence, no marks) that must lose a write. Raft's timers are random, so a seed fixes the faults and not
 the run.
 
-`CONSENSUS_SEEDS=1000 go test -v -run RandomFaultsLose ./internal/consensus` finished 956 seeds in the 8 minutes that it
+`CONSENSUS_SEEDS=1000 go test -v -run RandomFaultsLose ./internal/control/consensus` finished 956 seeds in the 8 minutes that it
 was given, on two cores: 183,323 writes shown in 6,536 terms, none lost, and no stale read. With the guard removed, the
 first seed caught it.
 

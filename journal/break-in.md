@@ -1,6 +1,6 @@
 # Breaking in, and a hostile reading
 
-The attacks are in `internal/lab/breakin`. The reading was of `ledger`, `rollout` and `controller`, against P1 to P10, and
+The attacks are in `internal/lab/breakin`. The reading was of `state`, `rollout` and `controller`, against P1 to P10, and
 its tests are the two `hostile_test.go` there. What they found is in [bugs-found.md](bugs-found.md). Nearly all of it was
 found by reading, and then shown with a test. The fuzzers, at 10 s each, found nothing more. These were the choices.
 
@@ -9,9 +9,9 @@ then the leader must sign them again all the time, and a host that is cut off fo
 the exception needs one earlier permit. From that permit on the host's goals only rise, so a relay can do no more than
 be late.
 
-**Host numbers after a restore.** The roster outlives a lost log, but it cannot change with every host that enrols,
+**Host numbers after a restore.** The member list outlives a lost log, but it cannot change with every host that enrols,
 because every node saves each one. So it carries a limit that rises in steps of an eighth, from 64 to 4,096. A restored log
-goes on above the limit. Any amnesic term does the same, since the ledger cannot tell the two apart.
+goes on above the limit. Any amnesic term does the same, since the replicated state cannot tell the two apart.
 
 **Withdrawn commits go back in the queue.** A flag for listings would have been less code. But the count of queued
 commits, the merge-to-live time and `where` would each have needed to know of it. Writing the test showed a worse fault:

@@ -46,7 +46,7 @@ The product was changing meanwhile, so each row is of a later version than the o
 
 One was the product's: a single failed request, in 1.7 million ([bugs-found.md](bugs-found.md)). A seed does not replay, and the
 kill had to fall inside a request, so the last row says little about that fix. What does is
-`keeper.TestAProgramThatGoesOnAcceptingIsKilledBetweenClients`, which fails without it.
+`supervisor.TestAProgramThatGoesOnAcceptingIsKilledBetweenClients`, which fails without it.
 
 The other was the checker's. A build had been shipped twice and withdrawn once, and the checker took the first success to be
 still the goal. P1 says that undoing a success withdraws the build. The same mistake would have let a host start that build

@@ -3,26 +3,26 @@
 **The problem.** A program was known by its process group. A child that called `setsid` left the group, so it went on
 answering on the shared socket after a rollback, and a build that served from such a child was excused for ever as "another
 process took its port". A program could also write to its build. Its crashes were then put down to the disk, and Python did
-this unasked by rewriting a stale `.pyc`. Each was seen on real processes, and has a test in `keeper/contain_test.go`.
+this unasked by rewriting a stale `.pyc`. Each was seen on real processes, and has a test in `supervisor/contain_test.go`.
 
 ## Whose process is this?
 
 | Option | Outcome |
 |---|---|
 | A PID namespace | Not tried. It is airtight, but needs an init process for each program, and changes the process ids that a program writes down. |
-| A supervisor process for each program | Not tried. It would double the 7 MB that a keeper costs, and again for each health command. |
+| A supervisor process for each program | Not tried. It would double the 7 MB that a supervisor costs, and again for each health command. |
 | A cgroup | Kept. With version 2 the launcher is created inside it (`CLONE_INTO_CGROUP`). With version 1 it is moved there while it waits for its orders, in the `pids` tree, which systemd delegates. |
 | The program's first process as a subreaper, where there is no cgroup | Built, and removed. It is exact, but hands a program children that it never started and may never reap. |
 | A variable in the environment as a mark | Built, and removed. `env -i`, `runc` and any server that sets its process title lose it. |
-| The keeper as a subreaper, with the mark in `RLIMIT_LOCKS` | Kept, on every host. |
+| The supervisor as a subreaper, with the mark in `RLIMIT_LOCKS` | Kept, on every host. |
 
 My wrong guess was that a cgroup is enough for root. `runc run --detach` (1.1.5), started inside a test cgroup, put its
 container in `/containtry`, at the top of every tree. The container then had no parent, no environment and no cgroup of ours.
 Resource limits do survive all that, Linux has ignored the limit on file locks since 2.4.25, and anyone can read it in
-`/proc`. So the keeper sets that limit to a number that names the keeper's folder and the program. A login through PAM may
+`/proc`. So the supervisor sets that limit to a number that names the supervisor's folder and the program. A login through PAM may
 reset it, and then the cgroup still holds the process. Only one that does both gets away.
 
-The cgroups' names and the marks both derive from the keeper's folder. So an agent that finds no keeper can kill what one left,
+The cgroups' names and the marks both derive from the supervisor's folder. So an agent that finds no supervisor can kill what one left,
 before it reports that nothing runs. If something does not die, the agent lists a draining program in its place.
 
 From the order to ready takes about what it did: 24.2 ms before and 25.4 ms after, with the cgroup and the mount (medians of three
@@ -45,6 +45,6 @@ also told not to write any.
 
 ## Ports
 
-Keepers lock a port by binding an abstract socket, and any user can bind those, or the 4,536 ports themselves. Moving the locks to
-a folder of root's would have cured only the first. Now neither is needed: after 200 draws the keeper takes a port that the kernel
+Supervisors lock a port by binding an abstract socket, and any user can bind those, or the 4,536 ports themselves. Moving the locks to
+a folder of root's would have cured only the first. Now neither is needed: after 200 draws the supervisor takes a port that the kernel
 chooses. What makes a port safe was always the check of who holds the socket.

@@ -1,4 +1,4 @@
-# Credentials: everything in the certificate, and revocation in the roster
+# Credentials: everything in the certificate, and revocation in the member list
 
 ## The problem
 
@@ -15,8 +15,8 @@ judge a caller with no controller at hand, and with a bad clock.
 - Certificates last a year, and renew after three months. Short ones were not tried: they would make every node depend on
   a recent majority and on its clock, and a host that was off for a week could not return unprompted. A host that is off
   for more than nine months may have to enrol again.
-- So revocation does the work of expiry. Revoked keys are in the signed roster. A node checks them at each handshake and
-  each HTTP request, and closes open connections when a new roster arrives. It does so even if its disk is full. A node
+- So revocation does the work of expiry. Revoked keys are in the signed member list. A node checks them at each handshake and
+  each HTTP request, and closes open connections when a new member list arrives. It does so even if its disk is full. A node
   that is cut off does not hear of a revocation until it is back.
 - A token carries the root's fingerprint, so a node that enrols knows the controller before it gives the secret away. It
   ends in a checksum, so that a bad paste is not reported as another fleet.

@@ -6,12 +6,12 @@ attack on the nodes that matter most. So `fleetwave dashboard` serves it on loop
 operator's own identity. The price is that there is no shared URL.
 
 Loopback is not private: other users of the machine can reach it, and so can any page in the browser. The package
-comment of `internal/web` lists the guards, and `TestOnlyAnInvitedBrowserGetsIn` tries each. One was not obvious:
+comment of `internal/operator/web` lists the guards, and `TestOnlyAnInvitedBrowserGetsIn` tries each. One was not obvious:
 cookies ignore ports, so any other local server would be sent the cookie. It is confined to a secret path.
 
 **Size.** Racks are drawn on a canvas, and the rest is rebuilt and compared with the page, in about 15 lines and with no
 framework. One update of 2,997 racks (119,880 hosts, scripted) took 10 and 13 ms in two runs of
-`go test ./internal/web -run Watching -v`. There are at most five a second. Elements for racks were not tried.
+`go test ./internal/operator/web -run Watching -v`. There are at most five a second. Elements for racks were not tried.
 Status comes from a relay. Commits, history and troubled hosts come from the controllers, at most once a second for
 each open tab that is visible.
 

@@ -8,13 +8,13 @@ became 21.1, on 51 racks of 8.
 
 | | Why not |
 |---|---|
-| Hosts take unchecked chunks, and compare their hashes when the manifest comes | One liar poisons all who fetch through it, and nobody can be blamed. The depot would give out what it has not verified. |
+| Hosts take unchecked chunks, and compare their hashes when the manifest comes | One liar poisons all who fetch through it, and nobody can be blamed. The cache would give out what it has not verified. |
 | The publisher signs each piece | A new kind of key, a new piece format, and no way to find a chunk on the local disk, for want of its hash. |
 | One name in the swarm, and a manifest that grows | A new message through every layer, and a second way to trust a hash. |
 | **A draft: an ordinary manifest, with zeros for the hashes still to come** | Chosen. |
 
-None of the first three was built. A draft needs no change to the swarm, the formats or the seal. No bytes are known that
-hash to zero, so it is never whole, and all that guards a start or a ready build holds as it was. The ledger also keeps it
+None of the first three was built. A draft needs no change to the swarm, the formats or the signature. No bytes are known that
+hash to zero, so it is never whole, and all that guards a start or a ready build holds as it was. The replicated state also keeps it
 apart from the builds, so no order can name it.
 
 ## How many, and how large
@@ -61,7 +61,7 @@ its 407 MB had left the hosts after 31 s, and the stores after 61 s.
 ## What the handover needed
 
 The build takes over the draft's folder by one rename, with its checksums, so nothing is read or written twice. Reading
-the code showed four more things to be needed. Each has a test in `internal/depot/draft_test.go` or `internal/rollout`.
+the code showed four more things to be needed. Each has a test in `internal/distribution/cache/draft_test.go` or `internal/control/rollout`.
 
 - **The draft must live on.** A store moves on before its peers hear of the new goal. If it then refused them, they would
   distrust it for a while, for every build. So the draft stays, as a view of its heir.
@@ -71,7 +71,7 @@ the code showed four more things to be needed. Each has a test in `internal/depo
   was waiting for permits would have been rejected. The leader stages the draft, in a turn when it has nothing else to do.
 
 The simulator's first model of this let a draft keep the pieces of a build that was removed. The build then came back whole
-with no news of it, and two hosts never started it. The depot has no such path: there a view loses what its heir loses.
+with no news of it, and two hosts never started it. The cache has no such path: there a view loses what its heir loses.
 
 ## Left out
 

@@ -22,7 +22,7 @@ follower whose leader is silent now gives way to a longer log at once. With equa
 split votes.
 
 Simulated, 80 ms, from a power cut to the next Term, with one follower behind; 200 failovers each.
-`CONSENSUS_FAILOVERS=200 go test -v -run TestFailover ./internal/consensus`
+`CONSENSUS_FAILOVERS=200 go test -v -run TestFailover ./internal/control/consensus`
 
 | Timeout | Gives way | Three: median, 90%, worst | Five |
 |---|---|---|---|

@@ -10,7 +10,7 @@ wrong.
 3. A clock in the log, advanced only by the leader's ticks. It loses the time between the last tick and the election,
    and the election itself, every time.
 4. The same, but every controller keeps an estimate: the time in the newest entry that it applied, plus its own boot
-   clock since then. A failover loses only the time that one entry took to arrive. Chosen (`ledger.Clock`).
+   clock since then. A failover loses only the time that one entry took to arrive. Chosen (`state.Clock`).
 
 **A wrong guess.** The estimate first only ever rose: the greater of its own reading and the entry's. `explore` showed
 bakes cut short (seeds 242 and 556 of its first 600). A restarted controller, a little behind, had led for a while; the
@@ -37,5 +37,5 @@ is not behind by just about the time that was lost.
 
 **The other half.** A leader could commit a success and then find that it cannot secure it, and so cannot show it. To
 make that rare, a leader that hears no store ticks twice a second, and decides nothing but the deadline unless one of
-those ticks has just been secured. The window that remains is the last store and the spare controller both going within
+those ticks has just been durable. The window that remains is the last store and the spare controller both going within
 that second.

@@ -37,7 +37,7 @@ on a shared socket, and wrong for a candidate that is still starting while the f
 
 - A lab's rollback deadline is 20 s where a real one is 10 minutes, but a round trip does not shrink with it. A host under a delay
   gets 24 s more. Its 30 s to serve again are not scaled, and get nothing more.
-- A frozen supervisor may be shown as healthy for 7 s. It was 10 s at first, which is also when a keeper is replaced, so the rule
+- A frozen supervisor may be shown as healthy for 7 s. It was 10 s at first, which is also when a supervisor is replaced, so the rule
   would have passed a status that never noticed.
 - A host cannot tell whether the lab or the build killed its supervisor. One such loss must not bar a build, and two may.
 

@@ -12,7 +12,7 @@ outlive a `kill -9`. `TestAKilledLabLeavesNothing` holds this.
 **Netlink, not `ip` and `tc`.** Nothing for users to install, and quick: 460 machines are made in under 5 s,
 the controllers' first election included.
 
-**A small init for each node.** A keeper outlives its agent, so "this host's processes" is not a process group. A
+**A small init for each node.** A supervisor outlives its agent, so "this host's processes" is not a process group. A
 subreaper makes it a tree again, with root or without.
 
 **The server is a script that calls the lab's binary.** A Go server in every build would add megabytes that never change.
@@ -47,8 +47,8 @@ that controller's own namespace. Orders still cross the network.
 unreachable, so the count of bytes stopped at 0.85 copies a host. A host that is back before the ending now counts.
 
 **The computer ran out of process IDs.** The first `stragglers` run rolled a sound build back, with 118 failed requests:
-programs and keepers died for want of a thread. Keepers saw 32 cores and had about 17 threads each, and other labs were
-running. Keepers now take their agent's `GOMAXPROCS`, and large fleets get 2.
+programs and supervisors died for want of a thread. Supervisors saw 32 cores and had about 17 threads each, and other labs were
+running. Supervisors now take their agent's `GOMAXPROCS`, and large fleets get 2.
 
 **A broken binary cost five minutes.** Controllers ended at once, and the lab patiently started them again. A node that
 ends while the fleet is starting now fails the run.

@@ -29,7 +29,7 @@ rollouts and 1,824 faults, and seven failed. Found, some of it by hand:
     fleetwave-lab run FILE --out DIR
     fleetwave-lab explore --seeds 10000
     make planted
-    go test ./internal/lab/breakin ./internal/controller
+    go test ./internal/lab/breakin ./internal/control/controller
 
 The product was fixed twice meanwhile, so the check was made three times. Only the checker and the simulator changed between
 c97c5eb and this entry.
@@ -50,7 +50,7 @@ Each of the 42 was then run twice more at 44a9345, whose product is that of c97c
 
 ### What failed
 
-- **The product, P1.** `explore` seeds 3020, 3995 and 5719. A leader was frozen with a rollback that it had not secured, and the entry
+- **The product, P1.** `explore` seeds 3020, 3995 and 5719. A leader was frozen with a rollback that it had not durable, and the entry
   was lost. On waking it showed that ending, after the next leader had shown a rollback with another reason. Fixed in c97c5eb.
   It was never seen on real processes.
 - **The lab.** Seed 7002. A power loss undid a wipe that had not been synced, and the lab took the rightly refused restore for done.

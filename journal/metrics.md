@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every role needs metrics. But the one binary is also the keeper and the launcher, and a launcher starts inside a permit's
+Every role needs metrics. But the one binary is also the supervisor and the launcher, and a launcher starts inside a permit's
 life. Whatever a library does in `init`, every start of a program pays for.
 
 ## What was tried
@@ -16,13 +16,13 @@ The binary with and without a blank import of `prometheus/client_golang/promethe
 | with | 52.0 MB | 5.9 to 8.7 ms | 1.30 MB |
 
 That is not much, but little would be bought with it. Nearly every figure is state that a role already has. So
-`internal/metrics` writes the text format itself, and a role reads its state when it is scraped. `promtool check metrics`
+`internal/support/metrics` writes the text format itself, and a role reads its state when it is scraped. `promtool check metrics`
 judges every role's page in a test. The price is that there are no Go runtime metrics; `--debug-listen` has pprof.
 
 ## Choices
 
 - Only the leader reports on the fleet. If followers counted endings as they applied them, a sum would count each three
-  times, a restart would count the log again, and an ending would be shown before it is secured.
-- Endings and merge-to-live times are counted from the ledger at each scrape. What happens between a leader's last scrape and
+  times, a restart would count the log again, and an ending would be shown before it is durable.
+- Endings and merge-to-live times are counted from the replicated state at each scrape. What happens between a leader's last scrape and
   its fall is not counted. `history` is the record.
 - An agent answers from its control goroutine, so one that is stuck says so. The `/healthz` before this always said "ok".

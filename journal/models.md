@@ -30,5 +30,5 @@ that only at the larger bounds.
 that grants are outstanding. And a leader that has proposed a rollback must not grant again while that proposal's fate is
 open (`GRANTS_WHILE_IN_DOUBT`). The majority must also be confirmed after the ask arrives, not merely before the grant.
 
-Not modelled: changes of membership and roster, snapshots, an old disk other than an empty one, two damaged controllers,
+Not modelled: changes of membership and member list, snapshots, an old disk other than an empty one, two damaged controllers,
 and whether anything ever makes progress. Three leaders and three asks did not finish in 40 s.

@@ -17,7 +17,7 @@ median of seven alternating runs of 2 GB, on a machine that was very busy with o
 | writes gathered and reads buffered | 1.26 | 1.00 to 1.41 |
 | writes gathered only (`BenchmarkBulk`) | 1.15 | 1.01 to 1.28 |
 
-    go test -c ./internal/wire
+    go test -c ./internal/transport/wire
     unshare -n sh -c 'ip link set lo up mtu 1500; time ./wire.test -test.run - -test.bench Bulk$ -test.cpu 4 -test.benchtime 15260x'
 
 The guess was that buffered reads would matter as much as gathered writes. They do not: the extra copy costs about what
@@ -27,7 +27,7 @@ gathering writes is likely, and not proved. The read buffer went, with 50 lines 
 
 ## A crowd
 
-`go test ./internal/wire -bench Crowd -benchtime 1x -cpu 2` connects 8,000 hosts at once. With the first version it took
+`go test ./internal/transport/wire -bench Crowd -benchtime 1x -cpu 2` connects 8,000 hosts at once. With the first version it took
 2.3 s on two cores for both ends, with no failure, and 21 kB of heap for each host, again for both ends.
 
 At most 4,096 handshakes run at once. With only that bound and the 10 s timeout, 4,096 callers that say nothing would shut

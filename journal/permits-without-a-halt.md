@@ -7,12 +7,12 @@ permits have run out or come back, commit the change.
 **The first commit is not needed.** What it protects against is a successor that grants while the change is pending. But
 a successor grants only after its barrier, when the change has either been applied or is gone for good, and it assumes
 that permits are out from the moment its term began. So the leader just stops granting, in memory, and keeps that up
-until the command has been applied. That saves an entry and a round trip in every wave. The ledger still checks that the
+until the command has been applied. That saves an entry and a round trip in every wave. The replicated state still checks that the
 goal whose permits were drained is the current one. The model in `model/` checks this version.
 
 The cost: an operator's rollback is not durable during the two seconds that it waits. The operator has had no answer by
 then, and the client repeats the order with the same key. A verdict is simply reached again, since hosts keep reporting
-that they faltered.
+that they failed.
 
 **Permits do not come back.** Only the relay knows which hosts are behind a Merkle root, so only the relay could say that
 they have all finished. A stolen relay would then be able to say so falsely, and let a host start a build after its

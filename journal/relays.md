@@ -16,7 +16,7 @@ gets only those that fitted in its socket, and then the last.
 
 **Summaries are paced by their size.** The plan was a summary within 10 ms of any change. But hosts pick relays at
 random, so one relay's numbers are scattered and its bitmaps do not compress: by arithmetic, 15 KB for each fact at
-120,000 hosts, about 100 KB a tally, and 80 Mbit/s from every relay during a wave. So the gap after a summary grows with
+120,000 hosts, about 100 KB an aggregate, and 80 Mbit/s from every relay during a wave. So the gap after a summary grows with
 its size, to keep it under 10 Mbit/s. A small fleet still gets 10 ms. Progress bytes alone wait 250 ms, since only
 people read them.
 
@@ -28,7 +28,7 @@ life is counted from the host's ask.
 
 - Cut its account of trouble in the middle of a character. Protobuf refuses to send that, so the relay's link would die.
 - Invent releases to swell the batch that it shares. Only those that a goal names are passed on.
-- With 16 others, invent more facts than the leader takes in one tally. Tallies are capped, the goal's subjects first.
+- With 16 others, invent more facts than the leader takes in one aggregate. Aggregates are capped, the goal's subjects first.
 
 `FuzzFromHost` and a property test (`TestSummariesAddUpToTheLiveReports`) found nothing more.
 

@@ -1,10 +1,10 @@
-# The ledger decides what everybody keeps
+# The replicated state decides what everybody keeps
 
 **Problem.** 5,000 commits a day each leave a record, a build in two stores, and perhaps a rollout. Nothing may grow
 without bound, and nothing that a goal, a rollback or an upload needs may go.
 
 **Options.** Each store could collect by age or by size, as registries do. But a store cannot know what a rollback will
-need, and two stores would disagree. So the ledger keeps a bounded list of builds (`ledger/retention.go`), the leader sends
+need, and two stores would disagree. So the replicated state keeps a bounded list of builds (`replicated state/retention.go`), the leader sends
 that list to the stores as their catalogue, and they keep exactly that. Hosts go by their goal.
 
 The limits are counts and not ages, so that the size of a snapshot is known: for each service 2,000 rollouts and 2,000

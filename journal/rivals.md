@@ -40,7 +40,7 @@ Pieces of 32 KiB, a queue of 16, one origin, four runs at once.
 | only 3 hosts of a rack have outside peers | 2.10 to 2.27 | 1.7 to 1.9 |
 | only 1 or 2 do | not done at 2.4 | |
 
-Few doors (commit 8ed9b96) cut the copies and still lost, presumably because a door's own link must also feed its rack.
+Few rack gateways (commit 8ed9b96) cut the copies and still lost, presumably because a rack gateway's own link must also feed its rack.
 
 ## What to quote
 

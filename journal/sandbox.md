@@ -42,5 +42,5 @@ Rewriting the address with `url.insteadOf` would hide it from git's arguments, b
 
 Every step along a link rebuilt the whole path so far, and every link walked its chain again. A valid manifest of 78,823 bytes
 took 122 s on a busy machine, and allocated 47 GB. Positions are now indexes and each link is followed once: 3 ms for that
-manifest, and 0.3 s for 200,000 links (`BenchmarkChainedLinks`). The parser was not made interruptible. The seal and the hash
+manifest, and 0.3 s for 200,000 links (`BenchmarkChainedLinks`). The parser was not made interruptible. The signature and the hash
 are checked first, so a thief's bytes cost one hash, and revocation closes the connection that brings more.

@@ -47,7 +47,7 @@ No promise broke, and no bug in the product was found. Two things cost time on o
 - On a full core, 102 starts were given up because the permit ran out first, and were tried again.
 
 The shares' counters show each host's bytes second by second, which told where the time goes. At e3781b5, single hosts in
-every far rack fell behind, and ended 5 s late. With crews of gateways (c2079cc) one host was left, the same in all three
+every far rack fell behind, and ended 5 s late. With gateway groups of gateways (c2079cc) one host was left, the same in all three
 builds, 3 to 5 s late. At 10fd5f8 it was gone. [swarm-depth](swarm-depth.md) has those changes, which were made in the
 simulator. The machines confirmed the gain, from 1.22 to 1.11.
 

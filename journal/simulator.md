@@ -25,12 +25,12 @@ Each rack kept 8 of its hosts, pieces were six times as large, and regions ran s
 At 00e70f3. Two errors happened to cancel. On `machines-252.yaml`, whose pieces were real, they did not, and it flattered by 13%.
 
 **Why small racks flattered.** I guessed that it was the extra hops in a rack of over ten, which is not fully joined. But
-the cost came with the first hosts that are not doors:
+the cost came with the first hosts that are not rack gateways:
 
 | `machines-64.yaml --rack-hosts` | 8 | 10 | 12 | 16 (all) |
 |---|--:|--:|--:|--:|
 | staged_s at 02380f0 | 90.6 | 95.8 | 97.5 | 100.2 |
-| At c2079cc, with [crews of gateways](swarm-depth.md) | 87.7 | 87.2 | 87.1 | 87.9 |
+| At c2079cc, with [gateway groups of gateways](swarm-depth.md) | 87.7 | 87.2 | 87.1 | 87.9 |
 
 So they hid a real fault of the swarm, one that needs such hosts. With that mended they agree here, and on 252 racks
 (89.3 both). But they could hide the next, so every host is now kept, up to the 160,000 that memory allows.

@@ -9,15 +9,15 @@ loads a file to which both earlier copies have appended. The test counts repeate
 
 ## Where the rule lives
 
-- One keeper order that stops, waits and starts would need no round trip in the pause. But the start would then be
+- One supervisor order that stops, waits and starts would need no round trip in the pause. But the start would then be
   decided up to a whole `drain` before it happened, and a permit lasts two seconds. Not tried, for that reason.
 - Chosen: the state machine refuses to start a release beside any program that still has processes, if either says
   stop-first. Every start goes through that one place, so rollbacks, restarts, fallbacks and a cut-off host need no code of
-  their own. It keeps no state: the keeper's list says what is alive, so an agent may die at any point.
+  their own. It keeps no state: the supervisor's list says what is alive, so an agent may die at any point.
 
-The stop carries the end of the new release's permit, so a keeper that gets it late stops nothing. It also says how long
+The stop carries the end of the new release's permit, so a supervisor that gets it late stops nothing. It also says how long
 clients may be held. The usual 15 s would not do: behind the `tcp` front one open connection makes the drain last half of
-`drain`, which is 15 s by default. Both are added fields of the ordinary stop, which an older keeper obeys as before.
+`drain`, which is 15 s by default. Both are added fields of the ordinary stop, which an older supervisor obeys as before.
 
 A drain of more than two seconds makes the verification stale, and the build is read again during the pause. That keeps P2
 as it is, and costs seconds for a build of many gigabytes.

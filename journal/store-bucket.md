@@ -2,21 +2,21 @@
 
 **The problem.** P7 says that a ready build is synced. The design put every store on gocloud.dev/blob, with a folder by
 default. But `fileblob` (v0.51.0) has no call to `Sync` at all: it writes a temporary file and renames it. And a store
-also needs a depot, to seed the swarm and to make deltas.
+also needs a cache, to seed the swarm and to make deltas.
 
 **Options for a folder.** 200 MB in chunks of 128 KiB, on a virtual disk, three runs each. The machine was shared.
 
 | Option | Time | Copies on disk | Synced |
 |---|---|---|---|
-| Depot, and each chunk through `fileblob` | 0.20 s more work | 2 | only the depot's copy |
+| Cache, and each chunk through `fileblob` | 0.20 s more work | 2 | only the cache's copy |
 | The same, with an fsync of each object (16 at once) | 0.32-0.39 s more work | 2 | yes |
-| The folder is the depot | none | 1 | yes |
+| The folder is the cache | none | 1 | yes |
 
 The first two rows come from a throwaway program that only wrote the objects.
 
-**Chosen.** The folder is the depot. It already syncs while chunks arrive, and already knows how to verify itself.
-`--bucket FOLDER` puts it outside `--data`. Anything else is a `blob.Bucket` (`s3://` is linked in), with the depot as
-its cache: each chunk is written as the depot gains it, and the manifest last. This departs from the design's words.
+**Chosen.** The folder is the cache. It already syncs while chunks arrive, and already knows how to verify itself.
+`--bucket FOLDER` puts it outside `--data`. Anything else is a `blob.Bucket` (`s3://` is linked in), with the cache as
+its cache: each chunk is written as the cache gains it, and the manifest last. This departs from the design's words.
 
 **A wrong guess.** I let an object count as saved if the bucket listed it. `TestS3`, against versitygw, wiped a cache
 and damaged one object; another store refilled the cache first, the object was never read, and the build was listed.

@@ -1,7 +1,7 @@
 # Who asks whom: the contest
 
 On these fleets every host must send about as much as it receives, so no link may idle, and a piece should cross each
-border once. Four ways to choose peers were built behind the same connections and depot. Ownership with claims won.
+border once. Four ways to choose peers were built behind the same connections and cache. Ownership with claims won.
 
 | Contender | Commit | The idea |
 |---|---|---|

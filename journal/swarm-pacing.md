@@ -7,7 +7,7 @@ a throwaway driver unless they say real, and vary by about 0.02 from one change 
 | What was seen | The rule | Before | After |
 |---|---|--:|--:|
 | One gateway filled its link from the WAN, and its rack waited on it alone | Each tier has its own room, and others' lanes are taken only when the backlog is short | nine-regions 1.86 | 1.21 |
-| A dozen doors took each new piece from one gateway | Doors wait four times as long for their turn | deep-regions 1.39 | 1.24 |
+| A dozen rack gateways took each new piece from one gateway | Rack gateways wait four times as long for their turn | deep-regions 1.39 | 1.24 |
 | Racks with a gateway exported more than their share, and fell behind | Racks tell their progress, and those behind are spared | deep-regions 1.24 | 1.19 |
 | In racks of 12, random rings met and left a host three links | A ring skips links that exist; other changes went in with it | detour 1.20 | 1.17 |
 | On slow links a lead of 4 s was too few pieces to trade | The lead is at least 320 pieces | 4 racks of 16 at 40 Mbit/s: 1.37 | 1.25 |

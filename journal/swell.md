@@ -6,12 +6,12 @@ figures. This is how they came about. The machine was often shared, so times fro
 **The guess** was that the leader would break first. It had two faults, both cheap to mend:
 
 - Each relay's summary made it decode and merge every set again: 4.5 ms under its lock, at some 500 summaries a second.
-  Now unchanged sets are kept: 0.77 ms (`go test ./internal/rollout -bench Summary`).
+  Now unchanged sets are kept: 0.77 ms (`go test ./internal/control/rollout -bench Summary`).
 - It sent every relay a status every few milliseconds, and all 50 whenever one host came or went: 139 Mbit/s in a
   rollout to 12,000 hosts. Paced, and sent only when different, that is 2.
 
 A relay tried 50 selectors on every host whenever one fell silent. Remembering the answers took 1.3 s to 0.46
-(`go test ./internal/tally -bench Plan`).
+(`go test ./internal/relay/aggregate -bench Plan`).
 
 **What really broke** was feedback. Each of these rules is right for one host, and ruinous for thousands at once.
 
@@ -23,7 +23,7 @@ A relay tried 50 selectors on every host whenever one fell silent. Remembering t
 | A wave with no progress for 3 s takes more hosts, which sends everyone a goal and voids the permits on their way | The second run of 120,000: 699 goals for waves where 150 would do, and no rollout ended | Wait 150 µs longer for each host present. It was not enough: see below. |
 | Watchers of a dead relay move to a controller, and stay | The leader grew from 96 to 512 MB | They try a second relay first, and go back after 10 s. |
 
-One more was found by reading: hosts that reach no relay all asked the controllers for the roster at once. They now
+One more was found by reading: hosts that reach no relay all asked the controllers for the member list at once. They now
 spread that over a time that grows with the fleet. None of these waits is noticeable in a fleet of a few hundred. In a
 large one they have a price: a host may take 12 s longer to leave a relay that has frozen.
 
@@ -40,7 +40,7 @@ record -a -g`. Each made several changes, so none shows what one change was wort
 |---|---|--:|--:|---|--:|
 | 1 | An early wave's goal goes only to its hosts. Only machines with an event are stepped. A relay answers less often. Hosts queue for a handshake outside the lobby. | rolled back | | | |
 | 2 | A stranded host hesitates from when it was stranded. Reports are repeated in a word. Stale counts are redone a few at a time. The lab gives hosts huge pages and the lowest priority. | stopped after 70 s | | | |
-| 3 | The leader skips overtaken summaries. A large herd asks again after 3.5 s, and backs off at its first late permit. A relay lays out only its regions. | 43 s | 27 s | 3.0, 8.5, 1.8 s | +45 s |
+| 3 | The leader skips overtaken summaries. A large fan-in asks again after 3.5 s, and backs off at its first late permit. A relay lays out only its regions. | 43 s | 27 s | 3.0, 8.5, 1.8 s | +45 s |
 | 4 | Reports every 4 s. Fewer batches and summaries. Hosts wait for a relay that hung up. In the lab, relays share the hosts' priority and 2 cores each, and hosts collect garbage between phases. | 31 s | 18 s | 1.5, 3.3, 1.3 s | +28 s |
 | 5 | Backing off for as long as the permit took, not twice that. | 31 s | 17 s | 2.3, 2.9, 1.7 s | |
 | 6 | Hosts wait only if a second relay refuses too (9232c43). | 30 s | 16 s | 1.8, 3.8, 1.8 s | +18 s |
@@ -83,10 +83,10 @@ for a goal that changes nothing.
 
 TLS resumption was not tried. A restarted relay has lost its ticket keys, and it keeps nothing by design.
 
-**The price.** In a herd of 4,000 a dead host looks present for 12 s, the swarm hears of it some 5 s later still, and a
+**The price.** In a fan-in of 4,000 a dead host looks present for 12 s, the swarm hears of it some 5 s later still, and a
 host takes up to 19 s to leave a frozen relay. Under 100 hosts to a relay nothing waits longer than before, which also
 means that no scenario of real hosts tries these waits. Only `swell` and unit tests do.
 
 **Still open.** An idle host costs 23 µs of a core each second, where it cost 80 on another machine, and a last wave still fills the machine
-for five seconds. While hosts enrol, the roster is issued again for every 4,096 or fewer, and checking those is a quarter
+for five seconds. While hosts enrol, the member list is issued again for every 4,096 or fewer, and checking those is a quarter
 of the hosts' CPU in that phase.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-People who tried Fleetwave from outside found that `rollback` did what the ledger meant, and not what they meant. Typed just after
+People who tried Fleetwave from outside found that `rollback` did what the replicated state meant, and not what they meant. Typed just after
 an automatic rollback, it withdrew the good build. Typed while an empty commit was shipping the bad bytes again, it ended that
 rollout and left the bytes. It took back a release but not its settings, which the next commit brought in again. And a typing
 mistake in the service file barred sound bytes for ever. Each is now a script in `cmd/fleetwave/testdata`, which failed before.
@@ -11,7 +11,7 @@ Nothing here was chosen by measurement.
 ## Which rollout is meant
 
 An order that names no rollout is about the newest. The leader already wrote the running rollout's id into the order, and now
-writes that of a rolled-back one too, so the ledger refuses and prints the command that goes further back. A time limit on the
+writes that of a rolled-back one too, so the replicated state refuses and prints the command that goes further back. A time limit on the
 refusal was considered and dropped: whoever types a minute after it ends makes the same mistake, and naming a rollout costs one
 more command. Several withdrawals in a row still need no names, because scripts do that.
 
@@ -39,12 +39,12 @@ the goal's list of withdrawn ones, which cut-off hosts go by, until a new rollou
 
 ## Old entries keep their meaning
 
-A controller reads its log again after an upgrade ([upgrades](upgrades.md)). Had the ledger worked out the wider rollback for
+A controller reads its log again after an upgrade ([upgrades](upgrades.md)). Had the replicated state worked out the wider rollback for
 itself, an old entry would have given a new goal under an old epoch. So the leader writes what else is taken back, and which bars
 `--retry` lifts, into the entry. An older follower stops at such an entry and asks to be upgraded.
 
 ## The rollback deadline
 
-The ledger keeps, for each rollback, the hosts that had been told to run the release and when they are due back. The leader strikes
+The replicated state keeps, for each rollback, the hosts that had been told to run the release and when they are due back. The leader strikes
 them off as they report health on their goal. Calling every troubled host late would have needed no state, but would have named
 dead hosts that were never in the wave, and hosts that failed long after they were back.

@@ -11,14 +11,14 @@ Nodes are upgraded one at a time, so for a while old ones meet what new ones wri
 | log entries | none | stops, and asks to be upgraded |
 | snapshots, backups | a number, a mark | refuses them, as it does a snapshot with an unknown field |
 | manifests, a host's memory | a first line | does not use them |
-| the keeper's socket | `KeeperState.version` | is the keeper, so the agent must speak every earlier version |
-| a depot's records, a witness's mark, build logs | the data folder's | does not start |
+| the supervisor's socket | `SupervisorState.version` | is the supervisor, so the agent must speak every earlier version |
+| a cache's records, a witness's mark, build logs | the data folder's | does not start |
 
 ## What was wrong
 
 A log command from a newer version was not refused. Protobuf skips a field that it does not know, so the command had no kind,
 and a command with no kind is a tick of the clock. An old follower would have gone on without it, in silence, and might
-later have led. The ledger did have a message for unknown commands, but nothing could reach it.
+later have led. The replicated state did have a message for unknown commands, but nothing could reach it.
 
 Now a controller stops at any unknown field or value, however deep. That alone would be a way to stop the fleet, because
 clients' requests go into the log whole: one stray field from a builder, and every controller stops at that entry for ever.

@@ -1,7 +1,7 @@
 # From the publisher to two regions
 
 **Speed.** The upload comes before everything else, and 10 GB must not take longer than the 16 s that a host needs.
-`go test ./internal/store -run xxx -bench Upload -benchtime 3x -count 3` times 200 MB of random bytes over loopback
+`go test ./internal/distribution/store -run xxx -bench Upload -benchtime 3x -count 3` times 200 MB of random bytes over loopback
 TLS, until they are verified and synced. The two versions ran alternately, on a busy 32-core machine.
 
 | Version | tmpfs, MB/s | Disk, MB/s |
@@ -13,8 +13,8 @@ The first version copied each piece several times in the one goroutine that read
 compressed only while others wait for the network, so there is no setting for it. Uploads are not deltas: the publisher
 has no base. Chunks that the store already has are not sent.
 
-**Which store.** First I took the publisher's region, and then the roster's order. An operator has no region, and the
-roster's order is that of enrolment, so `ship` in the lab sent 30 MB across the WAN and took 7.7 s to be ready. Now a
+**Which store.** First I took the publisher's region, and then the member list's order. An operator has no region, and the
+member list's order is that of enrolment, so `ship` in the lab sent 30 MB across the WAN and took 7.7 s to be ready. Now a
 publisher without a store in its region takes the one that accepts a connection first.
 
 **Until the second region has it,** the publisher keeps offering the build. A store that was wiped or damaged in that

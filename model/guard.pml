@@ -1,5 +1,5 @@
 /*
- * The boot guard and the witnesses (internal/consensus), on top of Raft.
+ * The boot guard and the witnesses (internal/control/consensus), on top of Raft.
  *
  * Controller 0 loses its disk, at any moment, and is vouched for one answer at a time. Nothing is ever down or cut: a
  * step that is not taken stands for both. A message is counted in the step in which it is answered, and stays counted,
@@ -7,7 +7,7 @@
  *
  * Each leader writes one entry, named by its term. So a log is a set of terms, and its position is its highest member.
  *
- * Left out: changes of membership and of the roster, snapshots, and a store whose disk is old rather than empty.
+ * Left out: changes of membership and of the memberList, snapshots, and a store whose disk is old rather than empty.
  * Defining one of the names in model_test.go's table of flaws breaks a rule.
  */
 
@@ -59,7 +59,7 @@ byte floor, known, peersHeard, storesHeard;
  * History, as sets of terms. An entry is skipped if a later leader was elected without it. A leader commits and secures
  * only its own entry: those before it come along, as a term has one leader.
  */
-int led, committed, secured, skipped, skippedInItsEra;
+int led, committed, durable, skipped, skippedInItsEra;
 byte campaigns, wipes, storeWipes;
 
 inline follow(i) { role[i] = follower; backers[i] = 0; confirmed[i] = 0 }
@@ -72,7 +72,7 @@ inline raise(i, to) {
 }
 
 inline check() {
-	assert((secured & skipped) == 0);          /* Nothing shown is lost. */
+	assert((durable & skipped) == 0);          /* Nothing shown is lost. */
 	assert((committed & skippedInItsEra) == 0) /* A term that loses anything else knows that it is amnesic. */
 }
 
@@ -127,9 +127,9 @@ proctype link(byte i, j) {
 		last[j] = last[i]; entries[j] = entries[i]; backers[i] = backers[i] | BIT(j);
 		committed = committed | (COUNT(backers[i]) >= MAJORITY -> BIT(term[i]) : 0);
 #ifdef MAJORITY_IS_ENOUGH
-		secured = committed;
+		durable = committed;
 #endif
-		secured = secured | (COUNT(backers[i]) > MAJORITY -> BIT(term[i]) : 0);
+		durable = durable | (COUNT(backers[i]) > MAJORITY -> BIT(term[i]) : 0);
 		check()
 	}
 	od
@@ -145,7 +145,7 @@ proctype marker(byte i, s) {
 #endif
 		true ->
 		mark[s] = term[i]; fence[s] = term[i]; knows[s] = true;
-		secured = secured | BIT(term[i]);
+		durable = durable | BIT(term[i]);
 		check()
 	}
 	:: d_step {

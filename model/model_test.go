@@ -37,7 +37,7 @@ var flaws = map[string][]string{
 	"NO_DRAIN":                     permits,
 	"NO_MARGIN_FOR_DRIFT":          permits,
 	"NEW_LEADER_ASSUMES_NO_GRANTS": permits,
-	"GRANTS_UNSECURED":             permits,
+	"GRANTS_NOT_DURABLE":           permits,
 	"GRANTS_WHILE_IN_DOUBT":        permits,
 	"IGNORES_THE_NONCE":            permits,
 	"IGNORES_THE_EPOCH":            permits,

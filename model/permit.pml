@@ -1,5 +1,5 @@
 /*
- * Permits (internal/fleet/permit.go, internal/rollout): a host activates a release only while the committed goal
+ * Permits (internal/fleet/permit.go, internal/control/rollout): a host activates a release only while the committed goal
  * assigns it, so never after its rollback is committed.
  *
  * Epoch 1 assigns the release, and epoch 2 rolls it back. Leaders follow one another at any moment, and a deposed one
@@ -33,9 +33,9 @@
 #define BIT(i) (1 << (i))
 #define GRANT(nonce, epoch) BIT(2 * (nonce) + (epoch) - 1)
 
-/* The log. Epoch 0 is what is left if epoch 1, being unsecured, is lost. */
+/* The log. Epoch 0 is what is left if epoch 1, being notDurable, is lost. */
 byte committed = 1, elected;
-bool secured, candidate;
+bool durable, candidate;
 
 /* The network: the goals and the grants that have ever been sent, and the host's present ask, if it has one. */
 byte goals, grants, extendedGrants, nonce;
@@ -48,10 +48,10 @@ bool clockSlipped;
 byte view[LEADERS], drainLeft[LEADERS], asked[LEADERS];
 bool confirmed[LEADERS], withholding[LEADERS], proposed[LEADERS];
 
-#ifdef GRANTS_UNSECURED
+#ifdef GRANTS_NOT_DURABLE
 #define MAY_SHOW true
 #else
-#define MAY_SHOW secured
+#define MAY_SHOW durable
 #endif
 
 #ifdef EXTENDS_FOR_A_CANDIDATE
@@ -130,11 +130,11 @@ active proctype controllers() {
 		run leader(1)
 	}
 	do
-	:: d_step { committed > 0 -> secured = true }
-	/* An election may commit what its predecessor proposed, or lose what is not secured. */
+	:: d_step { committed > 0 -> durable = true }
+	/* An election may commit what its predecessor proposed, or lose what is not durable. */
 	:: d_step { elected < LEADERS - 1 -> elected++ }
 	:: d_step { elected < LEADERS - 1 && proposed[elected] && committed == 1 -> elected++; committed = 2 }
-	:: d_step { elected < LEADERS - 1 && !secured -> elected++; committed = 0 }
+	:: d_step { elected < LEADERS - 1 && !durable -> elected++; committed = 0 }
 	od
 }
 

@@ -160,7 +160,7 @@ type ControlClient interface {
 	RevokeTokens(context.Context, *api.RevokeTokensRequest) (*api.Done, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
-	// Puts a controller in the roster, gives it a vote, or takes both away.
+	// Puts a controller in the member list, gives it a vote, or takes both away.
 	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
 	// Everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
 	Backup(context.Context, *api.BackupRequest) (*connect.ServerStreamForClient[api.BackupPart], error)
@@ -717,7 +717,7 @@ type ControlHandler interface {
 	RevokeTokens(context.Context, *api.RevokeTokensRequest) (*api.Done, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
-	// Puts a controller in the roster, gives it a vote, or takes both away.
+	// Puts a controller in the member list, gives it a vote, or takes both away.
 	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
 	// Everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
 	Backup(context.Context, *api.BackupRequest, *connect.ServerStream[api.BackupPart]) error

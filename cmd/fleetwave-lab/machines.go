@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fleetwave/fleetwave/internal/lab/apart"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/lab/multihost"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 )
@@ -40,7 +40,7 @@ func prepareCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		plan, err := apart.NewPlan(s)
+		plan, err := multihost.NewPlan(s)
 		if err != nil {
 			return err
 		}
@@ -78,13 +78,13 @@ func (f *apartFlags) load(path string) (peers []netip.AddrPort, err error) {
 	if c.Scenario, err = scenario.Load(path); err != nil {
 		return nil, err
 	}
-	if c.Apart.Plan, err = apart.NewPlan(c.Scenario); err != nil {
+	if c.Apart.Plan, err = multihost.NewPlan(c.Scenario); err != nil {
 		return nil, err
 	}
 	if c.Sandbox.Scratch, err = filepath.Abs(f.data); err != nil {
 		return nil, err
 	}
-	return apart.ReadAddresses(f.addresses, c.Apart.Plan)
+	return multihost.ReadAddresses(f.addresses, c.Apart.Plan)
 }
 
 func shareCommand() *cobra.Command {
@@ -94,7 +94,7 @@ func shareCommand() *cobra.Command {
 	c.Flags().IntVar(&f.config.Apart.Machine, "index", 0, "this machine's place among the addresses, from 0")
 	c.MarkFlagRequired("index")
 	c.Flags().StringVar(&f.config.Fleetwave, "fleetwave", "", "the `BINARY` to test (default: the one beside this one)")
-	door := c.Flags().Bool("door", false, "let this machine's own processes, such as the driver, reach the fleet")
+	rackGateway := c.Flags().Bool("rack gateway", false, "let this machine's own processes, such as the driver, reach the fleet")
 	c.RunE = func(c *cobra.Command, args []string) error {
 		peers, err := f.load(args[0])
 		if err != nil {
@@ -102,13 +102,13 @@ func shareCommand() *cobra.Command {
 		}
 		ctx, stop := signal.NotifyContext(c.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
-		return apart.Share(ctx, f.config, peers, *door)
+		return multihost.Share(ctx, f.config, peers, *rackGateway)
 	}
 	return c
 }
 
 func driveCommand() *cobra.Command {
-	c := &cobra.Command{Use: "drive FILE", Short: "Play the steps, beside a share that has a door", Args: cobra.ExactArgs(1)}
+	c := &cobra.Command{Use: "drive FILE", Short: "Play the steps, beside a share that has a rack gateway", Args: cobra.ExactArgs(1)}
 	f := addApartFlags(c)
 	c.Flags().BoolVar(&f.config.WholeChecks, "whole-checks", false,
 		"have programs check every byte at each start, as power cuts call for")
@@ -123,7 +123,7 @@ func driveCommand() *cobra.Command {
 		}
 		ctx, stop := signal.NotifyContext(c.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
-		r, err := apart.Drive(ctx, f.config, peers)
+		r, err := multihost.Drive(ctx, f.config, peers)
 		if err != nil {
 			return err
 		}
@@ -141,7 +141,7 @@ func mergeCommand() *cobra.Command {
 	requiredFlag(c, &out, "out", "the `DIR` for history.jsonl and result.json")
 	faults := c.Flags().String("faults", "", "a `FILE` of the operator's faults that stopped no machine, one a line")
 	c.RunE = func(_ *cobra.Command, args []string) error {
-		r, err := apart.Merge(args[0], args[1], *faults, out)
+		r, err := multihost.Merge(args[0], args[1], *faults, out)
 		if err != nil {
 			return err
 		}

@@ -10,14 +10,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fleetwave/fleetwave/internal/lab/load"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
-	"github.com/fleetwave/fleetwave/internal/lab/swell"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 )
 
 func main() {
-	swell.BeCrowd()
+	load.BeCrowd()
 	handled, err := testbed.Internal(os.Args[1:])
 	if !handled {
 		root := &cobra.Command{

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fleetwave/fleetwave/internal/lab/planted"
+	"github.com/fleetwave/fleetwave/internal/lab/mutation"
 )
 
 func plantedCommand() *cobra.Command {
@@ -27,7 +27,7 @@ func plantedCommand() *cobra.Command {
 		var runs errgroup.Group
 		runs.SetLimit(max(*jobs, 1))
 		var tried, caught atomic.Int32
-		for _, b := range planted.Bugs {
+		for _, b := range mutation.Bugs {
 			if len(names) > 0 && !slices.Contains(names, b.Name) && !slices.Contains(names, b.Promise) {
 				continue
 			}

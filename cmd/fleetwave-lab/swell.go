@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fleetwave/fleetwave/internal/lab/load"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
-	"github.com/fleetwave/fleetwave/internal/lab/swell"
 )
 
 func swellCommand() *cobra.Command {
@@ -22,7 +22,7 @@ func swellCommand() *cobra.Command {
 		Short: "Put the real control plane under a very large fleet, on this machine",
 		Args:  cobra.NoArgs,
 	}
-	config, flags := swell.Config{Progress: os.Stdout}, c.Flags()
+	config, flags := load.Config{Progress: os.Stdout}, c.Flags()
 	self, _ := os.Executable()
 	flags.IntVar(&config.Hosts, "hosts", 12_000, "how many hosts; 120,000 take about 32 cores and 65 GB")
 	flags.IntVar(&config.Relays, "relays", 0, "how many relays (default: in each region, one more than one for each 8,000 hosts)")
@@ -30,7 +30,7 @@ func swellCommand() *cobra.Command {
 	flags.DurationVar(&config.RoundTrip, "round-trip", 80*time.Millisecond, "the delay between regions")
 	flags.DurationVar(&config.Bake, "bake", 2*time.Second, "the bake after each of the three waves")
 	flags.BoolVar(&config.Plain, "plain", false, "let hosts and relays take the controllers' cores, and stall for their garbage")
-	flags.StringSliceVar(&config.Phases, "phases", nil, "run only these of "+strings.Join(swell.AllPhases, ","))
+	flags.StringSliceVar(&config.Phases, "phases", nil, "run only these of "+strings.Join(load.AllPhases, ","))
 	flags.StringVar(&config.Fleetwave, "fleetwave", filepath.Join(filepath.Dir(self), "fleetwave"), "the `BINARY` to test")
 	flags.StringVar(&config.Logs, "out", filepath.Join("out", "swell"), "the `DIR` for result.json and the logs")
 	data := flags.String("data", "", "the `DIR` in which nodes keep their files (default: $TMPDIR)")
@@ -42,7 +42,7 @@ func swellCommand() *cobra.Command {
 		// With a network of its own, the fleet does not use up the machine's ports.
 		return machine.Sandboxed(*data, false, func(ctx context.Context, box machine.Sandbox) error {
 			config.Dir = box.Scratch
-			result, err := swell.Run(ctx, config)
+			result, err := load.Run(ctx, config)
 			if result == nil {
 				return err
 			}

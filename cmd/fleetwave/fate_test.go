@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/client"
-	"github.com/fleetwave/fleetwave/internal/dev"
-	"github.com/fleetwave/fleetwave/internal/identity"
+	"github.com/fleetwave/fleetwave/internal/operator/dev"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 // TestClientsAreToldTheTruthWhileControllersFreeze has operators of little patience give orders while first the leader
@@ -100,22 +100,22 @@ func TestClientsAreToldTheTruthWhileControllersFreeze(t *testing.T) {
 	phase(syscall.SIGCONT, first, second)
 
 	// Repeating the orders in doubt settles them, and must not run them twice.
-	tally := map[string]int{}
+	aggregate := map[string]int{}
 	for order, err := range told {
 		switch {
 		case err == nil:
-			tally["done"]++
+			aggregate["done"]++
 		case client.Refused(err):
-			tally["refused"]++
+			aggregate["refused"]++
 		default:
-			tally["unknown"]++
+			aggregate["unknown"]++
 			_, told[order] = steady.Freeze(ctx, order)
 			ok(told[order])
 		}
 	}
-	t.Log(tally)
-	if len(tally) < 3 {
-		t.Errorf("the faults should have led to every kind of answer: %v", tally)
+	t.Log(aggregate)
+	if len(aggregate) < 3 {
+		t.Errorf("the faults should have led to every kind of answer: %v", aggregate)
 	}
 	audit, err := steady.ListAudit(ctx, &api.ListAuditRequest{Limit: 1000})
 	ok(err)

@@ -4,14 +4,14 @@ package main
 import (
 	"os"
 
-	"github.com/fleetwave/fleetwave/internal/cli"
-	"github.com/fleetwave/fleetwave/internal/keeper"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor"
+	"github.com/fleetwave/fleetwave/internal/operator/cli"
 )
 
 func main() {
-	// Agents start this binary as a keeper, and keepers as a launcher. Neither has a use for the command line's setup.
-	if len(os.Args) > 1 && os.Args[1] == "keeper" {
-		os.Exit(keeper.Main(os.Args[2:]))
+	// Agents start this binary as a supervisor, and supervisors as a launcher. Neither has a use for the command line's setup.
+	if len(os.Args) > 1 && os.Args[1] == "supervisor" {
+		os.Exit(supervisor.Main(os.Args[2:]))
 	}
 	os.Exit(cli.Main())
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"golang.org/x/sys/unix"
 
-	"github.com/fleetwave/fleetwave/internal/dev"
+	"github.com/fleetwave/fleetwave/internal/operator/dev"
 )
 
 // patience bounds every wait for a condition. No test depends on being quick.

@@ -21,12 +21,12 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
-	"github.com/fleetwave/fleetwave/internal/artifact"
-	"github.com/fleetwave/fleetwave/internal/client"
-	"github.com/fleetwave/fleetwave/internal/identity"
-	"github.com/fleetwave/fleetwave/internal/metrics"
-	"github.com/fleetwave/fleetwave/internal/publish"
-	"github.com/fleetwave/fleetwave/internal/wait"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
+	"github.com/fleetwave/fleetwave/internal/support/metrics"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 // DefaultJobs lets a builder start on a new commit while it finishes the one before.
@@ -195,7 +195,7 @@ func (f fleetStores) openLog(service, commit string) io.WriteCloser {
 	if len(f.id.Servers(api.Role_ROLE_STORE)) == 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 		defer cancel()
-		_ = f.client.RefreshRoster(ctx) // A log is not worth failing a build for.
+		_ = f.client.RefreshMemberList(ctx) // A log is not worth failing a build for.
 	}
 	return publish.OpenLog(f.id, service, commit)
 }

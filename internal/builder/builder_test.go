@@ -22,10 +22,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/artifact"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/wait/waittest"
-	"github.com/fleetwave/fleetwave/internal/wire"
+	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 // A world is a real repository, and the least that will do for controllers and stores.

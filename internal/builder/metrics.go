@@ -3,7 +3,7 @@ package builder
 import (
 	"sync/atomic"
 
-	"github.com/fleetwave/fleetwave/internal/metrics"
+	"github.com/fleetwave/fleetwave/internal/support/metrics"
 )
 
 // figures are what a builder counts.

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/fleetwave/fleetwave/internal/sandbox"
-	"github.com/fleetwave/fleetwave/internal/tail"
+	"github.com/fleetwave/fleetwave/internal/support/sandbox"
+	"github.com/fleetwave/fleetwave/internal/support/tail"
 )
 
 const (

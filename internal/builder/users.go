@@ -15,7 +15,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/fleetwave/fleetwave/internal/sandbox"
+	"github.com/fleetwave/fleetwave/internal/support/sandbox"
 )
 
 // DefaultBuildUIDs is a range that neither useradd nor systemd gives out.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/wait"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 // maxBatch bounds the commits in one call, and so in one entry of the controllers' log.

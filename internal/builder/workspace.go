@@ -14,8 +14,8 @@ import (
 	"syscall"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/artifact"
-	"github.com/fleetwave/fleetwave/internal/tail"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/support/tail"
 )
 
 // A workspace is one service's folder: its mirror, its builds' home, and a checkout for each build that has ever run at

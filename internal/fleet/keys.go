@@ -16,9 +16,9 @@ func RenewalDelay(hostNumber uint32) time.Duration {
 	return time.Duration(hostNumber) * 5 * time.Millisecond
 }
 
-// Outranks reports whether one roster replaces another. Newer keys outrank any version, so that whoever has the old ones
+// Outranks reports whether one member list replaces another. Newer keys outrank any version, so that whoever has the old ones
 // cannot keep a node from hearing of their end. Each must be known to bear the signature of the keys that it names.
-func Outranks(next, last *api.Roster) bool {
+func Outranks(next, last *api.MemberList) bool {
 	byKeys := cmp.Compare(next.GetKeys().GetGeneration(), last.GetKeys().GetGeneration())
 	return cmp.Or(byKeys, cmp.Compare(next.GetVersion(), last.GetVersion())) > 0
 }

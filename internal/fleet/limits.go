@@ -6,7 +6,7 @@ import (
 
 // How often the standing connections speak, and how long silence may last.
 const (
-	// ReportEvery is the longest gap between a host's reports. A large herd has longer: see ReportGap.
+	// ReportEvery is the longest gap between a host's reports. A large fan-in has longer: see ReportGap.
 	ReportEvery = 2 * time.Second
 	// ReportLife is how long a report counts as fresh.
 	ReportLife = 6 * time.Second

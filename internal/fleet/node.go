@@ -48,7 +48,7 @@ func CheckNode(n *api.Node) error {
 	if len(n.GetLabels()) > maxLabels {
 		return fmt.Errorf("a node may have %d labels at most", maxLabels)
 	}
-	// In order, because the ledger keeps these words, and every controller must come to the same ones.
+	// In order, because the replicated state keeps these words, and every controller must come to the same ones.
 	for _, key := range slices.Sorted(maps.Keys(n.GetLabels())) {
 		problems = append(problems, CheckName("label", key), CheckName("label value", n.Labels[key]))
 	}

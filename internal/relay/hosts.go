@@ -7,15 +7,15 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/tally"
-	"github.com/fleetwave/fleetwave/internal/wire"
+	"github.com/fleetwave/fleetwave/internal/relay/aggregate"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 const (
 	// hostTimeout is how long a host may say nothing, or take nothing, before the relay hangs up. Its report has
-	// expired long before, however large the herd.
+	// expired long before, however large the fan-in.
 	hostTimeout = 4 * fleet.ReportLife
 
 	// A host that says more than this is read more slowly, so that it cannot keep the relay from the others.
@@ -32,9 +32,9 @@ func (r *relay) serveHost(ctx context.Context, conn *wire.Conn) {
 		r.log.Warn("turning a host away", "host", conn.Peer().Name, "reason", refused)
 		return
 	}
-	var h *tally.Host
+	var h *aggregate.Host
 	r.update(func(time.Duration) {
-		var replaced *tally.Host
+		var replaced *aggregate.Host
 		h, replaced = r.core.Join(conn.Peer())
 		r.hosts[h] = conn
 		if old := r.hosts[replaced]; old != nil {
@@ -67,7 +67,7 @@ func (r *relay) serveHost(ctx context.Context, conn *wire.Conn) {
 
 // tell writes to one host until it has been told everything. The core wakes a host only once for each such run, so
 // there is one writer at most, and an idle host has none.
-func (r *relay) tell(h *tally.Host, conn *wire.Conn) {
+func (r *relay) tell(h *aggregate.Host, conn *wire.Conn) {
 	for {
 		r.mu.Lock()
 		m := r.core.ToHost(clock.Boot(), h)

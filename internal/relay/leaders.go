@@ -7,15 +7,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/clock"
-	"github.com/fleetwave/fleetwave/internal/tally"
-	"github.com/fleetwave/fleetwave/internal/uplink"
+	"github.com/fleetwave/fleetwave/internal/relay/aggregate"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/transport/uplink"
 )
 
 // A session is the alarm that tells a leader's writer when to write. The relay's lock guards it.
 type session struct {
 	alarm *time.Timer
-	at    time.Duration // tally.Never while the alarm is not set
+	at    time.Duration // aggregate.Never while the alarm is not set
 }
 
 func (s *session) sendBy(due time.Duration) {
@@ -27,8 +27,8 @@ func (s *session) sendBy(due time.Duration) {
 
 // follow serves one controller for as long as it leads.
 func (r *relay) follow(ctx context.Context, link *uplink.Session) error {
-	s := &session{alarm: time.NewTimer(tally.Never), at: tally.Never}
-	var l *tally.Leader
+	s := &session{alarm: time.NewTimer(aggregate.Never), at: aggregate.Never}
+	var l *aggregate.Leader
 	r.update(func(time.Duration) {
 		l = r.core.Link()
 		r.sessions[l] = s
@@ -44,7 +44,7 @@ func (r *relay) follow(ctx context.Context, link *uplink.Session) error {
 	return group.Wait()
 }
 
-func (r *relay) hear(ctx context.Context, link *uplink.Session, l *tally.Leader) error {
+func (r *relay) hear(ctx context.Context, link *uplink.Session, l *aggregate.Leader) error {
 	for first := true; ; first = false {
 		var m *api.FromLeader
 		select {
@@ -55,8 +55,8 @@ func (r *relay) hear(ctx context.Context, link *uplink.Session, l *tally.Leader)
 			return context.Canceled
 		}
 
-		if m.Roster != nil {
-			m.Roster = r.id.SignedRoster() // Only the identity knows which keys signed it, and may have refused it.
+		if m.MemberList != nil {
+			m.MemberList = r.id.SignedMemberList() // Only the identity knows which keys signed it, and may have refused it.
 		}
 		var err error
 		r.update(func(now time.Duration) {
@@ -77,7 +77,7 @@ func (r *relay) hear(ctx context.Context, link *uplink.Session, l *tally.Leader)
 	}
 }
 
-func (r *relay) report(ctx context.Context, link *uplink.Session, l *tally.Leader, s *session) error {
+func (r *relay) report(ctx context.Context, link *uplink.Session, l *aggregate.Leader, s *session) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -85,7 +85,7 @@ func (r *relay) report(ctx context.Context, link *uplink.Session, l *tally.Leade
 		case <-s.alarm.C:
 		}
 		var m *api.ToLeader
-		r.update(func(now time.Duration) { m, s.at = r.core.ToLeader(now, l), tally.Never })
+		r.update(func(now time.Duration) { m, s.at = r.core.ToLeader(now, l), aggregate.Never })
 		if m == nil {
 			continue
 		}

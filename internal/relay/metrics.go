@@ -1,7 +1,7 @@
 package relay
 
 import (
-	"github.com/fleetwave/fleetwave/internal/metrics"
+	"github.com/fleetwave/fleetwave/internal/support/metrics"
 )
 
 func (r *relay) measure(p *metrics.Page) {

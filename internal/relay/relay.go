@@ -1,6 +1,6 @@
 // Package relay stands between a region's hosts and the leader: goals and permits go down, and reports come up as sums.
 // It keeps nothing, so a host may use any relay, and one that restarts has lost nothing. What to say is decided in
-// package tally; here that is joined to sockets.
+// package aggregate; here that is joined to sockets.
 package relay
 
 import (
@@ -16,15 +16,15 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
-	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/identity"
-	"github.com/fleetwave/fleetwave/internal/metrics"
-	"github.com/fleetwave/fleetwave/internal/statusboard"
-	"github.com/fleetwave/fleetwave/internal/tally"
-	"github.com/fleetwave/fleetwave/internal/uplink"
-	"github.com/fleetwave/fleetwave/internal/wait"
-	"github.com/fleetwave/fleetwave/internal/wire"
+	"github.com/fleetwave/fleetwave/internal/relay/aggregate"
+	"github.com/fleetwave/fleetwave/internal/relay/statusapi"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/metrics"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/uplink"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 // Config is what a relay needs.
@@ -45,13 +45,13 @@ const (
 type relay struct {
 	id      *identity.Identity
 	log     *slog.Logger
-	board   *statusboard.Board
+	board   *statusapi.Board
 	running sync.WaitGroup
 
 	mu       sync.Mutex
-	core     *tally.Relay
-	hosts    map[*tally.Host]*wire.Conn
-	sessions map[*tally.Leader]*session
+	core     *aggregate.Relay
+	hosts    map[*aggregate.Host]*wire.Conn
+	sessions map[*aggregate.Leader]*session
 	permits  uint64
 }
 
@@ -69,17 +69,17 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	r := &relay{
 		id:       cfg.Identity,
 		log:      cfg.Log,
-		board:    statusboard.New(),
-		core:     tally.New(cfg.Identity.Open),
-		hosts:    map[*tally.Host]*wire.Conn{},
-		sessions: map[*tally.Leader]*session{},
+		board:    statusapi.New(),
+		core:     aggregate.New(cfg.Identity.Open),
+		hosts:    map[*aggregate.Host]*wire.Conn{},
+		sessions: map[*aggregate.Leader]*session{},
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer r.running.Wait()
 	defer cancel()
 	defer server.Close()
-	if roster := cfg.Identity.SignedRoster(); roster != nil {
-		if err := r.core.AdoptRoster(roster); err != nil {
+	if memberList := cfg.Identity.SignedMemberList(); memberList != nil {
+		if err := r.core.AdoptMemberList(memberList); err != nil {
 			return fmt.Errorf("relay: %w", err)
 		}
 	}
@@ -103,7 +103,7 @@ func (r *relay) update(event func(now time.Duration)) { r.updateFor(nil, event) 
 
 // updateFor leaves it to the caller to tell one host, if that was woken. Most events are a report and its answer, and
 // starting a goroutine for each is a good part of their cost.
-func (r *relay) updateFor(own *tally.Host, event func(now time.Duration)) (woken bool) {
+func (r *relay) updateFor(own *aggregate.Host, event func(now time.Duration)) (woken bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	event(clock.Boot())
@@ -137,16 +137,16 @@ func (r *relay) accept(ctx context.Context, hosts *wire.Listener) {
 }
 
 func (r *relay) expire(ctx context.Context) {
-	for wait.Sleep(ctx, tally.ExpireEvery) {
+	for wait.Sleep(ctx, aggregate.ExpireEvery) {
 		r.update(r.core.Expire)
 	}
 }
 
 func (r *relay) plan(ctx context.Context) {
-	var planner tally.Planner
+	var planner aggregate.Planner
 	for gap := planGap; wait.Sleep(ctx, gap); {
 		began := time.Now()
-		var survey *tally.Survey
+		var survey *aggregate.Survey
 		r.update(func(time.Duration) { survey = r.core.Survey() })
 		placements := planner.Plan(survey)
 		r.update(func(time.Duration) { r.core.Place(placements) })
@@ -157,7 +157,7 @@ func (r *relay) plan(ctx context.Context) {
 // statusAPI serves the board to operators.
 func (r *relay) statusAPI() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(apiconnect.NewStatusHandler(r.board, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes), statusboard.Uncompressed))
+	mux.Handle(apiconnect.NewStatusHandler(r.board, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes), statusapi.Uncompressed))
 	refuse := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		if !fleet.IsOperator(wire.Caller(req.Context()).GetRole()) {

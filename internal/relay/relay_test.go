@@ -12,11 +12,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/client"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/identity/identitytest"
 	"github.com/fleetwave/fleetwave/internal/relay"
-	"github.com/fleetwave/fleetwave/internal/wire"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 const patience = 30 * time.Second
@@ -136,7 +136,7 @@ func TestAHostAndALeaderHearEachOtherAcrossAFailover(t *testing.T) {
 		Report: &api.Report{Number: 2, Services: []*api.ServiceReport{{Service: "web", Trouble: "still"}}},
 	})
 	await(t, leader, "the report", func(m *api.ToLeader) bool {
-		return len(m.Summary.GetTallies()) == 1 && m.Summary.Tallies[0].Troubles[7] == "still"
+		return len(m.Summary.GetAggregates()) == 1 && m.Summary.Aggregates[0].Troubles[7] == "still"
 	})
 	await(t, host, "the challenge", func(m *api.RelayToHost) bool { return m.Challenge != nil })
 	r.send(host, &api.HostToRelay{Proof: &api.Proof{Nonce: nonce}})
@@ -217,16 +217,16 @@ func TestStatusIsForOperators(t *testing.T) {
 	}
 }
 
-func TestARosterThatClaimsNewerKeysThanSignedItDisplacesNoOther(t *testing.T) {
+func TestAMemberListThatClaimsNewerKeysThanSignedItDisplacesNoOther(t *testing.T) {
 	r := newRig(t)
-	forged := r.Sign(&api.Roster{Version: 1 << 63, Keys: &api.Keys{Generation: 9}})
-	leader := r.lead(&api.FromLeader{Term: 1, Roster: forged})
-	genuine := r.Sign(&api.Roster{Version: 5, Servers: []*api.Node{r.controller, r.relay}})
-	r.send(leader, &api.FromLeader{Term: 1, Roster: genuine})
-	await(t, r.host(1), "the genuine roster", func(m *api.RelayToHost) bool {
-		if proto.Equal(m.Roster, forged) {
-			t.Fatal("the relay passed on a roster that it had itself refused")
+	forged := r.Sign(&api.MemberList{Version: 1 << 63, Keys: &api.Keys{Generation: 9}})
+	leader := r.lead(&api.FromLeader{Term: 1, MemberList: forged})
+	genuine := r.Sign(&api.MemberList{Version: 5, Servers: []*api.Node{r.controller, r.relay}})
+	r.send(leader, &api.FromLeader{Term: 1, MemberList: genuine})
+	await(t, r.host(1), "the genuine member list", func(m *api.RelayToHost) bool {
+		if proto.Equal(m.MemberList, forged) {
+			t.Fatal("the relay passed on a member list that it had itself refused")
 		}
-		return proto.Equal(m.Roster, genuine)
+		return proto.Equal(m.MemberList, genuine)
 	})
 }

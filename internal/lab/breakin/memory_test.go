@@ -15,7 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/wire"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 // maxGrowthBytes is the most that one attacker may add to a controller's memory in these tests. Without limits, each
@@ -106,7 +106,7 @@ func TestAStolenRelayCannotFillTheLeadersMemory(t *testing.T) {
 			Name: name, Run: &api.Run{Command: []string{"./run"}},
 		}}))(t)
 		long := strings.Repeat("x", 4<<20)
-		lie := &api.ToLeader{Summary: &api.Summary{Tallies: []*api.Tally{{
+		lie := &api.ToLeader{Summary: &api.Summary{Aggregates: []*api.Aggregate{{
 			Service: name, Facts: []*api.FactSet{{Fact: &api.Fact{Subject: long}}}, Flows: []*api.Flow{{Region: long}},
 		}}}}
 		if conn == nil || conn.Send(lie) != nil {

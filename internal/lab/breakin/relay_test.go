@@ -11,10 +11,10 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/agent"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/switchover"
-	"github.com/fleetwave/fleetwave/internal/wire"
+	"github.com/fleetwave/fleetwave/internal/host/agent"
+	"github.com/fleetwave/fleetwave/internal/host/reconcile"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 // The thief has a relay and a host, and every real host is down.
@@ -35,7 +35,7 @@ func TestAStolenRelayAndHostForgeNoSuccess(t *testing.T) {
 		for _, signed := range m.Goals {
 			goal := new(api.Goal)
 			must(0, thief.Open(signed, goal))(t)
-			lie.Summary = &api.Summary{PresentHosts: everybody, Tallies: []*api.Tally{{
+			lie.Summary = &api.Summary{PresentHosts: everybody, Aggregates: []*api.Aggregate{{
 				Service: service, Troubles: map[uint32]string{1: "x" + strings.Repeat("€", 200)},
 				Facts: []*api.FactSet{
 					{Fact: &api.Fact{Kind: api.Fact_KIND_HEALTHY, Subject: goal.Candidate.GetId()}, Hosts: everybody},
@@ -93,11 +93,11 @@ func TestAStolenRelayReplaysThePastToANewHostInVain(t *testing.T) {
 		conn.Close()
 	}
 
-	place := &api.Neighbourhood{Service: service, Neighbours: f.Of(store), Doors: slices.Repeat([]string{victim.Name}, 8)}
-	conn.Send(&api.RelayToHost{Roster: past.Roster, Goals: past.Goals, Neighbourhoods: []*api.Neighbourhood{place}})
+	place := &api.Neighbourhood{Service: service, Neighbours: f.Of(store), RackGateways: slices.Repeat([]string{victim.Name}, 8)}
+	conn.Send(&api.RelayToHost{MemberList: past.MemberList, Goals: past.Goals, Neighbourhoods: []*api.Neighbourhood{place}})
 	conn.SetDeadline(time.Now().Add(patience))
 	// A host asks twice a second, and only once it holds the build.
-	for asks := 0; asks < 2*int(switchover.CutOffAfter.Seconds())+6 && f.timesStarted(victim.Name, "bad") == 1; {
+	for asks := 0; asks < 2*int(reconcile.CutOffAfter.Seconds())+6 && f.timesStarted(victim.Name, "bad") == 1; {
 		m, reply := new(api.HostToRelay), new(api.RelayToHost)
 		must(0, conn.Receive(m, fleet.MaxHostToRelayBytes))(t)
 		if m.Ask != nil {

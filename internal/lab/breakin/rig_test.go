@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/client"
-	"github.com/fleetwave/fleetwave/internal/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/identity"
-	"github.com/fleetwave/fleetwave/internal/wait/waittest"
-	"github.com/fleetwave/fleetwave/internal/wire"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
-	"github.com/fleetwave/fleetwave/internal/client"
-	"github.com/fleetwave/fleetwave/internal/identity"
-	"github.com/fleetwave/fleetwave/internal/wire"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 // Public keys are no secret: every handshake shows one.
@@ -76,7 +76,7 @@ func TestNobodyRenewsIntoAControllersPlaceOrFillsTheLog(t *testing.T) {
 			t.Errorf("%v got a certificate for a controller's address", role)
 		}
 
-		// Each move is an entry in the log and, for a server, a new roster for every host to save.
+		// Each move is an entry in the log and, for a server, a new member list for every host to save.
 		thief.Patience = 0
 		var moves int
 		for port := range 30 {
@@ -95,7 +95,7 @@ func TestAnOperatorsRequestsAreSmall(t *testing.T) {
 	thief := f.steal(deploy)
 	for _, boss := range f.Of(controller) {
 		c := apiconnect.NewControlClient(wire.HTTPClient(thief), "https://"+boss.Address, connect.WithSendGzip())
-		// The selector would be tried on every host, while the ledger is locked.
+		// The selector would be tried on every host, while the replicated state is locked.
 		wide := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: make([]string, 1<<20)}}}
 		_, reading := c.ListHosts(t.Context(), &api.ListHostsRequest{Selector: wide})
 		_, ordering := c.Freeze(t.Context(), &api.ServiceOrder{Service: service, Reason: strings.Repeat("x", 900<<10)})

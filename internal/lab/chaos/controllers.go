@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/clock"
-	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
-	"github.com/fleetwave/fleetwave/internal/wait"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 // This file has the chores of docs/CONTROLLERS.md.
@@ -86,7 +86,7 @@ func (c *caretaker) dismiss(ctx context.Context, n *testbed.Node, failed error) 
 	}
 	// A node that is away while every controller that it knows is replaced must enrol again.
 	return c.awaitEveryNode(ctx, "to hear that "+n.Name+" is gone", c.bed.Nodes(), func(id *identity.Identity) bool {
-		return id.Roster().GetVersion() >= c.bed.Admin.Roster().GetVersion()
+		return id.MemberList().GetVersion() >= c.bed.Admin.MemberList().GetVersion()
 	})
 }
 
@@ -213,7 +213,7 @@ func (c *caretaker) restore(ctx context.Context) error {
 			return err
 		}
 		c.linger(20)
-		// The roster outlives a restore, if the controller that it is given to has heard of the change.
+		// The member list outlives a restore, if the controller that it is given to has heard of the change.
 		changes := []func(context.Context) error{c.awaitControllers, c.changeControllers, c.rotateKeys, c.revokeOperator}
 		if err := errors.Join(pick(c.rng, changes)(ctx), c.awaitControllers(ctx)); err != nil {
 			return err

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
-	"github.com/fleetwave/fleetwave/internal/wait"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 // This file has the chores of docs/RUNBOOK.md.
@@ -48,7 +48,7 @@ func (c *caretaker) rotateKeys(ctx context.Context) error {
 	thieves := []string{c.name(history.ThiefPrefix), c.name(history.ThiefPrefix), c.name(history.ThiefPrefix)}
 	forged, generation, keys := make([]*identity.Identity, 3), stolen.Generation(), stolen.Authority()
 	for i, name := range []string{thieves[0], identity.FirstAdmin, identity.FirstAdmin} {
-		if forged[i], err = keys.NewIdentity(&api.Node{Name: name, Role: api.Role_ROLE_ADMIN}, stolen.SignedRoster()); err != nil {
+		if forged[i], err = keys.NewIdentity(&api.Node{Name: name, Role: api.Role_ROLE_ADMIN}, stolen.SignedMemberList()); err != nil {
 			return err
 		}
 	}

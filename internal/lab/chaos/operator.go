@@ -13,7 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
-	"github.com/fleetwave/fleetwave/internal/wait"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 // An operator looks after one service, by merging commits if it has a repository and otherwise by shipping.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os/exec"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -254,7 +253,7 @@ func TestTheCheckerSharesNoCodeWithTheProduct(t *testing.T) {
 	}
 	for path := range strings.FieldsSeq(string(out)) {
 		name, internal := strings.CutPrefix(path, "github.com/fleetwave/fleetwave/internal/")
-		if first, _, _ := strings.Cut(name, "/"); internal && !slices.Contains([]string{"lab", "clock"}, first) {
+		if internal && !strings.HasPrefix(name, "lab/") && name != "support/clock" {
 			t.Errorf("it imports %s", path)
 		}
 	}

@@ -57,7 +57,7 @@ func (r *record) allowForChores() {
 	}
 }
 
-// members lists the controllers that may be in the roster at a moment, and counts those that surely have a vote.
+// members lists the controllers that may be in the member list at a moment, and counts those that surely have a vote.
 func (r *record) members(all []node, t moment) (in []node, voters int) {
 	for _, c := range all {
 		added, removed := r.did(history.Add, c.Name), r.did(history.Remove, c.Name)

@@ -66,13 +66,13 @@ func (w *world) endure() {
 func (w *world) demandRestarts(state string) {
 	for _, h := range w.hosts {
 		if w.chance(0.5) {
-			h.keeper.crash(h.keeper.serving())
+			h.supervisor.crash(h.supervisor.serving())
 		} else {
 			h.powerOff()
 			h.boots()
 		}
 	}
-	w.demand("P8", state, servingWithin, "serves nothing", func(h *host) bool { return h.keeper.serving().GetHealthy() })
+	w.demand("P8", state, servingWithin, "serves nothing", func(h *host) bool { return h.supervisor.serving().GetHealthy() })
 }
 
 // demandWithdrawal gives the order while hosts are restarting the build, and sometimes just after the leader has changed. One
@@ -81,7 +81,7 @@ func (w *world) demandWithdrawal(state string) {
 	bad, absent := w.log.service().Stable(), pick(w, w.hosts)
 	absent.powerOff()
 	for _, h := range w.hosts {
-		h.after(w.between(0, 6*time.Second), func() { h.keeper.crash(h.keeper.serving()) })
+		h.after(w.between(0, 6*time.Second), func() { h.supervisor.crash(h.supervisor.serving()) })
 	}
 	w.pass(5 * time.Second)
 	if w.chance(0.3) {
@@ -101,7 +101,7 @@ func (w *world) demandWithdrawal(state string) {
 	w.pass(5 * time.Second)
 	absent.boots()
 	w.demand("P5", state, backWhenDegradedWithin, "is not back from build "+fleet.Short(bad.Build), func(h *host) bool {
-		return h.keeper.serving().GetRelease().GetId() == w.log.service().Stable().GetId()
+		return h.supervisor.serving().GetRelease().GetId() == w.log.service().Stable().GetId()
 	})
 	w.judge.knownToAll = ""
 }
@@ -116,7 +116,7 @@ func (w *world) demand(promise, state string, limit time.Duration, orElse string
 
 func (h *host) powerOff() {
 	h.w.judge.serves(h, nil)
-	h.agent, h.keeper.programs = nil, nil
+	h.agent, h.supervisor.programs = nil, nil
 	h.stop()
 }
 

@@ -1,9 +1,9 @@
 // Package explore runs the deciding code of controller, relay and agent under random faults, in virtual time.
 //
-// The code under test is the product's own: ledger, rollout, tally and switchover. What surrounds it is a model: the
-// network, the disks, the keeper and its programs, the swarm (a download just takes a while), and Raft (one true log
-// with elections, deposed leaders that do not know it, and the loss of entries that were not secured). Raft itself and
-// the boot guard are tested in internal/consensus, and the rest on real processes by chaos.
+// The code under test is the product's own: replicated state, rollout, aggregate and switchover. What surrounds it is a model: the
+// network, the disks, the supervisor and its programs, the swarm (a download just takes a while), and Raft (one true log
+// with elections, deposed leaders that do not know it, and the loss of entries that were not durable). Raft itself and
+// the boot guard are tested in internal/control/consensus, and the rest on real processes by chaos.
 //
 // A run checks safety throughout a storm of faults and orders, then heals everything and demands convergence. It then
 // puts the fleet into a degraded state and demands progress while that lasts, and ends with a second storm in which some

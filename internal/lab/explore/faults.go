@@ -121,7 +121,7 @@ func cutHostPower(w *world) (string, func()) {
 	h := w.someHost()
 	if h.running() {
 		w.judge.serves(h, nil)
-		h.agent, h.keeper.programs = nil, nil
+		h.agent, h.supervisor.programs = nil, nil
 	}
 	return kill(h.machine, func() {
 		if w.chance(0.3) {
@@ -152,7 +152,7 @@ func crashProgram(w *world) (string, func()) {
 	if !h.running() {
 		return "", nil
 	}
-	h.keeper.crash(h.keeper.serving())
+	h.supervisor.crash(h.supervisor.serving())
 	return "crash the program on " + h.name, func() {}
 }
 
@@ -200,7 +200,7 @@ func partition(w *world) (string, func()) {
 	return fmt.Sprintf("set %d machines apart", len(apart)), w.setApart(apart)
 }
 
-// strandBareMajority leaves the hosts a bare majority of controllers and no store, so that nothing can be secured.
+// strandBareMajority leaves the hosts a bare majority of controllers and no store, so that nothing can be durable.
 func strandBareMajority(w *world) (string, func()) {
 	var apart []*machine
 	for _, i := range w.rng.Perm(len(w.log.controllers))[w.log.majority():] {

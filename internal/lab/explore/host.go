@@ -9,19 +9,19 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/switchover"
+	"github.com/fleetwave/fleetwave/internal/host/reconcile"
 )
 
 // relayPatience is how long a host puts up with a relay that is silent or has no leader.
 const relayPatience = 5 * time.Second
 
-// A host is a machine with a disk, a keeper and, while it lives, an agent.
+// A host is a machine with a disk, a supervisor and, while it lives, an agent.
 type host struct {
 	*machine
 	*api.Node
-	disk   disk
-	keeper *keeper
-	agent  *agent
+	disk       disk
+	supervisor *supervisor
+	agent      *agent
 	// pastDisks are what the disk has been, for it to come back as.
 	pastDisks []disk
 }
@@ -48,10 +48,10 @@ func (d *disk) drop(unwanted func(build string) bool) {
 	d.builds = slices.DeleteFunc(slices.Clone(d.builds), func(c copyOnDisk) bool { return unwanted(c.build) })
 }
 
-// An agent drives a switchover.Machine as internal/agent does.
+// An agent drives a reconcile.Machine as internal/host/agent does.
 type agent struct {
 	*host
-	switcher *switchover.Machine
+	switcher *reconcile.Machine
 	wakeAt   time.Duration
 	fetching map[string]bool
 
@@ -63,7 +63,7 @@ type agent struct {
 	// stalledUntil is when the host gives up on a dial that a frozen relay has taken.
 	stalledUntil time.Duration
 
-	search       switchover.Search
+	search       reconcile.Search
 	spares       []*hostLink
 	searchWakeAt time.Duration
 
@@ -80,7 +80,7 @@ func newHost(w *world, n *api.Node) *host {
 }
 
 func (h *host) start() {
-	h.keeper = &keeper{host: h}
+	h.supervisor = &supervisor{host: h}
 	h.startAgent()
 }
 
@@ -91,17 +91,17 @@ func (h *host) startAgent() {
 		a.goal = &api.Goal{}
 		_ = open(h.disk.memory.Goal, a.goal) // The model never damages it.
 	}
-	a.switcher = switchover.New(h.boot(), switchover.Config{
+	a.switcher = reconcile.New(h.boot(), reconcile.Config{
 		Host: h.Node, ProofKey: fleet.ProofKey(fleetSecret, h.Node),
 		Nonce: func() []byte {
 			nonce := make([]byte, fleet.NonceBytes)
 			h.w.entropy.Read(nonce)
 			return nonce
 		},
-		Holding: func(build string) switchover.Holding { return switchover.Holding{Whole: h.disk.find(build) != nil} },
+		Holding: func(build string) reconcile.Holding { return reconcile.Holding{Whole: h.disk.find(build) != nil} },
 	}, h.disk.memory, a.goal)
-	h.agent, h.keeper.done = a, 0
-	h.keeper.announce()
+	h.agent, h.supervisor.done = a, 0
+	h.supervisor.announce()
 	h.while(500*ms, func() bool {
 		a.do(a.tendLink)
 		return h.agent == a
@@ -138,7 +138,7 @@ func (a *agent) do(event func()) {
 
 func (a *agent) later(d time.Duration, event func()) { a.after(d, func() { a.do(event) }) }
 
-func (a *agent) carryOut(action switchover.Action) {
+func (a *agent) carryOut(action reconcile.Action) {
 	w := a.w
 	switch {
 	case action.Save != nil:
@@ -163,7 +163,7 @@ func (a *agent) carryOut(action switchover.Action) {
 		if action.Order.Order != nil {
 			w.note("%s: %s", a.name, action.Why)
 		}
-		a.keeper.take(a, action.Order)
+		a.supervisor.take(a, action.Order)
 	case action.Ask != nil:
 		a.permits.asked(w.now, action.Ask)
 		a.ask(action.Ask)
@@ -172,7 +172,7 @@ func (a *agent) carryOut(action switchover.Action) {
 	}
 }
 
-// tendBuilds stands for the swarm and the depot.
+// tendBuilds stands for the swarm and the cache.
 func (a *agent) tendBuilds() {
 	for _, stage := range a.switcher.Wants() {
 		if build := stage.Build; a.disk.find(build) == nil && !a.fetching[build] {

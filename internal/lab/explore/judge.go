@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/ledger"
 )
 
 const (
@@ -52,7 +52,7 @@ type watched struct {
 	// seenRunning is set once anybody could have been told that it was accepted, and ending once of how it ended.
 	seenRunning bool
 	ending      *api.Ending
-	unsecured   bool
+	notDurable  bool
 }
 
 // A spell is a time in which a host served one release, healthy and without a break. An open one has no end.
@@ -88,7 +88,7 @@ func (j *judge) proposed(cmd *api.Command) {
 }
 
 // committed looks at each entry as it is committed.
-func (j *judge) committed(cmd *api.Command, result ledger.Result) {
+func (j *judge) committed(cmd *api.Command, result state.Result) {
 	w, svc := j.w, j.w.log.service()
 	w.note("commit %T; epoch %d; rollout %q; error %v", cmd.Kind, svc.Goal.Epoch, result.Rollout, result.Err)
 	if result.Err != nil {
@@ -152,7 +152,7 @@ func (j *judge) checkSuccess(r *api.Rollout) {
 }
 
 // shown looks at what a leader would tell anybody who asked.
-func (j *judge) shown(t *term, svc *ledger.Service) {
+func (j *judge) shown(t *term, svc *state.Service) {
 	w := j.w
 	mark := t.number<<32 | svc.ChangedIndex
 	if mark == j.lastShown {
@@ -173,15 +173,15 @@ func (j *judge) shown(t *term, svc *ledger.Service) {
 		case ending == nil:
 			seen.seenRunning = true
 		case seen.ending == nil:
-			seen.ending, seen.unsecured = proto.CloneOf(ending), svc.EndedIndex > uint64(w.log.secured)
+			seen.ending, seen.notDurable = proto.CloneOf(ending), svc.EndedIndex > uint64(w.log.durable)
 			w.note("rollout %s is shown as %v: %s", seen.id, ending.Outcome, ending.Reason)
 			if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
 				w.counts.Successes++
 			} else {
 				w.counts.Rollbacks++
 			}
-		case ending.Outcome != seen.ending.Outcome || !seen.unsecured && !proto.Equal(ending, seen.ending):
-			// A rollback that was shown unsecured, at the deadline, may be repeated in other words.
+		case ending.Outcome != seen.ending.Outcome || !seen.notDurable && !proto.Equal(ending, seen.ending):
+			// A rollback that was shown not durable, at the deadline, may be repeated in other words.
 			w.violate("P1", "the ending of rollout %s changed from %v to %v", seen.id, seen.ending, ending)
 		}
 	}
@@ -204,7 +204,7 @@ func (j *judge) goalTaken(a *agent, goal *api.Goal) {
 func allowed(goal *api.Goal, h *host) []*api.Release {
 	wave := roaring.New()
 	if len(goal.GetWaveHosts()) > 0 {
-		wave = ledger.Hosts(goal.WaveHosts)
+		wave = state.Hosts(goal.WaveHosts)
 	}
 	if goal.GetCandidate() != nil && (goal.LastWave || wave.Contains(h.Number)) {
 		return []*api.Release{goal.Candidate, goal.Stable}
@@ -269,7 +269,7 @@ func (j *judge) watch() {
 		}
 	}
 	for _, h := range w.hosts {
-		p := h.keeper.serving()
+		p := h.supervisor.serving()
 		if p == nil || j.assigns(h, p.Release) || w.activeFaults > 0 || w.log.service().Barred(p.Release.Build) == nil {
 			j.offGoal[h] = w.now
 		} else if w.now-max(j.offGoal[h], w.calmSince) > backWithin {
@@ -295,7 +295,7 @@ func (j *judge) unsettled() string {
 		}
 	}
 	for _, h := range w.hosts {
-		if h.keeper.serving().GetRelease().GetId() != svc.Stable().GetId() {
+		if h.supervisor.serving().GetRelease().GetId() != svc.Stable().GetId() {
 			return fmt.Sprintf("%s is not on its goal", h.name)
 		}
 	}

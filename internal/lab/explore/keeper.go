@@ -21,8 +21,8 @@ const (
 	crashesSoon
 )
 
-// A keeper obeys as internal/keeper does: it starts and switches only before the end of the permit.
-type keeper struct {
+// A supervisor obeys as internal/host/supervisor does: it starts and switches only before the end of the permit.
+type supervisor struct {
 	*host
 	programs []*api.Program
 	done     uint64
@@ -30,17 +30,17 @@ type keeper struct {
 	busyUntil, toldUntil time.Duration
 }
 
-func (k *keeper) take(from *agent, order *api.KeeperOrder) {
+func (k *supervisor) take(from *agent, order *api.SupervisorOrder) {
 	// A stop, and the exception of P4, are judged on what the agent knew when it gave the order.
 	goal, cutOff := from.goal, !k.serving().GetHealthy() && from.permits.cutOff(k.w.now)
 	k.busyUntil = max(k.busyUntil, k.w.now+k.w.between(0, 30*ms))
 	k.after(k.busyUntil-k.w.now, func() {
 		switch o := order.Order.(type) {
-		case *api.KeeperOrder_Start:
+		case *api.SupervisorOrder_Start:
 			k.startProgram(o.Start, goal, cutOff)
-		case *api.KeeperOrder_Switch:
+		case *api.SupervisorOrder_Switch:
 			k.switchTo(k.find(o.Switch.Program), time.Duration(o.Switch.ByNs), goal, cutOff)
-		case *api.KeeperOrder_Stop:
+		case *api.SupervisorOrder_Stop:
 			switch p := k.find(o.Stop); {
 			case p == nil:
 			case order.MakeWay == nil:
@@ -58,7 +58,7 @@ func (k *keeper) take(from *agent, order *api.KeeperOrder) {
 	})
 }
 
-func (k *keeper) startProgram(order *api.StartProgram, goal *api.Goal, cutOff bool) {
+func (k *supervisor) startProgram(order *api.StartProgram, goal *api.Goal, cutOff bool) {
 	p := &api.Program{Id: order.Program, Release: order.Release, Phase: api.Program_PHASE_STARTING, StartedNs: int64(k.boot())}
 	k.programs = append(k.programs, p)
 	if k.boot() >= time.Duration(order.ByNs) {
@@ -91,7 +91,7 @@ func (k *keeper) startProgram(order *api.StartProgram, goal *api.Goal, cutOff bo
 	})
 }
 
-func (k *keeper) switchTo(p *api.Program, by time.Duration, goal *api.Goal, cutOff bool) {
+func (k *supervisor) switchTo(p *api.Program, by time.Duration, goal *api.Goal, cutOff bool) {
 	if p.GetPhase() != api.Program_PHASE_READY || k.boot() >= by {
 		return
 	}
@@ -103,26 +103,26 @@ func (k *keeper) switchTo(p *api.Program, by time.Duration, goal *api.Goal, cutO
 	k.w.judge.serves(k.host, p.Release)
 }
 
-func (k *keeper) crash(p *api.Program) {
+func (k *supervisor) crash(p *api.Program) {
 	if p != nil && p.Phase != api.Program_PHASE_DRAINING && p.Phase != api.Program_PHASE_ENDED {
 		k.end(p, api.Program_FAULT_CRASHED, "crashed")
 		k.announce()
 	}
 }
 
-func (k *keeper) end(p *api.Program, fault api.Program_Fault, why string) {
+func (k *supervisor) end(p *api.Program, fault api.Program_Fault, why string) {
 	k.withdraw(p, api.Program_PHASE_ENDED)
 	p.Fault, p.Why, p.FaultNs = fault, why, int64(k.boot())
 }
 
-func (k *keeper) withdraw(p *api.Program, phase api.Program_Phase) {
+func (k *supervisor) withdraw(p *api.Program, phase api.Program_Phase) {
 	if p.Phase == api.Program_PHASE_SERVING {
 		k.w.judge.serves(k.host, nil)
 	}
 	p.Phase, p.Healthy, p.HealthySinceNs = phase, false, 0
 }
 
-func (k *keeper) retire(p *api.Program) {
+func (k *supervisor) retire(p *api.Program) {
 	forget := func() { k.programs = slices.DeleteFunc(k.programs, func(q *api.Program) bool { return q == p }) }
 	if p.Phase == api.Program_PHASE_ENDED {
 		forget()
@@ -132,25 +132,25 @@ func (k *keeper) retire(p *api.Program) {
 	k.after(k.w.between(0, time.Second), func() { forget(); k.announce() })
 }
 
-func (k *keeper) find(id uint64) *api.Program {
+func (k *supervisor) find(id uint64) *api.Program {
 	return k.first(func(p *api.Program) bool { return p.Id == id })
 }
 
-func (k *keeper) serving() *api.Program {
+func (k *supervisor) serving() *api.Program {
 	return k.first(func(p *api.Program) bool { return p.Phase == api.Program_PHASE_SERVING })
 }
 
-func (k *keeper) first(match func(*api.Program) bool) *api.Program {
+func (k *supervisor) first(match func(*api.Program) bool) *api.Program {
 	if i := slices.IndexFunc(k.programs, match); i >= 0 {
 		return k.programs[i]
 	}
 	return nil
 }
 
-func (k *keeper) announce() {
+func (k *supervisor) announce() {
 	if a := k.agent; a != nil {
-		state := proto.CloneOf(&api.KeeperState{Version: 1, Done: k.done, AtNs: int64(k.boot()), Programs: k.programs})
+		state := proto.CloneOf(&api.SupervisorState{Version: 1, Done: k.done, AtNs: int64(k.boot()), Programs: k.programs})
 		k.toldUntil = max(k.toldUntil, k.w.now+k.w.between(0, 10*ms))
-		a.later(k.toldUntil-k.w.now, func() { a.switcher.Keeper(state) })
+		a.later(k.toldUntil-k.w.now, func() { a.switcher.Supervisor(state) })
 	}
 }

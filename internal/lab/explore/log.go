@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/ledger"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 )
 
 // termLeap is how far the boot guard raises the term when the stores vouch for a controller. Epochs follow it.
@@ -22,8 +22,8 @@ type log struct {
 
 	entries []*api.Command
 	// truth has every committed entry applied, the moment that it is committed.
-	truth   *ledger.State
-	secured int
+	truth   *state.State
+	durable int
 
 	// current is the only term that can commit or confirm. Earlier ones may not know that yet.
 	current  *term
@@ -34,14 +34,14 @@ type log struct {
 // A controller is one replica.
 type controller struct {
 	*machine
-	state      *ledger.State
-	clock      ledger.Clock
+	state      *state.State
+	clock      state.Clock
 	wallOffset time.Duration
 	term       *term
 }
 
 func newLog(w *world, controllers int) *log {
-	l := &log{w: w, truth: ledger.New()}
+	l := &log{w: w, truth: state.New()}
 	for i := range controllers {
 		c := &controller{machine: w.newMachine(fmt.Sprint("controller-", i))}
 		c.forget()
@@ -66,10 +66,10 @@ func (l *log) found(nodes []*api.Node, service *api.Service) {
 	}
 	l.append(&api.Command{At: at, Kind: &api.Command_Enrol{Enrol: enrolments}})
 	l.append(&api.Command{At: at, Service: service.Name, Kind: &api.Command_ApplyService{ApplyService: service}})
-	l.secured = len(l.entries)
+	l.durable = len(l.entries)
 }
 
-func (l *log) service() *ledger.Service { return l.truth.Services()[0] }
+func (l *log) service() *state.Service { return l.truth.Services()[0] }
 
 func (l *log) append(cmd *api.Command) {
 	cmd = proto.CloneOf(cmd)
@@ -126,8 +126,8 @@ func (l *log) elect(c *controller) {
 		}
 	}
 	c.term.end()
-	if l.secured < len(l.entries) && w.chance(0.5) {
-		l.loseTail(l.secured + w.rng.IntN(len(l.entries)-l.secured))
+	if l.durable < len(l.entries) && w.chance(0.5) {
+		l.loseTail(l.durable + w.rng.IntN(len(l.entries)-l.durable))
 		c.forget()
 		number += termLeap
 	}
@@ -143,20 +143,20 @@ func (l *log) loseTail(keep int) {
 	l.w.counts.AmnesicElections++
 	l.w.note("entries %d to %d are lost", keep+1, len(l.entries))
 	l.entries, l.amnesic = l.entries[:keep:keep], true
-	truth := &controller{machine: l.controllers[0].machine, state: ledger.New()}
+	truth := &controller{machine: l.controllers[0].machine, state: state.New()}
 	truth.catchUp(l.entries)
 	l.truth = truth.state
 	for _, c := range l.controllers {
 		if c.state.Index() > uint64(keep) {
-			c.state = ledger.New()
+			c.state = state.New()
 		}
 	}
 }
 
-func (c *controller) forget() { c.state, c.clock = ledger.New(), ledger.StartClock(c.boot()) }
+func (c *controller) forget() { c.state, c.clock = state.New(), state.StartClock(c.boot()) }
 
 // catchUp returns the result of the last entry.
-func (c *controller) catchUp(entries []*api.Command) (last ledger.Result) {
+func (c *controller) catchUp(entries []*api.Command) (last state.Result) {
 	for i := int(c.state.Index()); i < len(entries); i++ {
 		last = c.state.Apply(uint64(i+1), entries[i])
 		if c.term == nil {

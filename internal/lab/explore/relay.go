@@ -9,15 +9,15 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/tally"
+	"github.com/fleetwave/fleetwave/internal/relay/aggregate"
 )
 
-// A relay drives a tally.Relay as internal/relay does, unless it has been stolen.
+// A relay drives an aggregate.Relay as internal/relay does, unless it has been stolen.
 type relay struct {
 	*machine
-	core     *tally.Relay
+	core     *aggregate.Relay
 	sessions []*session
-	links    map[*tally.Host]*hostLink
+	links    map[*aggregate.Host]*hostLink
 	pumpAt   time.Duration
 
 	// stallsDials says that its machine takes connections although it is frozen, so that a host has to wait to find out.
@@ -32,7 +32,7 @@ type relay struct {
 type session struct {
 	relay    *relay
 	term     *term
-	handle   *tally.Leader
+	handle   *aggregate.Leader
 	up, down *pipe
 }
 
@@ -40,7 +40,7 @@ type session struct {
 type hostLink struct {
 	host     *host
 	relay    *relay
-	handle   *tally.Host
+	handle   *aggregate.Host
 	up, down *pipe
 }
 
@@ -51,8 +51,8 @@ func newRelay(w *world, name string) *relay {
 }
 
 func (r *relay) start() {
-	r.core, r.sessions, r.links, r.pumpAt = tally.New(open), nil, map[*tally.Host]*hostLink{}, 0
-	r.while(tally.ExpireEvery, func() bool { r.tick(); return true })
+	r.core, r.sessions, r.links, r.pumpAt = aggregate.New(open), nil, map[*aggregate.Host]*hostLink{}, 0
+	r.while(aggregate.ExpireEvery, func() bool { r.tick(); return true })
 }
 
 func (r *relay) tick() {
@@ -126,7 +126,7 @@ func (r *relay) pump() {
 			}
 		}
 	}
-	due := tally.Never
+	due := aggregate.Never
 	for _, s := range r.sessions {
 		if m := r.core.ToLeader(r.boot(), s.handle); m != nil {
 			if r.stolen {
@@ -136,7 +136,7 @@ func (r *relay) pump() {
 		}
 		due = min(due, r.core.Due(s.handle))
 	}
-	if due != tally.Never && (r.pumpAt <= r.boot() || due < r.pumpAt) {
+	if due != aggregate.Never && (r.pumpAt <= r.boot() || due < r.pumpAt) {
 		r.pumpAt = due
 		r.after(r.until(due), r.pump)
 	}
@@ -168,7 +168,7 @@ func (r *relay) flatter(honest *api.ToLeader) *api.ToLeader {
 	all.AddRange(1, uint64(len(r.w.hosts))+1)
 	if release := r.w.log.service().Running().GetRelease(); release != nil {
 		everyone := fleet.EncodeHosts(all)
-		m.Summary = &api.Summary{PresentHosts: everyone, Tallies: []*api.Tally{{Service: serviceName, Facts: []*api.FactSet{
+		m.Summary = &api.Summary{PresentHosts: everyone, Aggregates: []*api.Aggregate{{Service: serviceName, Facts: []*api.FactSet{
 			{Fact: &api.Fact{Kind: api.Fact_KIND_HOLDS, Subject: release.Build}, Hosts: everyone},
 			{Fact: &api.Fact{Kind: api.Fact_KIND_HEALTHY, Subject: release.Id}, Hosts: everyone},
 		}}}}

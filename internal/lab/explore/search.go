@@ -4,12 +4,12 @@ import (
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/switchover"
+	"github.com/fleetwave/fleetwave/internal/host/reconcile"
 )
 
-// tendSearch drives a switchover.Search as internal/agent does. Each relay stands for a region.
+// tendSearch drives a reconcile.Search as internal/host/agent does. Each relay stands for a region.
 func (a *agent) tendSearch() {
-	host := switchover.Situation{Need: a.switcher.Need(), Region: a.Region, Relays: func() (all []*api.Node) {
+	host := reconcile.Situation{Need: a.switcher.Need(), Region: a.Region, Relays: func() (all []*api.Node) {
 		for _, r := range a.w.relays {
 			all = append(all, &api.Node{Name: r.name, Region: r.name})
 		}

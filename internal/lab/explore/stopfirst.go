@@ -32,7 +32,7 @@ func mustRunApart(a, b *api.Release) bool {
 }
 
 // checkAlone looks at a program as it starts.
-func (j *judge) checkAlone(k *keeper, started *api.Program) {
+func (j *judge) checkAlone(k *supervisor, started *api.Program) {
 	for _, p := range k.programs {
 		if p != started && p.Phase != api.Program_PHASE_ENDED && mustRunApart(p.Release, started.Release) {
 			j.w.violate("P3", "%s started build %s beside build %s, and one of them is stop-first",

@@ -5,19 +5,19 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/ledger"
-	"github.com/fleetwave/fleetwave/internal/rollout"
 )
 
 var fleetSecret = []byte("the fleet's secret")
 
-// A term drives a rollout.Leader as internal/controller does.
+// A term drives a rollout.Leader as internal/control/controller does.
 type term struct {
 	*controller
 	number uint64
 	// state is the controller's own until the term is over.
-	state  *ledger.State
+	state  *state.State
 	leader *rollout.Leader
 	over   bool
 	// doubtUntil is when a leader that has lost its majority finds out.
@@ -85,7 +85,7 @@ func (t *term) tick() {
 		}
 	}
 	t.commit()
-	t.secure()
+	t.makeDurable()
 	t.step()
 }
 
@@ -137,17 +137,17 @@ func (t *term) commit() {
 		t.leader.Settled(p, true)
 	}
 	t.pending, log.amnesic = nil, false
-	t.after(t.w.between(0, 60*ms), t.secure)
+	t.after(t.w.between(0, 60*ms), t.makeDurable)
 	t.wake()
 }
 
 // secure needs one controller more than a majority, or else a store.
-func (t *term) secure() {
+func (t *term) makeDurable() {
 	log := t.w.log
 	witnessed := slices.ContainsFunc(t.w.stores, func(s *store) bool { return talk(t.machine, s.machine) })
 	if log.backs(t) && t.leader.Begun() && (witnessed || log.backers(t.controller) > log.majority()) {
-		log.secured = len(log.entries)
-		t.leader.Secured(t.stamp(), uint64(log.secured))
+		log.durable = len(log.entries)
+		t.leader.Durable(t.stamp(), uint64(log.durable))
 	}
 }
 

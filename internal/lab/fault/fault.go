@@ -11,10 +11,10 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 // An Injector is safe for concurrent use.

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fleetwave/fleetwave/internal/clock"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 // FileName is the history's name in a run's folder.

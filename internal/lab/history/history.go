@@ -160,8 +160,8 @@ type Fault struct {
 	ID     int           `json:"id"`
 	Began  time.Duration `json:"began"`
 	Undone bool          `json:"undone,omitempty"`
-	// Spec is what was asked for. If its target's role is "agent", a kill or pause spared keepers and programs. If it
-	// is "supervisor", it struck only the keepers that were running then.
+	// Spec is what was asked for. If its target's role is "agent", a kill or pause spared supervisors and programs. If it
+	// is "supervisor", it struck only the supervisors that were running then.
 	Spec scenario.Fault `json:"spec"`
 	// Nodes are those that were struck, or that joined. A partition has none.
 	Nodes []string `json:"nodes,omitempty"`
@@ -182,7 +182,7 @@ type Chore struct {
 
 // The steps of upkeep.
 const (
-	Add      = "add"     // A controller is put in the roster.
+	Add      = "add"     // A controller is put in the member list.
 	Promote  = "promote" // It gets its vote.
 	Remove   = "remove"
 	Replace  = "replace" // The first node is promoted, and then the second is removed.

@@ -14,7 +14,7 @@ import (
 // InitCommand is the argument on which the lab's binary must call Init, with the arguments after it.
 const InitCommand = "init"
 
-// Init is a machine's first process. It adopts orphans, so a keeper whose agent has died is still of this machine. For
+// Init is a machine's first process. It adopts orphans, so a supervisor whose agent has died is still of this machine. For
 // each line of its input it starts the command and prints its PID; when that ends it prints the PID and the status. Its
 // input ends when the lab does, however that comes about, and it then kills all that is under it.
 func Init(command []string) error {

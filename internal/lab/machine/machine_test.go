@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fleetwave/fleetwave/internal/wait/waittest"
+	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
 )
 
 func TestMain(m *testing.M) {
@@ -62,7 +62,7 @@ func TestOrphansStayOfTheirMachine(t *testing.T) {
 
 func TestAHeldSupervisorStaysFrozenWhenItsMachineIsThawed(t *testing.T) {
 	m, err := Boot(Config{
-		Command: []string{"/bin/bash", "-c", `(exec -a fleetwave "$0" keeper serve dir) & exec sleep 600`, os.Args[0]},
+		Command: []string{"/bin/bash", "-c", `(exec -a fleetwave "$0" supervisor serve dir) & exec sleep 600`, os.Args[0]},
 		Log:     os.Stderr,
 		Within:  func(start func() error) error { return start() },
 	})

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fleetwave/fleetwave/internal/keeper/contain"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 )
 
 const (
@@ -116,7 +116,7 @@ func outside(dataDir, unshapedBecause string) error {
 	return err
 }
 
-// startInCgroup starts the command in a cgroup of its own, if it can. Keepers make their programs' cgroups under that one,
+// startInCgroup starts the command in a cgroup of its own, if it can. Supervisors make their programs' cgroups under that one,
 // and leave them behind when their machines are killed. The function that is returned removes them all.
 func startInCgroup(cmd *exec.Cmd, scratch string) (stop func(), err error) {
 	contain.RemoveAbandoned() // by earlier labs that were killed

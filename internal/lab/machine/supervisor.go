@@ -9,10 +9,10 @@ import (
 	"syscall"
 )
 
-// isSupervisor reports whether a process is a keeper, which runs one service's programs on a host.
+// isSupervisor reports whether a process is a supervisor, which runs one service's programs on a host.
 func isSupervisor(pid int) bool {
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-	return strings.HasPrefix(string(text), "fleetwave\x00keeper\x00serve\x00")
+	return strings.HasPrefix(string(text), "fleetwave\x00supervisor\x00serve\x00")
 }
 
 // KillOwnSupervisor sends SIGKILL to the nearest supervisor among the ancestors of this process.

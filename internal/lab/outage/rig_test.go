@@ -17,11 +17,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/agent"
-	"github.com/fleetwave/fleetwave/internal/client"
-	"github.com/fleetwave/fleetwave/internal/dev/devtest"
-	"github.com/fleetwave/fleetwave/internal/identity"
-	"github.com/fleetwave/fleetwave/internal/wait/waittest"
+	"github.com/fleetwave/fleetwave/internal/host/agent"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 const (

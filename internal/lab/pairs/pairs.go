@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fleetwave/fleetwave/internal/artifact"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
 // Result is what Compare found. Times are summed over all cores.

@@ -17,9 +17,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 // HTTPCommand is the argument on which the lab's binary must call HTTPWorker, with the argument after it.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	builderrole "github.com/fleetwave/fleetwave/internal/builder"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
-	"github.com/fleetwave/fleetwave/internal/ledger"
 )
 
 // These are as in internal/builder.
@@ -59,7 +59,7 @@ func (b *builder) watch(svc *service) {
 				return
 			}
 			cmd := &api.Command{By: b.Name, Service: svc.Name, Kind: &api.Command_ObserveCommits{ObserveCommits: seen}}
-			t.order(cmd, func(ledger.Result) { reply(func() {}) })
+			t.order(cmd, func(state.Result) { reply(func() {}) })
 		}, nil)
 		return true
 	})
@@ -118,7 +118,7 @@ func (b *builder) build(svc *service, c *commit, attempt uint32) {
 	finish := func(done *api.FinishCommitRequest) {
 		done.Service, done.Commit, done.TookMs = svc.Name, c.id, (b.now() - began).Milliseconds()
 		b.order(&api.Command{Service: svc.Name, Kind: &api.Command_FinishCommit{FinishCommit: done}},
-			func(ledger.Result) { next() })
+			func(state.Result) { next() })
 	}
 	b.after(gitTime+svc.Build.Duration(), func() {
 		switch {
@@ -132,7 +132,7 @@ func (b *builder) build(svc *service, c *commit, attempt uint32) {
 			turn := max(0, b.cutAt-b.now())
 			b.cutAt = b.now() + turn + readTime(c.build.size, b.w.Fleet.DiskMBPerS)
 			b.after(turn, func() {
-				b.register(c, func(r ledger.Result) {
+				b.register(c, func(r state.Result) {
 					if r.Err != nil {
 						next()
 					} else if !over {

@@ -181,7 +181,7 @@ func (w *world) strike(f scenario.Fault, nodes []scenario.Node) {
 		w.add(nodes)
 		if t := w.term; t != nil {
 			index := w.state.Index()
-			t.secure(func() { t.leader.Secured(t.stamp(), index) })
+			t.makeDurable(func() { t.leader.Durable(t.stamp(), index) })
 		}
 	default:
 		if len(nodes) == 0 {
@@ -197,7 +197,7 @@ func (w *world) strike(f scenario.Fault, nodes []scenario.Node) {
 }
 
 func (w *world) strikeNode(f scenario.Fault, p *process) (undo func()) {
-	// The programs go first and come back first, so that a new agent finds new keepers.
+	// The programs go first and come back first, so that a new agent finds new supervisors.
 	all, h := []*process{p}, w.hostNamed[p.Name]
 	if h != nil && f.StopsHost() {
 		all = []*process{h.programs, p}

@@ -8,23 +8,23 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/reconcile"
 	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
-	"github.com/fleetwave/fleetwave/internal/switchover"
 )
 
 // hashRate is the bytes a second that a machine cuts or verifies: four cores, each as measured in journal/deltas.md.
 const hashRate = 4 * 1300e6
 
-// A host is an agent, which drives switchover.Machines as internal/agent does, and the keepers that outlive it.
+// A host is an agent, which drives reconcile.Machines as internal/host/agent does, and the supervisors that outlive it.
 type host struct {
 	*process
 	node *api.Node
 	site *site
-	// programs is the process of the keepers and all that they run.
-	programs *process
-	keepers  map[string]*keeper
-	saved    map[string]*api.HostMemory
-	diskRate float64 // MB a second, or zero for no limit
+	// programs is the process of the supervisors and all that they run.
+	programs    *process
+	supervisors map[string]*supervisor
+	saved       map[string]*api.HostMemory
+	diskRate    float64 // MB a second, or zero for no limit
 
 	parts   []*part
 	link    *hostLink
@@ -34,7 +34,7 @@ type host struct {
 
 // A part is the agent's work for one service.
 type part struct {
-	*switchover.Machine
+	*reconcile.Machine
 	host    *host
 	service string
 	wakeAt  time.Duration
@@ -47,13 +47,13 @@ func newHost(p *process) *host {
 	w := p.w
 	h := &host{
 		process: p, node: w.state.Node(p.Name), site: w.site(p), programs: w.newProcess(p.Node),
-		keepers: map[string]*keeper{}, saved: map[string]*api.HostMemory{}, diskRate: w.Fleet.DiskMBPerS,
+		supervisors: map[string]*supervisor{}, saved: map[string]*api.HostMemory{}, diskRate: w.Fleet.DiskMBPerS,
 	}
 	h.programs.bytes = nil
 	h.programs.start = func() {
 		for _, svc := range w.services {
 			if svc.Includes(p.Node) {
-				h.keepers[svc.Name] = &keeper{process: h.programs, host: h, service: svc.Name}
+				h.supervisors[svc.Name] = &supervisor{process: h.programs, host: h, service: svc.Name}
 			}
 		}
 	}
@@ -76,7 +76,7 @@ func newHost(p *process) *host {
 func (h *host) startAgent() {
 	h.parts = nil
 	for _, svc := range h.w.services {
-		k := h.keepers[svc.Name]
+		k := h.supervisors[svc.Name]
 		if k == nil {
 			continue
 		}
@@ -86,9 +86,9 @@ func (h *host) startAgent() {
 			must(open(memory.Goal, goal))
 		}
 		k.part, k.done = &part{host: h, service: svc.Name}, 0
-		k.part.Machine = switchover.New(h.now(), switchover.Config{
+		k.part.Machine = reconcile.New(h.now(), reconcile.Config{
 			Host: h.node, ProofKey: fleet.ProofKey(fleetSecret, h.node), Nonce: h.nonce,
-			Holding: func(build string) switchover.Holding { return switchover.Holding{Whole: h.bytes.Holds(build)} },
+			Holding: func(build string) reconcile.Holding { return reconcile.Holding{Whole: h.bytes.Holds(build)} },
 		}, h.saved[svc.Name], goal)
 		k.part.Searched(true) // The simulator gives a host a working relay whenever there is one.
 		h.parts = append(h.parts, k.part)
@@ -186,7 +186,7 @@ func (p *part) do(event func()) {
 	}
 }
 
-func (p *part) carryOut(action switchover.Action) {
+func (p *part) carryOut(action reconcile.Action) {
 	h := p.host
 	switch {
 	case action.Save != nil:
@@ -199,7 +199,7 @@ func (p *part) carryOut(action switchover.Action) {
 	case action.Recheck != "":
 		p.later(0, func() { p.Rechecked(action.Recheck, true) })
 	case action.Order != nil:
-		h.keepers[p.service].take(p, action.Order)
+		h.supervisors[p.service].take(p, action.Order)
 	case action.Ask != nil:
 		h.say(&api.HostToRelay{Ask: action.Ask})
 	case action.Proof != nil:

@@ -19,9 +19,9 @@ const (
 	drainTime  = 100 * ms
 )
 
-// A keeper obeys as internal/keeper does, and its programs behave as the scenario says. It records what they, and a
+// A supervisor obeys as internal/host/supervisor does, and its programs behave as the scenario says. It records what they, and a
 // client of theirs, would have logged.
-type keeper struct {
+type supervisor struct {
 	*process
 	host     *host
 	service  string
@@ -33,16 +33,16 @@ type keeper struct {
 	done uint64
 }
 
-func (k *keeper) take(from *part, order *api.KeeperOrder) {
+func (k *supervisor) take(from *part, order *api.SupervisorOrder) {
 	k.after(localLatency, func() {
 		switch o := order.Order.(type) {
-		case *api.KeeperOrder_Start:
+		case *api.SupervisorOrder_Start:
 			k.launch(o.Start)
-		case *api.KeeperOrder_Switch:
+		case *api.SupervisorOrder_Switch:
 			if p := k.find(o.Switch.Program); p.GetPhase() == api.Program_PHASE_READY && int64(k.now()) < o.Switch.ByNs {
 				k.switchTo(p)
 			}
-		case *api.KeeperOrder_Stop:
+		case *api.SupervisorOrder_Stop:
 			k.retire(k.find(o.Stop))
 		}
 		if k.part == from {
@@ -52,7 +52,7 @@ func (k *keeper) take(from *part, order *api.KeeperOrder) {
 	})
 }
 
-func (k *keeper) launch(order *api.StartProgram) {
+func (k *supervisor) launch(order *api.StartProgram) {
 	k.pids++
 	p := &api.Program{
 		Id: order.Program, Release: order.Release, Phase: api.Program_PHASE_STARTING, StartedNs: int64(k.now()),
@@ -79,7 +79,7 @@ func (k *keeper) launch(order *api.StartProgram) {
 	}
 }
 
-func (k *keeper) ready(p *api.Program, b scenario.Behaviour) {
+func (k *supervisor) ready(p *api.Program, b scenario.Behaviour) {
 	p.Phase, p.Healthy, p.ReadyNs = api.Program_PHASE_READY, true, int64(k.now())
 	k.log(p, history.Ready)
 	switch check := p.Release.Run.Health; b.Kind {
@@ -93,7 +93,7 @@ func (k *keeper) ready(p *api.Program, b scenario.Behaviour) {
 	}
 }
 
-func (k *keeper) unlessStopped(p *api.Program, d time.Duration, happen func()) {
+func (k *supervisor) unlessStopped(p *api.Program, d time.Duration, happen func()) {
 	k.after(d, func() {
 		if p.Phase != api.Program_PHASE_DRAINING && p.Phase != api.Program_PHASE_ENDED {
 			happen()
@@ -102,29 +102,29 @@ func (k *keeper) unlessStopped(p *api.Program, d time.Duration, happen func()) {
 	})
 }
 
-func (k *keeper) switchTo(p *api.Program) {
+func (k *supervisor) switchTo(p *api.Program) {
 	k.retire(k.serving())
 	p.Phase, p.HealthySinceNs = api.Program_PHASE_SERVING, int64(k.now())
 	k.probe(&history.Probe{Program: p.Release.Build, Build: p.Release.Build, PID: int(p.Pid)})
 }
 
-func (k *keeper) crash(p *api.Program) {
+func (k *supervisor) crash(p *api.Program) {
 	if k.log(p, history.Crashed); p == k.serving() {
 		k.probe(&history.Probe{Error: "the program has crashed"})
 	}
 	k.end(p, api.Program_FAULT_CRASHED, "exited with status 1")
 }
 
-func (k *keeper) end(p *api.Program, fault api.Program_Fault, why string) {
+func (k *supervisor) end(p *api.Program, fault api.Program_Fault, why string) {
 	p.Phase = api.Program_PHASE_ENDED
 	k.blame(p, fault, why)
 }
 
-func (k *keeper) blame(p *api.Program, fault api.Program_Fault, why string) {
+func (k *supervisor) blame(p *api.Program, fault api.Program_Fault, why string) {
 	p.Healthy, p.HealthySinceNs, p.Fault, p.Why, p.FaultNs = false, 0, fault, why, int64(k.now())
 }
 
-func (k *keeper) retire(p *api.Program) {
+func (k *supervisor) retire(p *api.Program) {
 	forget := func() { k.programs = slices.DeleteFunc(k.programs, func(q *api.Program) bool { return q == p }) }
 	if p == nil || p.Phase == api.Program_PHASE_ENDED {
 		forget()
@@ -138,42 +138,42 @@ func (k *keeper) retire(p *api.Program) {
 	k.after(takes, func() { forget(); k.announce() })
 }
 
-func (k *keeper) find(id uint64) *api.Program {
+func (k *supervisor) find(id uint64) *api.Program {
 	return k.first(func(p *api.Program) bool { return p.Id == id })
 }
 
-func (k *keeper) serving() *api.Program {
+func (k *supervisor) serving() *api.Program {
 	return k.first(func(p *api.Program) bool { return p.Phase == api.Program_PHASE_SERVING })
 }
 
-func (k *keeper) first(match func(*api.Program) bool) *api.Program {
+func (k *supervisor) first(match func(*api.Program) bool) *api.Program {
 	if i := slices.IndexFunc(k.programs, match); i >= 0 {
 		return k.programs[i]
 	}
 	return nil
 }
 
-func (k *keeper) announce() {
-	to, state := k.part, &api.KeeperState{Version: 1, Done: k.done, AtNs: int64(k.now())}
+func (k *supervisor) announce() {
+	to, state := k.part, &api.SupervisorState{Version: 1, Done: k.done, AtNs: int64(k.now())}
 	for _, p := range k.programs {
 		state.Programs = append(state.Programs, proto.CloneOf(p))
 	}
-	to.later(localLatency, func() { to.Keeper(state) })
+	to.later(localLatency, func() { to.Supervisor(state) })
 }
 
-func (k *keeper) log(p *api.Program, what string) {
+func (k *supervisor) log(p *api.Program, what string) {
 	k.record(history.Event{Process: &history.Process{
 		What: what, Host: k.Name, Service: k.service, Program: p.Release.Build, Build: p.Release.Build, PID: int(p.Pid),
 		Forked: time.Duration(p.StartedNs),
 	}})
 }
 
-func (k *keeper) probe(p *history.Probe) {
+func (k *supervisor) probe(p *history.Probe) {
 	p.Sent, p.PreviousSent, p.Host, p.Service = k.now(), k.now(), k.Name, k.service
 	k.record(history.Event{Probe: p})
 }
 
-func (k *keeper) record(e history.Event) {
+func (k *supervisor) record(e history.Event) {
 	e.At = k.now()
 	k.host.site.events = append(k.host.site.events, e)
 }

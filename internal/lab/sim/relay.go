@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/tally"
+	"github.com/fleetwave/fleetwave/internal/relay/aggregate"
 )
 
 const (
@@ -14,14 +14,14 @@ const (
 	redialEvery   = 400 * ms
 )
 
-// A relay drives a tally.Relay as internal/relay does.
+// A relay drives an aggregate.Relay as internal/relay does.
 type relay struct {
 	*process
-	core    *tally.Relay
-	planner *tally.Planner
+	core    *aggregate.Relay
+	planner *aggregate.Planner
 	session *session
-	leader  *tally.Leader
-	links   map[*tally.Host]*hostLink
+	leader  *aggregate.Leader
+	links   map[*aggregate.Host]*hostLink
 	pumpAt  time.Duration
 }
 
@@ -30,14 +30,14 @@ type hostLink struct {
 	*connection
 	host   *host
 	relay  *relay
-	handle *tally.Host
+	handle *aggregate.Host
 }
 
 func newRelay(p *process) *relay {
 	r := &relay{process: p}
 	p.start = func() {
-		r.core, r.planner, r.links, r.pumpAt = tally.New(open), &tally.Planner{}, map[*tally.Host]*hostLink{}, 0
-		r.while(tally.ExpireEvery, func() bool {
+		r.core, r.planner, r.links, r.pumpAt = aggregate.New(open), &aggregate.Planner{}, map[*aggregate.Host]*hostLink{}, 0
+		r.while(aggregate.ExpireEvery, func() bool {
 			r.core.Expire(r.now())
 			r.core.Place(r.planner.Plan(r.core.Survey()))
 			r.pump()
@@ -74,7 +74,7 @@ func (r *relay) pump() {
 	if m := r.core.ToLeader(r.now(), r.leader); m != nil {
 		r.session.say(m)
 	}
-	if due := r.core.Due(r.leader); due != tally.Never && (r.pumpAt <= r.now() || due < r.pumpAt) {
+	if due := r.core.Due(r.leader); due != aggregate.Never && (r.pumpAt <= r.now() || due < r.pumpAt) {
 		r.pumpAt = due
 		r.after(due-r.now(), r.pump)
 	}

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/artifact"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
-	"github.com/fleetwave/fleetwave/internal/ledger"
 )
 
 // deltaOverhead is what a delta takes of a chunk in which nothing was rewritten. journal/deltas.md has 0.56% for a
@@ -230,14 +230,14 @@ func (svc *service) ship(b *build, shipper scenario.Shipper, then func(rollout s
 		return
 	}
 	p.after(reading, func() {
-		p.announce(b, registerKey, func(r ledger.Result) {
+		p.announce(b, registerKey, func(r state.Result) {
 			if r.Err != nil {
 				then("", r.Err)
 				return
 			}
 			p.upload(b, func() {})
 			p.order(&api.Command{Key: startKey, Service: svc.Name, Kind: &api.Command_StartRollout{StartRollout: start}},
-				func(r ledger.Result) { then(r.Rollout, r.Err) })
+				func(r state.Result) { then(r.Rollout, r.Err) })
 		})
 	})
 }
@@ -247,7 +247,7 @@ func (w *world) shippersRead(b *build, shipper scenario.Shipper) time.Duration {
 }
 
 // show notes what people can now see of the service.
-func (svc *service) show(now time.Duration, record *ledger.Service) {
+func (svc *service) show(now time.Duration, record *state.Service) {
 	for _, r := range record.Rollouts {
 		s := svc.rollout(r.Id)
 		if s == nil {
@@ -315,5 +315,5 @@ func (svc *service) count(is func(*host) bool) (n int) {
 }
 
 func (svc *service) serves(h *host, build string) bool {
-	return h.programs.killed == 0 && h.keepers[svc.Name].serving().GetRelease().GetBuild() == build
+	return h.programs.killed == 0 && h.supervisors[svc.Name].serving().GetRelease().GetBuild() == build
 }

@@ -1,7 +1,7 @@
 // Package sim plays a scenario in virtual time: it is `fleetwave-lab sim`.
 //
-// Everything that decides is the product's own code: ledger, rollout, tally, switchover, swarm, and the order in which a
-// store fetches. Links and disks are package swarmsim's model. Raft, builders, keepers and programs are sketches here.
+// Everything that decides is the product's own code: replicated state, rollout, aggregate, switchover, swarm, and the order in which a
+// store fetches. Links and disks are package swarmsim's model. Raft, builders, supervisors and programs are sketches here.
 // docs/SCALE.md lists what that leaves out.
 //
 // Each region has a clock of its own, and in a large run so has each rack and each relay. They run side by side, so a
@@ -19,11 +19,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/lab/check"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
-	"github.com/fleetwave/fleetwave/internal/ledger"
 )
 
 const mode = "sim"
@@ -80,7 +80,7 @@ func (w *world) warmUp() bool {
 		return false
 	}
 	for _, svc := range w.services {
-		w.operator.order(svc.definition(true), func(r ledger.Result) { must(r.Err) })
+		w.operator.order(svc.definition(true), func(r state.Result) { must(r.Err) })
 	}
 	w.await(settleTime, func() bool { return false })
 	w.zero = w.Now()
@@ -121,7 +121,7 @@ func (w *world) onGoal() bool {
 		}
 		// The search begins where it last ended, since this is asked after every window and that host is likely still off.
 		for range svc.hosts {
-			p := svc.hosts[svc.offGoal].keepers[svc.Name].serving()
+			p := svc.hosts[svc.offGoal].supervisors[svc.Name].serving()
 			if !p.GetHealthy() || p.Release.Id != record.Stable().Id {
 				return false
 			}

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
-	"github.com/fleetwave/fleetwave/internal/ledger"
 )
 
 // These are as in a real run.
@@ -133,7 +133,7 @@ func (st *step) start() {
 			order.Rollout = record.Stable().GetRollout() // The step means it, even just after an automatic rollback.
 		}
 		w.operator.order(&api.Command{Key: svc.key(), Service: svc.Name, Kind: &api.Command_Rollback{Rollback: order}},
-			func(r ledger.Result) { answered(r.Rollout, r.Err) })
+			func(r state.Result) { answered(r.Rollout, r.Err) })
 	case st.Commits != nil:
 		for i, after := range w.MergeTimes(st.number) {
 			c := st.commits[i]
@@ -160,7 +160,7 @@ func (st *step) watch() {
 	w.say("step ended", "number", st.number, "outcome", st.outcome(), "after", (st.ended - st.began).Round(ms))
 	if st.Rollback != nil && st.refusal == nil {
 		w.operator.order(&api.Command{Service: st.service.Name, Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}},
-			func(ledger.Result) {})
+			func(state.Result) {})
 	}
 	if st.Rollback != nil {
 		st.stopMeter()

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/artifact"
-	"github.com/fleetwave/fleetwave/internal/ledger"
-	"github.com/fleetwave/fleetwave/internal/publish"
-	storerole "github.com/fleetwave/fleetwave/internal/store"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
+	storerole "github.com/fleetwave/fleetwave/internal/distribution/store"
 )
 
 const (
@@ -56,7 +56,7 @@ func (s *store) tellInventory() {
 }
 
 // register cuts a commit's build and makes it known, as a builder does.
-func (p *process) register(c *commit, then func(ledger.Result)) {
+func (p *process) register(c *commit, then func(state.Result)) {
 	b := c.build
 	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size, Commit: c.id}
 	p.after(readTime(b.size, p.w.Fleet.DiskMBPerS), func() {
@@ -64,7 +64,7 @@ func (p *process) register(c *commit, then func(ledger.Result)) {
 	})
 }
 
-func (p *process) announce(b *build, key string, then func(ledger.Result)) {
+func (p *process) announce(b *build, key string, then func(state.Result)) {
 	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size, Draft: b.DraftOf != nil}
 	p.order(&api.Command{Key: key, Service: b.service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}, then)
 }
@@ -81,14 +81,14 @@ func (p *process) sendDrafts(b *build, reading, stopAfter time.Duration) {
 		draft := &build{Build: &part, payload: b.payload, service: b.service, abandonAt: p.now() + stopAfter}
 		p.w.swarm.Publish(&part)
 		p.after(took, func() {
-			p.announce(draft, "", func(r ledger.Result) {
+			p.announce(draft, "", func(r state.Result) {
 				if r.Err == nil {
 					p.upload(draft, func() {})
 				}
 			})
 			p.while(publish.RenewDraftEvery, func() bool {
 				if !draft.abandoned(p.now()) {
-					p.announce(draft, "", func(ledger.Result) {})
+					p.announce(draft, "", func(state.Result) {})
 				}
 				return !draft.abandoned(p.now())
 			})

@@ -10,10 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/client"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/ledger"
-	"github.com/fleetwave/fleetwave/internal/rollout"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 
 var fleetSecret = []byte("the fleet's secret")
 
-// A term drives a rollout.Leader as internal/controller does. Raft is a delay: an entry is committed after the round
+// A term drives a rollout.Leader as internal/control/controller does. Raft is a delay: an entry is committed after the round
 // trip to a majority, and a leader that has lost its majority knows so at once.
 type term struct {
 	*process
@@ -36,8 +36,8 @@ type term struct {
 	over   bool
 
 	// These say until when the entries so far keep the log busy.
-	committedAt, securedAt time.Duration
-	answers                map[*rollout.Proposal]func(ledger.Result)
+	committedAt, durableAt time.Duration
+	answers                map[*rollout.Proposal]func(state.Result)
 	stepping               bool
 
 	sessions  []*session
@@ -90,7 +90,7 @@ func (w *world) roundTrips(c *process) (trips []time.Duration) {
 }
 
 func newTerm(c *process, number uint64, random *rand.Rand) *term {
-	t := &term{process: c, number: number, answers: map[*rollout.Proposal]func(ledger.Result){}, goals: map[string]*api.Signed{}}
+	t := &term{process: c, number: number, answers: map[*rollout.Proposal]func(state.Result){}, goals: map[string]*api.Signed{}}
 	t.leader = rollout.NewLeader(c.w.state, t.stamp(),
 		rollout.Config{Begin: &api.BeginTerm{}, Secret: fleetSecret, Entropy: entropy{random}})
 	t.while(rollout.StepEvery, func() bool { t.step(); return !t.over })
@@ -158,8 +158,8 @@ func (t *term) propose(p *rollout.Proposal) {
 		t.leader.Settled(p, true)
 		answer, index := t.answers[p], state.Index()
 		delete(t.answers, p)
-		t.secure(func() {
-			t.leader.Secured(t.stamp(), index)
+		t.makeDurable(func() {
+			t.leader.Durable(t.stamp(), index)
 			t.tell(&api.FromLeader{Catalogue: t.catalogue()})
 			if t.wake(); answer != nil {
 				answer(result)
@@ -170,7 +170,7 @@ func (t *term) propose(p *rollout.Proposal) {
 }
 
 // secure waits for one controller more than a majority to have an entry, or else for a store to mark it.
-func (t *term) secure(then func()) {
+func (t *term) makeDurable(then func()) {
 	var ways []time.Duration
 	if trips, majority := t.w.roundTrips(t.process), len(t.w.controllers)/2+1; len(trips) > majority {
 		ways = append(ways, trips[majority]-trips[majority-1])
@@ -181,14 +181,14 @@ func (t *term) secure(then func()) {
 		}
 	}
 	if len(ways) == 0 {
-		t.later(callPoll, func() { t.secure(then) })
+		t.later(callPoll, func() { t.makeDurable(then) })
 		return
 	}
-	t.securedAt = max(t.securedAt, t.now()+slices.Min(ways))
-	t.later(t.securedAt-t.now(), then)
+	t.durableAt = max(t.durableAt, t.now()+slices.Min(ways))
+	t.later(t.durableAt-t.now(), then)
 }
 
-// catalogue is a copy, since the ledger's own belongs to this clock.
+// catalogue is a copy, since the replicated state's own belongs to this clock.
 func (t *term) catalogue() *api.Catalogue { return proto.CloneOf(t.w.state.Catalogue()) }
 
 func (t *term) beat() {
@@ -264,7 +264,7 @@ func (t *term) attach(p *process, lost func(name string)) *session {
 	s, state := &session{connection: connect(p, t.process), term: t, lost: lost}, t.w.state
 	t.sessions = append(t.sessions, s)
 	first := &api.FromLeader{
-		Term: t.number, Roster: sign(state.Roster()), Directory: state.HostsSince(0), AbsentHosts: t.absent,
+		Term: t.number, MemberList: sign(state.MemberList()), Directory: state.HostsSince(0), AbsentHosts: t.absent,
 		Catalogue: t.catalogue(),
 	}
 	for _, svc := range t.w.services {
@@ -325,22 +325,22 @@ var errNoMajority = errors.New("no majority of controllers can be reached")
 
 // order has a command carried out. One with a key is an operator's, and is refused if there is no leader. The others
 // wait for one.
-func (p *process) order(cmd *api.Command, then func(ledger.Result)) {
+func (p *process) order(cmd *api.Command, then func(state.Result)) {
 	cmd.By = p.Name
 	var refused func()
 	if cmd.Key != "" {
-		refused = func() { then(ledger.Result{Err: errNoMajority}) }
+		refused = func() { then(state.Result{Err: errNoMajority}) }
 	}
 	p.call(func(t *term, reply func(func())) {
-		t.order(proto.CloneOf(cmd), func(r ledger.Result) { reply(func() { then(r) }) })
+		t.order(proto.CloneOf(cmd), func(r state.Result) { reply(func() { then(r) }) })
 	}, refused)
 }
 
-func (t *term) order(cmd *api.Command, answer func(ledger.Result)) {
+func (t *term) order(cmd *api.Command, answer func(state.Result)) {
 	t.later(t.majorityTrip(), func() {
 		p, now, err := t.leader.Order(t.stamp(), cmd)
 		if err != nil {
-			answer(ledger.Result{Err: err})
+			answer(state.Result{Err: err})
 			return
 		}
 		if t.answers[p] = answer; now {

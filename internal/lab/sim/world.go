@@ -12,11 +12,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
-	"github.com/fleetwave/fleetwave/internal/ledger"
 )
 
 const (
@@ -48,8 +48,8 @@ type world struct {
 	// operator is whoever ships and gives orders.
 	operator *process
 
-	// The ledger and the rollouts that have been shown belong to the leader's clock.
-	state    *ledger.State
+	// The replicated state and the rollouts that have been shown belong to the leader's clock.
+	state    *state.State
 	term     *term // nil while there is no leader
 	terms    uint64
 	backedAt time.Duration
@@ -83,7 +83,7 @@ func (w *world) site(p *process) *site {
 
 func newWorld(s *scenario.Scenario, res Resolution, log *slog.Logger) *world {
 	w := &world{
-		Scenario: s, Clock: &swarmsim.Clock{}, res: res, log: log, state: ledger.New(), faults: newFaults(), loggedAt: time.Now(),
+		Scenario: s, Clock: &swarmsim.Clock{}, res: res, log: log, state: state.New(), faults: newFaults(), loggedAt: time.Now(),
 		siteOf: map[*swarmsim.Clock]*site{}, machines: map[string]*process{}, hostNamed: map[string]*host{},
 		builds: map[string]*build{},
 	}
@@ -115,7 +115,7 @@ func (w *world) populate() {
 
 const tokenLife = 24 * time.Hour
 
-// roles are those that the ledger must know of.
+// roles are those that the replicated state must know of.
 var roles = []api.Role{api.Role_ROLE_STORE, api.Role_ROLE_HOST}
 
 func (w *world) add(nodes []scenario.Node) {

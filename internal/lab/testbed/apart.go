@@ -12,14 +12,14 @@ import (
 	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/durable"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
-	"github.com/fleetwave/fleetwave/internal/wait"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 // labHere is a script on every host's PATH. One service's spec cannot name the lab's files on every machine.
@@ -66,7 +66,7 @@ func (b *Bed) install(name string) error {
 	if err != nil {
 		return fmt.Errorf("%w: make the credentials with `fleetwave-lab machines prepare`, from this scenario", err)
 	}
-	if err := durable.MkdirAll(to, 0o700); err != nil {
+	if err := atomicfile.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
 	for _, file := range files {
@@ -75,7 +75,7 @@ func (b *Bed) install(name string) error {
 		}
 		text, err := os.ReadFile(filepath.Join(from, file.Name()))
 		if err == nil {
-			err = durable.WriteFile(filepath.Join(to, file.Name()), text, 0o600)
+			err = atomicfile.WriteFile(filepath.Join(to, file.Name()), text, 0o600)
 		}
 		if err != nil {
 			return err

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
-	"github.com/fleetwave/fleetwave/internal/wire"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 const lookoutPeriod = time.Second

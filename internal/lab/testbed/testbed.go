@@ -17,14 +17,14 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/client"
-	"github.com/fleetwave/fleetwave/internal/clock"
-	"github.com/fleetwave/fleetwave/internal/identity"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
-	"github.com/fleetwave/fleetwave/internal/wait"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 const (
@@ -225,10 +225,10 @@ func (b *Bed) startServers(ctx context.Context) error {
 
 func (b *Bed) awaitServers(ctx context.Context) error {
 	return Retry(ctx, bootTimeout, "stores and relays to enrol", func() error {
-		err := b.API.RefreshRoster(ctx)
-		got, want := len(b.Admin.Roster().GetServers()), len(b.Nodes(scenario.Controller, scenario.Store, scenario.Relay))
+		err := b.API.RefreshMemberList(ctx)
+		got, want := len(b.Admin.MemberList().GetServers()), len(b.Nodes(scenario.Controller, scenario.Store, scenario.Relay))
 		if err == nil && got < want {
-			err = fmt.Errorf("the roster has %d of %d servers", got, want)
+			err = fmt.Errorf("the member list has %d of %d servers", got, want)
 		}
 		return err
 	})

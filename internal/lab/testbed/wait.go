@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fleetwave/fleetwave/internal/wait"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 // viewPoll is the pause between looks at what the lab already knows. Times come from the observations themselves, so

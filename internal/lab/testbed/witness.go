@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/client"
-	"github.com/fleetwave/fleetwave/internal/clock"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
-	"github.com/fleetwave/fleetwave/internal/wait"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
 // This file asks the questions whose only use is that the checker reads the answers.
@@ -133,7 +133,7 @@ func (b *Bed) copies(build string) *history.Copies {
 	return found
 }
 
-// killedWithin is how long after its drain a keeper may take to kill a program, and a second to spare.
+// killedWithin is how long after its drain a supervisor may take to kill a program, and a second to spare.
 const killedWithin = 3 * time.Second
 
 // Survey records how a service has ended up: the hosts' numbers, every rollout, the stores' copies of the goal, which

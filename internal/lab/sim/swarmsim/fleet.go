@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
-	"github.com/fleetwave/fleetwave/internal/swarm"
 )
 
 // tendEvery is how often a machine calls the neighbours that it is not connected to.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fleetwave/fleetwave/internal/swarm"
+	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
 )
 
 // storeTime is how long a piece takes to be checked and written.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/swarm"
+	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
 )
 
 // A Build has no bytes, only sizes.
@@ -61,7 +61,7 @@ type copyOf struct {
 	*Build
 	have  []uint64 // a bit for each piece
 	lacks int
-	names []*Build // a build and its drafts share one copy, as in package depot
+	names []*Build // a build and its drafts share one copy, as in package cache
 	// deltasAgainst is the base of the deltas that it came as, and encodedAt is when a store had made others.
 	deltasAgainst string
 	encodedAt     map[encoding]time.Duration
@@ -198,7 +198,7 @@ func (m *Machine) Has(b *Build, piece int) bool {
 	return m.copies[b.ID] != nil && m.copies[b.ID].has(piece)
 }
 
-// Damage drops a piece, as the depot does on finding it changed.
+// Damage drops a piece, as the cache does on finding it changed.
 func (m *Machine) Damage(b *Build, piece int) { m.do(func() { m.set(m.copies[b.ID], piece, false) }) }
 
 // Lacks is how many of the build's pieces are not on the disk.

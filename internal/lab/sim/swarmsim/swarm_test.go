@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
-	"github.com/fleetwave/fleetwave/internal/swarm"
 )
 
 const smallFleet = `

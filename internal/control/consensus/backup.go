@@ -1,0 +1,146 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// A backup is this header, a snapshot, and the SHA-256 of both.
+type backupHeader struct {
+	Magic       [16]byte
+	Fleet       [sha256.Size]byte
+	Term, Index uint64
+}
+
+var backupMagic = [16]byte([]byte("fleetwave backup"))
+
+// Backup returns the state, with all that was committed before the call, once all of it is durable. It holds none of
+// the fleet's keys: those are in a controller's identity.
+func (t *Term) Backup(ctx context.Context) ([]byte, error) {
+	if err := t.settle(ctx); err != nil {
+		return nil, err
+	}
+	taken := t.r.raft.Snapshot()
+	if err := taken.Error(); err != nil {
+		return nil, fmt.Errorf("taking a snapshot: %w", err)
+	}
+	meta, state, err := taken.Open()
+	if err != nil {
+		return nil, fmt.Errorf("opening the snapshot: %w", err)
+	}
+	defer state.Close()
+	var backup bytes.Buffer
+	fleet := [sha256.Size]byte(t.r.id.FleetFingerprint())
+	_ = binary.Write(&backup, binary.BigEndian, backupHeader{backupMagic, fleet, meta.Term, meta.Index})
+	if _, err := io.Copy(&backup, state); err != nil {
+		return nil, fmt.Errorf("reading the snapshot: %w", err)
+	}
+	if err := t.settle(ctx); err != nil {
+		return nil, err
+	}
+	sum := sha256.Sum256(backup.Bytes())
+	return append(backup.Bytes(), sum[:]...), nil
+}
+
+func parseBackup(backup, fleet []byte) (at position, state []byte, err error) {
+	var header backupHeader
+	size, err := binary.Decode(backup, binary.BigEndian, &header)
+	end := len(backup) - sha256.Size
+	switch {
+	case err != nil || header.Magic != backupMagic:
+		return at, nil, errors.New("this is not a backup of Fleetwave's")
+	case end < size || sha256.Sum256(backup[:end]) != [sha256.Size]byte(backup[end:]):
+		return at, nil, errors.New("the backup is damaged or cut short")
+	case !bytes.Equal(header.Fleet[:], fleet):
+		return at, nil, errors.New("the backup is of another fleet")
+	}
+	return position{header.Term, header.Index}, backup[size:end], nil
+}
+
+// Restore founds the cluster anew, when a majority of the controllers or all of their data is gone for good. The state
+// is the backup's or, if that is nil, what this controller's own log has. The voters, which it returns, are the
+// controllers that answer now; the others must stay down until they have been removed, or there may be two clusters.
+//
+// The new log begins in an era beyond afterTerm and all else that is known. So it outranks every surviving log and every
+// mark in the stores, none of which need be erased, and its first term is Amnesic.
+func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err error) {
+	var from position
+	var state []byte
+	if backup != nil {
+		if from, state, err = parseBackup(backup, n.id.FleetFingerprint()); err != nil {
+			return nil, err
+		}
+	}
+	errLed := errors.New("the controllers have a leader, and a restore would undo what it has decided: " +
+		"to go back all the same, stop them all and empty their data folders first")
+	if r := n.replica.Load(); r != nil {
+		if r.leader() != "" {
+			return nil, errLed
+		}
+		r.end(errors.New("an operator has ordered a restore"))
+		for n.replica.Load() == r && wait.Sleep(n.ctx, retryEvery/10) {
+		}
+	}
+	err = n.order(func(e evidence) (verdict, error) {
+		newest, _ := e.newest()
+		own := n.disk.last()
+		switch {
+		case slices.ContainsFunc(slices.Collect(maps.Values(e.controllers)), (*api.Standing).GetLed):
+			return verdict{}, errLed
+		case backup == nil && !genesis.below(own):
+			return verdict{}, errors.New("this controller has no data: give a backup, or ask one that has")
+		case backup == nil && own.below(lastOf(newest)):
+			return verdict{}, errors.New("another controller has a newer log: ask that one")
+		}
+		voters = slices.Sorted(maps.Keys(e.controllers))
+		at := position{e.blindLeap(max(afterTerm, from.term)), own.index + 1}
+		if backup != nil {
+			at.index = max(from.index, newest.LastIndex, e.highestMark().GetIndex()) + 1
+		}
+		return verdict{by: byOperator, floor: at, term: at.term}, n.refound(at, configurationOf(voters), state)
+	})
+	if errors.Is(err, ErrNotWaiting) {
+		err = errors.New("this controller has been vouched for, so a majority is up and nothing needs restoring")
+	}
+	return voters, err
+}
+
+// refound puts a new configuration at the end of the log or, given a state, in place of the log.
+func (n *Node) refound(at position, c raft.Configuration, state []byte) error {
+	if state != nil {
+		if err := n.machine.Restore(io.NopCloser(bytes.NewReader(state))); err != nil {
+			return fmt.Errorf("the backup cannot be read: %w", err)
+		}
+	}
+	if err := n.raiseTerm(n.ctx, at.term); err != nil {
+		return err
+	}
+	defer func() { n.configuration.Store(n.disk.configuration()) }()
+	if state == nil {
+		return n.disk.append(n.ctx, &raft.Log{Index: at.index, Term: at.term, Type: raft.LogConfiguration,
+			Data: raft.EncodeConfiguration(c)})
+	}
+	sink, err := n.disk.Create(raft.SnapshotVersionMax, at.index, at.term, c, at.index, (*replica)(nil))
+	if err != nil {
+		return err
+	}
+	if _, err := sink.Write(state); err != nil {
+		return errors.Join(err, sink.Cancel())
+	}
+	if err := sink.Close(); err != nil {
+		return err
+	}
+	return n.disk.write(n.ctx, func() error { return n.disk.storage.DeleteRange(n.disk.span()) })
+}

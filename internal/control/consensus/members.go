@@ -1,0 +1,128 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+const (
+	// MaxControllers is the most that may vote: five, and one more while a controller is being replaced.
+	MaxControllers = 6
+	// abstainFor is how long a leader that is to be removed leaves the election to the others.
+	abstainFor = 5 * time.Second
+)
+
+// AddVoter gives a vote to a controller of the member list, once it is running and has caught up. The guard relies on that
+// order: it looks for peers in the member list, and a voter that was empty would count as a second damaged disk. It is safe
+// to repeat.
+func (t *Term) AddVoter(ctx context.Context, name string) error {
+	if err := t.changing.take(ctx); err != nil {
+		return fmt.Errorf("%w: another change of controllers is under way", ErrNotProposed)
+	}
+	defer t.changing.give()
+	id, address := raft.ServerID(name), raft.ServerAddress(name)
+	switch voters, _ := t.r.members(); {
+	case slices.Contains(voters, name):
+		return t.settle(ctx)
+	case len(voters) >= MaxControllers:
+		return fmt.Errorf("%w: there are %d controllers already: remove one first", ErrNotProposed, len(voters))
+	case !slices.Contains(names(t.r.id.MemberList(), api.Role_ROLE_CONTROLLER), name):
+		return fmt.Errorf("%w: the member list has no controller %s", ErrNotProposed, name)
+	}
+	if err := t.poll(t.r.id.MemberList().GetVersion()); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotProposed, err)
+	}
+	go t.r.raft.AddNonvoter(id, address, 0, 0)
+	if err := t.await(ctx, func() bool { return t.r.isMember(name) }); err != nil {
+		return err
+	}
+	// Every controller must be able to learn of the newcomer before it can matter.
+	barrier, err := t.propose(ctx, nil, true)
+	if err != nil {
+		return err
+	}
+	if err := t.await(ctx, func() bool { return t.holds(name) >= barrier.index }); err != nil {
+		return fmt.Errorf("waiting for %s to catch up (is it running?): %w", name, err)
+	}
+	go t.r.raft.AddVoter(id, address, 0, 0)
+	if err := t.await(ctx, func() bool { voters, _ := t.r.members(); return slices.Contains(voters, name) }); err != nil {
+		return err
+	}
+	return t.settle(ctx)
+}
+
+// RemoveVoter takes a controller out of the log's membership, if a majority of the rest has the whole log. Only then
+// may it leave the member list. A leader steps down instead, and returns ErrDeposed: repeat the call on the next one.
+func (t *Term) RemoveVoter(ctx context.Context, name string) error {
+	if err := t.changing.take(ctx); err != nil {
+		return fmt.Errorf("%w: another change of controllers is under way", ErrNotProposed)
+	}
+	defer t.changing.give()
+	if !t.r.isMember(name) {
+		return t.settle(ctx)
+	}
+	voters, _ := t.r.members()
+	rest := slices.DeleteFunc(voters, func(voter string) bool { return voter == name })
+	if len(rest) == 0 {
+		return fmt.Errorf("%w: %s is the only controller: add another first", ErrNotProposed, name)
+	}
+	barrier, err := t.propose(ctx, nil, true)
+	if err != nil {
+		return err
+	}
+	brief, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	var lagging []string
+	if t.await(brief, func() bool {
+		lagging = slices.DeleteFunc(slices.Clone(rest), func(voter string) bool { return t.holds(voter) >= barrier.index })
+		return len(rest)-len(lagging) > len(rest)/2
+	}) != nil {
+		return fmt.Errorf("%w: without %s there would be no majority: first start or remove %s",
+			ErrNotProposed, name, list(lagging))
+	}
+	if name == t.r.name {
+		// Were it cut off with its own removal in its log alone, it would neither campaign nor vote for a shorter log.
+		t.r.abstainsUntil.Store(new(time.Now().Add(abstainFor)))
+		return cmp.Or(t.r.raiseTerm(ctx, t.Number+1), t.await(ctx, func() bool { return false }))
+	}
+	go t.r.raft.RemoveServer(raft.ServerID(name), 0, 0)
+	if err := t.await(ctx, func() bool { return !t.r.isMember(name) }); err != nil {
+		return err
+	}
+	return t.settle(ctx)
+}
+
+// settle returns once all that is in the log is durable.
+func (t *Term) settle(ctx context.Context) error {
+	barrier, err := t.propose(ctx, nil, true)
+	if err != nil {
+		return err
+	}
+	return t.MakeDurable(ctx, barrier.index)
+}
+
+func (t *Term) holds(name string) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if name == t.r.name {
+		return t.committed
+	}
+	return t.held[name]
+}
+
+func (t *Term) await(ctx context.Context, done func() bool) error {
+	for !done() {
+		if err := t.stopped(ctx); err != nil {
+			return err
+		}
+		time.Sleep(retryEvery / 10)
+	}
+	return nil
+}

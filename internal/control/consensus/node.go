@@ -1,0 +1,310 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+var errClosed = errors.New("the controller is shutting down")
+
+// Config is what a Node needs.
+type Config struct {
+	// Identity is a controller's. Its member list names the peers and the witnesses: give it durable member lists only.
+	Identity *identity.Identity
+	Dir      string
+	Server   *wire.Server
+	// FSM must be empty. Its Restore replaces all of its state, and may move it backwards.
+	FSM raft.FSM
+	Log *slog.Logger
+}
+
+// A Node is one controller's share in the log.
+type Node struct {
+	*equipment
+	dial    dialer
+	machine *machine
+
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	orders chan order
+
+	turn          turn                               // held to start or stop Raft, or to write the term without it
+	replica       atomic.Pointer[replica]            // nil while the node waits
+	configuration atomic.Pointer[raft.Configuration] // what the disk held when Raft last stopped
+	waiting       atomic.Pointer[string]
+	marked        atomic.Pointer[api.Mark] // the highest that a store has shown since this node booted
+}
+
+// equipment is what a Node lends to each run of Raft.
+type equipment struct {
+	name string
+	id   *identity.Identity
+	log  *slog.Logger
+	disk *disk
+	tuning
+	terms chan *Term
+
+	mu    sync.Mutex
+	links map[lane]*link
+}
+
+// Every controller is linked to every other twice, so that votes and heartbeats never queue behind entries.
+type lane struct{ to, protocol string }
+
+// tuning is what tests change.
+type tuning struct {
+	judge                     func(evidence) verdict
+	snapshotEvery, keptBehind uint64
+}
+
+var standard = tuning{judge: judge, snapshotEvery: 4096, keptBehind: 2048}
+
+// Open starts a controller's share in the log, and returns without waiting for its peers.
+func Open(cfg Config) (*Node, error) {
+	if cfg.Identity.Authority() == nil {
+		return nil, fmt.Errorf("%s is not a controller: give --identity a controller's folder", cfg.Identity.Node().Name)
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.Default()
+	}
+	d, err := openFolder(cfg.Dir, cfg.Log)
+	if err != nil {
+		return nil, err
+	}
+	dial := func(ctx context.Context, to *api.Node, protocol string) (conn, error) {
+		return wire.Dial(ctx, cfg.Identity, to, protocol)
+	}
+	n, err := newNode(cfg, d, dial, standard)
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	for _, protocol := range []string{wire.Raft, wire.Guard} {
+		listener := cfg.Server.Stream(protocol, api.Role_ROLE_CONTROLLER)
+		n.tasks.Go(func() { accept(n.ctx, listener, func(c conn) { n.serve(c, protocol) }) })
+	}
+	return n, nil
+}
+
+func newNode(cfg Config, d *disk, dial dialer, tune tuning) (*Node, error) {
+	m, err := newMachine(cfg.FSM)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{dial: dial, machine: m, orders: make(chan order), turn: newTurn()}
+	n.equipment = &equipment{name: cfg.Identity.Node().Name, id: cfg.Identity, log: cfg.Log, disk: d, tuning: tune,
+		terms: make(chan *Term), links: map[lane]*link{}}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.configuration.Store(d.configuration())
+	n.waiting.Store(new("asking the other controllers what this one may have forgotten"))
+	n.tasks.Go(n.keepLinks)
+	n.tasks.Go(n.run)
+	return n, nil
+}
+
+// run is a controller's life: be vouched for, run Raft, and begin again if that cannot go on.
+func (n *Node) run() {
+	defer close(n.terms)
+	for n.ctx.Err() == nil {
+		v, err := n.vouch(n.ctx)
+		if err != nil {
+			continue
+		}
+		n.log.Info("vouched for", "by", v.by, "term", v.term, "floor", v.floor.String(), "has", n.disk.last().String())
+		var lost *contradiction
+		for err = n.replicate(v); errors.As(err, &lost); err = n.replicate(v) {
+			n.log.Warn("the leader lacks an entry that was applied here, so the state is rebuilt", "index", lost.index)
+			if lost.startOver {
+				if last := n.disk.last(); v.floor.below(last) {
+					v.floor = last
+				}
+				if err = n.disk.clear(n.ctx); err != nil {
+					break
+				}
+				n.configuration.Store(n.disk.configuration())
+			}
+		}
+		if n.ctx.Err() == nil {
+			n.setWaiting(err.Error())
+			wait.Sleep(n.ctx, retryEvery)
+		}
+	}
+}
+
+// replicate runs Raft until it cannot go on, and says why.
+func (n *Node) replicate(v verdict) error {
+	if err := n.turn.take(n.ctx); err != nil {
+		return err
+	}
+	r, err := n.startReplica(v)
+	n.replica.Store(r)
+	n.turn.give()
+	if err != nil {
+		return fmt.Errorf("starting Raft: %w", err)
+	}
+	err = r.watch()
+
+	_ = n.turn.take(context.Background())
+	defer n.turn.give()
+	r.shutDown()
+	n.configuration.Store(n.disk.configuration())
+	n.replica.Store(nil)
+	return err
+}
+
+// Terms delivers a Term each time that this node comes to lead, once its FSM has applied all that was committed
+// before. Close closes the channel.
+func (n *Node) Terms() <-chan *Term { return n.terms }
+
+// Status is a Node's own view, which may be out of date.
+type Status struct {
+	Leader  string // a controller's name, or empty if none is known
+	Leading bool
+	Term    uint64
+	Applied uint64
+	// Waiting says why the node takes no part, and NotDurable why a leader's decisions cannot be shown.
+	Waiting, NotDurable string
+	Voters, Learners    []string
+}
+
+// Status never waits for a peer or for a write.
+func (n *Node) Status() Status {
+	s := Status{Term: n.disk.term.Load()}
+	if r := n.replica.Load(); r == nil {
+		s.Waiting = *n.waiting.Load()
+		s.Voters, s.Learners = split(*n.configuration.Load())
+	} else {
+		s.Leader, s.Applied = r.leader(), r.raft.AppliedIndex()
+		s.Leading = s.Leader == n.name
+		s.Voters, s.Learners = r.members()
+		if r.behind() {
+			s.Waiting = fmt.Sprintf("catching up to %v", r.floor)
+		}
+		if t := r.term.Load(); t != nil {
+			s.NotDurable = t.notDurable()
+		}
+	}
+	if err := n.disk.trouble(); err != nil {
+		s.Leader, s.Leading, s.Waiting = "", false, err.Error()
+	}
+	return s
+}
+
+func (n *Node) setWaiting(why string) {
+	if *n.waiting.Swap(&why) != why {
+		n.log.Info("waiting", "because", why)
+	}
+}
+
+// Close stops the node and ends its term.
+func (n *Node) Close() error {
+	n.stop()
+	n.tasks.Wait()
+	return n.disk.Close()
+}
+
+// keepLinks keeps a link to every controller and store of the member list.
+func (n *Node) keepLinks() {
+	for n.ctx.Err() == nil {
+		changed := n.id.MemberListChanged()
+		wanted := map[lane]*api.Node{}
+		for _, server := range n.id.MemberList().GetServers() {
+			switch {
+			case server.Role == api.Role_ROLE_CONTROLLER && server.Name != n.name:
+				wanted[lane{server.Name, wire.Raft}], wanted[lane{server.Name, wire.Guard}] = server, server
+			case server.Role == api.Role_ROLE_STORE:
+				wanted[lane{server.Name, wire.Guard}] = server
+			}
+		}
+		n.mu.Lock()
+		for lane, l := range n.links {
+			if to := wanted[lane]; to == nil || to.Address != l.to.Address {
+				l.stop()
+				delete(n.links, lane)
+			}
+		}
+		for lane, to := range wanted {
+			if n.links[lane] == nil {
+				ctx, stop := context.WithCancel(n.ctx)
+				l := &link{to: to, stop: stop}
+				n.links[lane] = l
+				n.tasks.Go(func() { l.keep(ctx, n.id, n.dial, lane.protocol) })
+			}
+		}
+		n.mu.Unlock()
+		select {
+		case <-changed:
+		case <-n.ctx.Done():
+		}
+	}
+}
+
+func (e *equipment) link(to, protocol string) *link {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.links[lane{to, protocol}]
+}
+
+func (e *equipment) sign(m *api.Mark) *api.Signed { return e.id.Authority().Sign(m) }
+
+func (n *Node) serve(c conn, protocol string) {
+	serve(n.ctx, c, n.id, protocol == wire.Raft, func(ctx context.Context, call *api.GuardCall) (*api.GuardReply, error) {
+		if protocol == wire.Guard {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, surveyTimeout)
+			defer cancel()
+		}
+		if call.Probe {
+			return n.answer(ctx, call)
+		}
+		r := n.replica.Load()
+		if r == nil {
+			return nil, errors.New("not yet vouched for")
+		}
+		body, err := r.receive(ctx, call.Raft)
+		return &api.GuardReply{Raft: body}, err
+	})
+}
+
+// accept serves a wire.Listener's connections, and returns once the context has ended and they all have.
+func accept(ctx context.Context, listener net.Listener, serve func(conn)) {
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	var served sync.WaitGroup
+	defer served.Wait()
+	for {
+		c, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		served.Go(func() { serve(c.(*wire.Conn)) })
+	}
+}
+
+// A turn is a lock that is held across writes to a disk, so whoever waits for it must be able to give up.
+type turn chan struct{}
+
+func newTurn() turn { return make(turn, 1) }
+
+func (t turn) take(ctx context.Context) error {
+	select {
+	case t <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (t turn) give() { <-t }

@@ -1,0 +1,219 @@
+package consensus
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+const (
+	// MaxCommandBytes is the most that Commit takes.
+	MaxCommandBytes = 2 << 20
+	// maxProposals bounds the uncommitted tail that a deposed leader can be left with.
+	maxProposals = 1024
+
+	confirmTimeout = 2 * time.Second
+	// Callers of Confirm who arrive within roundGap of the last round share the next.
+	roundGap = 2 * time.Millisecond
+)
+
+var (
+	// ErrNotProposed means that a command never was and never will be applied. After any other error it may be.
+	ErrNotProposed = errors.New("the command was not proposed")
+	// ErrDeposed means that the term is over.
+	ErrDeposed = errors.New("this controller no longer leads")
+	// ErrNoMajority means that too few controllers answered in time.
+	ErrNoMajority = errors.New("a majority of the controllers does not answer")
+)
+
+// A Term is one spell of leadership. It is safe for concurrent use.
+type Term struct {
+	Number uint64
+	// Start is the index up to which the FSM had applied when the term was delivered. What the term inherits may not be
+	// durable before Start is.
+	Start uint64
+	// Amnesic says that entries which were committed, but not durable, may have been lost. Every later term says so
+	// too, until one of them commits a command: so the first command should be the one that deals with it.
+	Amnesic bool
+
+	r        *replica
+	ctx      context.Context
+	end      context.CancelCauseFunc
+	slots    chan struct{}
+	changing turn // the members
+
+	mu         sync.Mutex
+	lastSerial uint64
+	proposals  map[uint64]chan outcome
+	nextRound  *round
+	lastRound  time.Time
+	security
+}
+
+type outcome struct {
+	result any
+	index  uint64
+}
+
+type round struct {
+	done chan struct{}
+	err  error
+}
+
+// lead begins a term, and delivers it once its barrier is through.
+func (r *replica) lead(number uint64) {
+	t := &Term{Number: number, r: r, slots: make(chan struct{}, maxProposals), changing: newTurn(),
+		proposals: map[uint64]chan outcome{},
+		security:  security{held: map[string]uint64{}, marked: map[string]uint64{}, changed: make(chan struct{})}}
+	t.ctx, t.end = context.WithCancelCause(r.ctx)
+	r.term.Store(t)
+	r.tasks.Go(t.keepWitnesses)
+	r.tasks.Go(func() {
+		barrier, err := t.propose(t.ctx, nil, true)
+		if err != nil {
+			return
+		}
+		t.Start, t.Amnesic = barrier.index, era(number) > era(barrier.result.(uint64))
+		r.log.Info("leading", "term", number, "index", t.Start, "amnesic", t.Amnesic)
+		select {
+		case r.terms <- t:
+		case <-t.ctx.Done():
+		}
+	})
+}
+
+// Context is done once the node knows that it no longer leads. Another may lead before that: only Confirm tells.
+func (t *Term) Context() context.Context { return t.ctx }
+
+// Commit appends a command to the log, and returns what the FSM made of it. The command is applied as an entry of this
+// term, or not at all.
+func (t *Term) Commit(ctx context.Context, command []byte) (result any, index uint64, err error) {
+	if len(command) > MaxCommandBytes {
+		return nil, 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrNotProposed, len(command), MaxCommandBytes)
+	}
+	o, err := t.propose(ctx, command, false)
+	return o.result, o.index, err
+}
+
+// propose takes its outcome from the machine, because Raft's futures can be left unanswered when it shuts down.
+func (t *Term) propose(ctx context.Context, command []byte, barrier bool) (outcome, error) {
+	select {
+	case t.slots <- struct{}{}:
+		if err := t.stopped(ctx); err != nil {
+			<-t.slots
+			return outcome{}, fmt.Errorf("%w: %w", ErrNotProposed, err)
+		}
+	case <-ctx.Done():
+		return outcome{}, fmt.Errorf("%w: %w", ErrNotProposed, ctx.Err())
+	case <-t.ctx.Done():
+		return outcome{}, fmt.Errorf("%w: %w", ErrNotProposed, ErrDeposed)
+	}
+	applied := make(chan outcome, 1)
+	t.mu.Lock()
+	t.lastSerial++
+	t.proposals[t.lastSerial] = applied
+	extensions, _ := binary.Append(nil, binary.BigEndian, tag{t.Number, t.lastSerial, barrier})
+	t.mu.Unlock()
+	go t.r.raft.ApplyLog(raft.Log{Data: command, Extensions: extensions}, 0)
+	select {
+	case o := <-applied:
+		return o, nil
+	case <-ctx.Done():
+	case <-t.ctx.Done():
+	}
+	return outcome{}, t.stopped(ctx)
+}
+
+func (t *Term) noteApplied(serial uint64, o outcome) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.committed = o.index
+	t.reckon()
+	if applied := t.proposals[serial]; applied != nil {
+		delete(t.proposals, serial)
+		<-t.slots
+		applied <- o
+	}
+}
+
+// stopped says why a wait is over, if it is.
+func (t *Term) stopped(ctx context.Context) error {
+	if t.ctx.Err() != nil {
+		return ErrDeposed
+	}
+	return ctx.Err()
+}
+
+// Confirm returns nil if, at some moment after it was called, no later term had begun. It takes one round trip to a
+// majority, and writes nothing.
+func (t *Term) Confirm(ctx context.Context) error {
+	t.mu.Lock()
+	next := t.nextRound
+	if next == nil {
+		next = &round{done: make(chan struct{})}
+		t.nextRound = next
+		time.AfterFunc(time.Until(t.lastRound.Add(roundGap)), func() {
+			t.mu.Lock()
+			t.nextRound, t.lastRound = nil, time.Now()
+			t.mu.Unlock()
+			next.err = t.poll(0)
+			close(next.done)
+		})
+	}
+	t.mu.Unlock()
+	select {
+	case <-next.done:
+		return next.err
+	case <-ctx.Done():
+		return t.stopped(ctx)
+	}
+}
+
+// poll asks the voters, now, whether they back this term, and counts those that do and have at least this member list.
+// Only the replies to these very requests count.
+func (t *Term) poll(memberList uint64) error {
+	ctx, cancel := context.WithTimeout(t.ctx, confirmTimeout)
+	defer cancel()
+	voters, _ := t.r.members()
+	needed, backed := len(voters)/2+1, make(chan struct{}, len(voters))
+	if slices.Contains(voters, t.r.name) {
+		needed--
+	}
+	for _, name := range voters {
+		if name == t.r.name {
+			continue
+		}
+		go func() {
+			for {
+				if ok, theirs := t.r.beat(ctx, name, t.Number); ok && theirs >= memberList {
+					backed <- struct{}{}
+					return
+				}
+				if !wait.Sleep(ctx, retryEvery) {
+					return
+				}
+			}
+		}()
+	}
+	for ; needed > 0 && ctx.Err() == nil; needed-- {
+		select {
+		case <-backed:
+		case <-ctx.Done():
+		}
+	}
+	switch {
+	case t.ctx.Err() != nil || !t.r.leads(t.Number):
+		return ErrDeposed
+	case ctx.Err() != nil:
+		return ErrNoMajority
+	}
+	return nil
+}

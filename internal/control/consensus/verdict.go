@@ -1,0 +1,238 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+const (
+	// fenceGrace is how long a node waits for the last of its peers, rather than force an election.
+	fenceGrace = time.Second
+	// witnessGrace is how long it waits for enough peers, rather than risk what is committed but not durable.
+	witnessGrace = 3 * time.Second
+
+	// eraTerms is the length of an era. An election adds one to the term, so a leap to a later era passes every term
+	// that absent controllers can have reached.
+	eraTerms = 1_000_000
+)
+
+func era(term uint64) uint64 { return term / eraTerms }
+
+// leap returns the start of an era that is at least half an era ahead.
+func leap(term uint64) uint64 { return (era(term+eraTerms/2) + 1) * eraTerms }
+
+// A position is that of a log entry. Positions are ordered as Raft orders candidates' logs.
+type position struct{ term, index uint64 }
+
+// genesis is the first configuration, which every founder writes alike.
+var genesis = position{1, 1}
+
+func (p position) below(q position) bool {
+	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index)) < 0
+}
+
+func (p position) String() string { return fmt.Sprintf("entry %d of term %d", p.index, p.term) }
+
+func lastOf(s *api.Standing) position { return position{s.GetLastTerm(), s.GetLastIndex()} }
+func markOf(m *api.Mark) position     { return position{m.GetTerm(), m.GetIndex()} }
+
+// evidence is what a booting controller has heard, all of it since it booted.
+type evidence struct {
+	self        string
+	memberList  *api.MemberList
+	controllers map[string]*api.Standing // those that answered, and itself
+	stores      map[string]testimony     // those that answered
+	marked      *api.Mark                // the highest that any store has shown, even one that has since fallen silent
+	waited      time.Duration            // since it could first have reached a verdict, but for a grace
+}
+
+// A voucher is on whose word a controller starts.
+type voucher string
+
+const (
+	byFounders  voucher = "every founder, all of them empty"
+	byEveryPeer voucher = "every other controller"
+	byMostPeers voucher = "a majority of the controllers"
+	byWitnesses voucher = "the stores"
+	byItself    voucher = "itself, having neither peers nor stores"
+	byOperator  voucher = "an operator"
+)
+
+// A verdict says whether a controller may start, and if so, what it must take itself to have promised.
+type verdict struct {
+	by    voucher
+	floor position
+	term  uint64
+	// why is set if it must wait. If only a grace is in the way, so is inGrace.
+	why     string
+	inGrace bool
+}
+
+// judge bounds what this controller may have promised before it booted.
+//
+// Whoever was given a promise has a term and a log at least as high. So if every peer answers, the highest answer is a
+// bound, and nobody need be disturbed. A majority without this node meets every majority with it, so it bounds all that
+// has been decided; and once it is fenced, by one term, no absent leader or candidate can complete a majority with a
+// forgotten promise. The witnesses bound only what has been durable, and say nothing of terms: hence the leap.
+func judge(e evidence) verdict {
+	newest, term := e.newest()
+	mark := e.highestMark()
+	v := verdict{floor: lastOf(newest), term: term}
+	wait := func(format string, args ...any) verdict {
+		v.why = fmt.Sprintf(format, args...)
+		return v
+	}
+	if v.floor.below(markOf(mark)) {
+		v.floor = markOf(mark)
+	}
+	if v.floor.below(markOf(e.marked)) {
+		v.floor = markOf(e.marked)
+	}
+	if !genesis.below(lastOf(newest)) {
+		absent := e.absent(names(e.memberList, api.Role_ROLE_CONTROLLER))
+		switch past := e.memberList.GetVersion() > 0 || mark != nil; {
+		case past && len(absent) == 0:
+			return wait("this fleet has run before, but every controller's data is empty: " +
+				"bring back a data folder, or restore a backup")
+		case past:
+			return wait("this controller's data is empty, and %s, which may have it, gave no answer", list(absent))
+		case len(absent) > 0:
+			return wait("a new fleet forms once all of its controllers are up, and %s gave no answer", list(absent))
+		}
+		v.by = byFounders
+		return v
+	}
+
+	voters, stores := newest.Voters, names(e.memberList, api.Role_ROLE_STORE)
+	members := slices.Concat(voters, newest.Learners)
+	if !slices.Contains(members, e.self) {
+		return wait("it has no vote: give it one with `fleetwave controllers promote %s`", e.self)
+	}
+	absent := e.absent(members)
+	alone := slices.Equal(voters, []string{e.self})
+	var able, ablePeers int // voters that can be fenced
+	var empty int           // voters with nothing on their disks
+	led, sound := false, true
+	for name, s := range e.controllers {
+		if !s.Stuck && slices.Contains(voters, name) {
+			able++
+			if name != e.self {
+				ablePeers++
+			}
+		}
+		if slices.Contains(voters, name) && !genesis.below(lastOf(s)) {
+			empty++
+		}
+		led = led || s.Led
+		sound = sound && (s.Sound || name == e.self)
+	}
+	if lastOf(newest).below(v.floor) && !led {
+		return wait("a store has marked %v, which no controller that answers has: start the one that has it, "+
+			"or restore a backup", v.floor)
+	}
+	if empty > len(voters)/2 && len(e.stores) < len(stores) {
+		return wait("most controllers have lost their data, so only the stores can tell whether the rest have all of it, " +
+			"and not every store answers")
+	}
+	grace := time.Duration(0)
+	switch {
+	case alone && len(stores) == 0:
+		v.by = byItself
+	case !alone && len(absent) == 0:
+		v.by = byEveryPeer
+	case ablePeers > len(voters)/2:
+		v.by, grace = byMostPeers, fenceGrace
+	case able <= len(voters)/2:
+		return wait("no majority: %d of %d controllers answer and can write", able, len(voters))
+	case led:
+		return wait("the others go on without this controller, which must hear from %s", list(absent))
+	default:
+		if why := e.doubtWitnesses(stores); why != "" && alone {
+			return wait("only the stores can vouch for this controller's disk, and %s", why)
+		} else if why != "" {
+			return wait("without %s only the stores can vouch for this controller's disk, and %s", list(absent), why)
+		}
+		v.by = byWitnesses
+		for _, t := range e.stores {
+			v.term = max(v.term, t.fence)
+		}
+		if !alone {
+			grace = witnessGrace
+		}
+	}
+	// After a power cut several disks may be old. That is more than is promised, but a mark may still save the day.
+	if !sound && len(e.stores) < len(stores) {
+		grace = witnessGrace
+	}
+	if e.waited < grace {
+		v.inGrace = true
+		return wait("giving the other controllers and the stores a moment to answer")
+	}
+	return v
+}
+
+// doubtWitnesses says why the stores' marks may not cover all that has been durable, or nothing if they do.
+func (e evidence) doubtWitnesses(stores []string) string {
+	if len(stores) == 0 {
+		return "the fleet has none"
+	}
+	for _, name := range stores {
+		switch t, ok := e.stores[name]; {
+		case !ok:
+			return fmt.Sprintf("store %s gave no answer", name)
+		case t.mark == nil:
+			return fmt.Sprintf("store %s is new or has lost its disk", name)
+		}
+	}
+	for _, name := range e.highestMark().Witnesses {
+		if !slices.Contains(stores, name) {
+			return fmt.Sprintf("store %s, now retired, may have had the last mark", name)
+		}
+	}
+	return ""
+}
+
+// newest returns the standing with the highest log, and the highest term.
+func (e evidence) newest() (newest *api.Standing, term uint64) {
+	newest = e.controllers[e.self]
+	for _, name := range slices.Sorted(maps.Keys(e.controllers)) {
+		s := e.controllers[name]
+		if lastOf(newest).below(lastOf(s)) {
+			newest = s
+		}
+		term = max(term, s.Term)
+	}
+	return newest, term
+}
+
+func (e evidence) highestMark() (highest *api.Mark) {
+	for _, name := range slices.Sorted(maps.Keys(e.stores)) {
+		if m := e.stores[name].mark; markOf(highest).below(markOf(m)) {
+			highest = m
+		}
+	}
+	return highest
+}
+
+func (e evidence) absent(controllers []string) []string {
+	return slices.DeleteFunc(controllers, func(name string) bool { return e.controllers[name] != nil })
+}
+
+// names returns, in order, those of the member list's servers that have a role.
+func names(memberList *api.MemberList, role api.Role) (names []string) {
+	for _, server := range memberList.GetServers() {
+		if server.Role == role {
+			names = append(names, server.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func list(names []string) string { return strings.Join(names, " and ") }

@@ -1,0 +1,200 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/relay/statusapi"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+var (
+	admins      = []api.Role{api.Role_ROLE_ADMIN}
+	deployers   = slices.Concat(admins, []api.Role{api.Role_ROLE_DEPLOY})
+	viewers     = slices.Concat(deployers, []api.Role{api.Role_ROLE_VIEW})
+	builders    = []api.Role{api.Role_ROLE_BUILDER}
+	controllers = []api.Role{api.Role_ROLE_CONTROLLER}
+	members     = slices.Concat(viewers, builders, controllers,
+		[]api.Role{api.Role_ROLE_RELAY, api.Role_ROLE_STORE, api.Role_ROLE_HOST})
+	trusted = slices.Concat(admins, builders, controllers)
+	// A caller with no certificate, or with one of a retired root, has no role.
+	anybody = slices.Concat(members, []api.Role{api.Role_ROLE_UNSPECIFIED})
+)
+
+// mayCall is the whole of authorisation. A call that is not listed is open to nobody.
+var mayCall = map[string][]api.Role{
+	apiconnect.ControlGetServiceProcedure:   slices.Concat(viewers, builders),
+	apiconnect.ControlListServicesProcedure: slices.Concat(viewers, builders),
+	apiconnect.ControlGetBuildProcedure:     slices.Concat(viewers, builders),
+	apiconnect.ControlListCommitsProcedure:  slices.Concat(viewers, builders),
+	apiconnect.ControlGetCommitProcedure:    slices.Concat(viewers, builders),
+	apiconnect.ControlGetRolloutProcedure:   viewers,
+	apiconnect.ControlListRolloutsProcedure: viewers,
+	apiconnect.ControlListHostsProcedure:    viewers,
+	apiconnect.ControlListAuditProcedure:    viewers,
+	apiconnect.ControlDescribeProcedure:     viewers,
+	apiconnect.StatusGetStatusProcedure:     viewers,
+	apiconnect.StatusWatchStatusProcedure:   viewers,
+
+	apiconnect.ControlRegisterBuildProcedure: slices.Concat(deployers, builders),
+	apiconnect.ControlStartRolloutProcedure:  deployers,
+	apiconnect.ControlRollbackProcedure:      deployers,
+	apiconnect.ControlRebuildProcedure:       deployers,
+	apiconnect.ControlSteerProcedure:         deployers,
+	apiconnect.ControlFreezeProcedure:        deployers,
+	apiconnect.ControlThawProcedure:          deployers,
+
+	// A service file says what builders run and as which user programs do, so it is more than a deployment.
+	apiconnect.ControlApplyServiceProcedure:  admins,
+	apiconnect.ControlDeleteServiceProcedure: admins,
+	apiconnect.ControlLiftBarProcedure:       admins,
+	apiconnect.ControlChangeNodeProcedure:    admins,
+	apiconnect.ControlCreateTokenProcedure:   admins,
+	apiconnect.ControlRevokeTokensProcedure:  admins,
+	apiconnect.ControlSetLimitsProcedure:     admins,
+	apiconnect.ControlOverruleProcedure:      admins,
+	apiconnect.ControlRecordProcedure:        controllers,
+
+	apiconnect.ControlChangeControllerProcedure: admins,
+	apiconnect.ControlRotateKeysProcedure:       admins,
+	apiconnect.ControlRetireKeysProcedure:       admins,
+	apiconnect.ControlBackupProcedure:           admins,
+	apiconnect.ControlRestoreProcedure:          admins,
+
+	apiconnect.MembershipEnrolProcedure:     anybody,
+	apiconnect.MembershipRenewProcedure:     anybody,
+	apiconnect.MembershipGetRosterProcedure: members,
+
+	apiconnect.BuildingObserveCommitsProcedure: builders,
+	apiconnect.BuildingClaimCommitProcedure:    builders,
+	apiconnect.BuildingExtendClaimProcedure:    builders,
+	apiconnect.BuildingFinishCommitProcedure:   builders,
+}
+
+// answeredHere are the calls that are about the controller that is asked.
+var answeredHere = []string{
+	apiconnect.ControlDescribeProcedure, apiconnect.ControlOverruleProcedure, apiconnect.ControlRestoreProcedure,
+}
+
+// onBehalfHeader carries the original caller when one controller passes a call to another. It is believed from nobody else.
+const onBehalfHeader = "Fleetwave-On-Behalf-Of"
+
+type (
+	callerKey struct{}
+	termKey   struct{}
+)
+
+// caller is who made a call. It is nil for one who is enrolling.
+func caller(ctx context.Context) *api.Node {
+	who, _ := ctx.Value(callerKey{}).(*api.Node)
+	return who
+}
+
+// termOf is the term that answers a call.
+func termOf(ctx context.Context) *term { return ctx.Value(termKey{}).(*term) }
+
+// handler serves the API: it authorises each call, and then answers it or passes it to the leader.
+func (c *controller) handler() http.Handler {
+	large, small, forwarder := c.routes(fleet.MaxRequestBytes), c.routes(fleet.MaxSmallRequestBytes), newForwarder(c)
+	denials := rate.Sometimes{First: 100, Interval: time.Second}
+
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		who, forwarded, err := c.authorise(r)
+		if err != nil {
+			denials.Do(func() {
+				c.Log.Warn("denied a call", "call", fleet.Clip(r.URL.Path, 100), "from", r.RemoteAddr, "err", err)
+			})
+			writeError(w, r, err)
+			return
+		}
+		ctx, mux := context.WithValue(r.Context(), callerKey{}, who), small
+		if slices.Contains(trusted, who.GetRole()) {
+			mux = large
+		}
+		switch t := c.termForCall(ctx); {
+		case t != nil:
+			mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, termKey{}, t)))
+		case slices.Contains(answeredHere, r.URL.Path):
+			mux.ServeHTTP(w, r.WithContext(ctx))
+		case forwarded:
+			writeError(w, r, refusal(errors.New("the leader has just changed")))
+		default:
+			forwarder.forward(w, r, who)
+		}
+	})
+}
+
+func (c *controller) routes(maxRequestBytes int) *http.ServeMux {
+	limit, mux := connect.WithReadMaxBytes(maxRequestBytes), http.NewServeMux()
+	mux.Handle(apiconnect.NewControlHandler(control{c}, limit))
+	mux.Handle(apiconnect.NewStatusHandler(statusService{}, limit, statusapi.Uncompressed))
+	mux.Handle(apiconnect.NewMembershipHandler(membership{}, limit))
+	mux.Handle(apiconnect.NewBuildingHandler(building{}, limit))
+	return mux
+}
+
+func (c *controller) authorise(r *http.Request) (who *api.Node, forwarded bool, err error) {
+	who = wire.Caller(r.Context())
+	if named := r.Header.Values(onBehalfHeader); len(named) > 0 && c.isController(who) {
+		who, forwarded = decodeCaller(named[0]), true
+	}
+	allowed, known := mayCall[r.URL.Path]
+	switch {
+	case !known:
+		return nil, false, wire.Refusal(connect.CodeUnimplemented, fmt.Errorf("a controller has no call %.100s", r.URL.Path))
+	case who != nil && c.Identity.Revoked(who.PublicKey):
+		return nil, false, wire.Refusal(connect.CodeUnauthenticated,
+			fmt.Errorf("the key of %s has been revoked: enrol again", who.Name))
+	case !slices.Contains(allowed, who.GetRole()):
+		return nil, false, wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("%s has the role %s, and this needs %s",
+			who.GetName(), fleet.RoleName(who.GetRole()), fleet.RoleName(weakest(allowed))))
+	}
+	return who, forwarded, nil
+}
+
+// isController does not take the word of a certificate from before a rotation, which a thief may have made.
+func (c *controller) isController(who *api.Node) bool {
+	return who.GetRole() == api.Role_ROLE_CONTROLLER && (who.Generation == c.Identity.Generation() ||
+		slices.ContainsFunc(c.Identity.Servers(who.Role), func(n *api.Node) bool { return bytes.Equal(n.PublicKey, who.PublicKey) }))
+}
+
+// weakest returns the least of the operators' roles among those allowed, or else the only role that is.
+func weakest(allowed []api.Role) api.Role {
+	for _, role := range slices.Backward(viewers) {
+		if slices.Contains(allowed, role) {
+			return role
+		}
+	}
+	return allowed[0]
+}
+
+func encodeCaller(who *api.Node) string {
+	data, _ := proto.Marshal(who) // It came from a verified certificate.
+	return base64.StdEncoding.EncodeToString(data)
+}
+
+func decodeCaller(text string) *api.Node {
+	who := &api.Node{}
+	if data, err := base64.StdEncoding.DecodeString(text); err != nil || len(data) == 0 || proto.Unmarshal(data, who) != nil {
+		return nil
+	}
+	return who
+}
+
+var errorWriter = connect.NewErrorWriter()
+
+// writeError answers in whichever protocol the caller spoke. If that fails, the caller has gone.
+func writeError(w http.ResponseWriter, r *http.Request, err error) { _ = errorWriter.Write(w, r, err) }

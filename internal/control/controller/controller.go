@@ -1,0 +1,150 @@
+// Package controller is the role that decides: it joins the replicated state and the leader's decisions to Raft, to the links
+// with relays and stores, and to the public API.
+//
+// Every controller applies the log. The one that leads also runs a term, which owns everything that is said to the
+// outside; the others pass calls on to it. Three rules keep what it says true:
+//
+//   - an answer or a goal goes out only once the entries behind it are durable;
+//   - a read or a permit first confirms the majority;
+//   - an error says "refused" only if the order certainly never reached the log.
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/consensus"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/support/metrics"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+// choreEvery is how often a controller looks whether it has fallen behind on its member list or on what it must record.
+const choreEvery = 250 * time.Millisecond
+
+// Config is what a controller needs.
+type Config struct {
+	Identity *identity.Identity
+	DataDir  string
+	// Listen defaults to the port in the certificate.
+	Listen  string
+	Log     *slog.Logger
+	Metrics *metrics.Registry // may be nil
+}
+
+type controller struct {
+	Config
+	machine *machine
+	raft    *consensus.Node
+	// overruling is held from writing a record of one until it is known to have happened.
+	overruling sync.Mutex
+
+	mu sync.Mutex
+	// term is nil unless this controller leads.
+	term        *term
+	termChanged wait.Signal
+}
+
+// Run is a controller, until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	server, err := wire.Listen(cfg.Listen, cfg.Identity)
+	if err != nil {
+		return err
+	}
+	return Serve(ctx, cfg, server)
+}
+
+// Serve is Run on a port that is already open, which it closes.
+func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
+	defer server.Close()
+	if cfg.Identity.Authority() == nil {
+		return errors.New("these are not a controller's credentials: use a folder from `fleetwave fleet create`")
+	}
+	if err := atomicfile.MkdirAll(cfg.DataDir, 0o700); err != nil {
+		return err
+	}
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	c := &controller{Config: cfg, machine: newMachine()}
+
+	var err error
+	c.raft, err = consensus.Open(consensus.Config{
+		Identity: cfg.Identity, Dir: filepath.Join(cfg.DataDir, "raft"), Server: server, FSM: c.machine, Log: cfg.Log,
+	})
+	if err != nil {
+		return fmt.Errorf("opening the log in %s: %w", cfg.DataDir, err)
+	}
+	cfg.Metrics.AddRole(c.measure)
+	server.HTTP(c.handler())
+	links := server.Stream(wire.LeaderLink, api.Role_ROLE_RELAY, api.Role_ROLE_STORE)
+
+	var running sync.WaitGroup
+	running.Go(func() { c.acceptLinks(ctx, links) })
+	running.Go(func() { c.doChores(ctx) })
+	running.Go(func() {
+		for elected := range c.raft.Terms() {
+			c.lead(elected)
+		}
+	})
+	<-ctx.Done()
+	err = c.raft.Close()
+	links.Close()
+	running.Wait()
+	return err
+}
+
+// lead sees one term out.
+func (c *controller) lead(elected *consensus.Term) {
+	c.Log.Info("leading", "term", elected.Number, "amnesic", elected.Amnesic)
+	t := newTerm(c, elected)
+	c.setTerm(t)
+	t.run()
+	c.setTerm(nil)
+	c.Log.Info("no longer leading", "term", elected.Number)
+}
+
+func (c *controller) setTerm(t *term) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.term = t
+	c.termChanged.Fire()
+}
+
+func (c *controller) currentTerm() (t *term, changed <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.term, c.termChanged.Next()
+}
+
+// doChores does what a controller needs the leader's help for, whoever that is.
+func (c *controller) doChores(ctx context.Context) {
+	leader := client.New(c.Identity)
+	defer leader.Close()
+	tick := time.NewTicker(choreEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		// A follower does not know which entries are durable, and the boot guard must know only of stores that are.
+		if c.machine.memberListVersion() > c.Identity.MemberList().GetVersion() {
+			if err := leader.RefreshMemberList(ctx); err != nil {
+				c.Log.Debug("cannot get the member list yet", "err", err)
+			}
+		}
+		if err := c.recordOverrulings(ctx, leader); err != nil {
+			c.Log.Debug("cannot record the overruling yet", "err", err)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptrace"
+	"net/http/httputil"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+const (
+	// leaderCheckEvery is how soon a call that was passed on is given up, once its leader has been replaced.
+	leaderCheckEvery = 50 * time.Millisecond
+	// termStartTimeout is how long a call waits at a controller that has been elected and is still catching up.
+	termStartTimeout = time.Second
+)
+
+// termForCall returns the term in which this controller leads, or nil.
+func (c *controller) termForCall(ctx context.Context) *term {
+	t, changed := c.currentTerm()
+	if t == nil && c.raft.Status().Leading {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-time.After(termStartTimeout):
+		}
+		t, _ = c.currentTerm()
+	}
+	return t
+}
+
+// A forwarder passes calls to the leader, so that a client, curl included, needs to reach only one controller.
+type forwarder struct {
+	*controller
+	transport http.RoundTripper
+}
+
+func newForwarder(c *controller) *forwarder {
+	return &forwarder{c, wire.HTTPClient(c.Identity, api.Role_ROLE_CONTROLLER).Transport}
+}
+
+func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, who *api.Node) {
+	status, peers := f.raft.Status(), f.Identity.Servers(api.Role_ROLE_CONTROLLER)
+	i := slices.IndexFunc(peers, func(n *api.Node) bool { return n.Name == status.Leader })
+	if i < 0 || status.Leader == f.Identity.Node().Name {
+		writeError(w, r, refusal(errors.New(cmp.Or(status.Waiting, "it knows of no leader"))))
+		return
+	}
+	leader := peers[i]
+
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	go f.whileLeading(ctx, leader.Name, cancel)
+
+	// Not a byte leaves before there is a connection, so a failure until then is a refusal.
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	proxy := httputil.ReverseProxy{
+		Transport: f.transport,
+		ErrorLog:  slog.NewLogLogger(f.Log.Handler(), slog.LevelDebug),
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.Out.URL.Scheme, p.Out.URL.Host, p.Out.Host = "https", leader.Address, leader.Address
+			p.Out.Header.Set(onBehalfHeader, encodeCaller(who))
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			if connected.Load() {
+				writeError(w, r, connect.NewError(connect.CodeUnavailable,
+					fmt.Errorf("the leader %s stopped answering: %w", leader.Name, err)))
+			} else {
+				writeError(w, r, refusal(fmt.Errorf("the leader %s cannot be reached: %w", leader.Name, err)))
+			}
+		},
+	}
+	proxy.ServeHTTP(w, r.WithContext(ctx))
+}
+
+// whileLeading calls replaced if the leader changes before ctx ends.
+func (f *forwarder) whileLeading(ctx context.Context, leader string, replaced func()) {
+	tick := time.NewTicker(leaderCheckEvery)
+	defer tick.Stop()
+	for f.raft.Status().Leader == leader {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+	}
+	replaced()
+}

@@ -1,0 +1,83 @@
+package controller
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+// forge makes up an admin, as one can who has stolen a controller's folder.
+func forge(t *testing.T, fleet devtest.Fleet, name string) *identity.Identity {
+	stolen := load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_CONTROLLER)[0].Name))
+	id, err := stolen.Authority().NewIdentity(&api.Node{Name: name, Role: api.Role_ROLE_ADMIN}, stolen.SignedMemberList())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return id
+}
+
+// auditOf returns the records oldest first.
+func auditOf(t *testing.T, admin *client.Client) (lines []string) {
+	audit, err := admin.ListAudit(t.Context(), &api.ListAuditRequest{Limit: 1000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, record := range slices.Backward(audit.Records) {
+		lines = append(lines, record.By+" "+record.What)
+	}
+	return lines
+}
+
+// Retirement voids only the tokens from before the rotation.
+func TestAThiefsOrderCannotSlipInBehindARotation(t *testing.T) {
+	fleet := devtest.Start(t)
+	admin, thief := client.New(load(t, fleet.Admin())), client.New(forge(t, fleet, "thief"))
+	var begun, thieves sync.WaitGroup
+	for range 16 {
+		begun.Add(1)
+		thieves.Go(func() {
+			for first, err := true, error(nil); err == nil; first = false {
+				_, err = thief.CreateToken(t.Context(), &api.CreateTokenRequest{Role: api.Role_ROLE_ADMIN})
+				if first {
+					begun.Done()
+				}
+			}
+		})
+	}
+	begun.Wait()
+	if _, err := admin.RotateKeys(t.Context(), &api.KeysRequest{}); err != nil {
+		t.Fatal(err)
+	}
+	thieves.Wait()
+
+	if audit := auditOf(t, admin); !strings.HasPrefix(audit[len(audit)-1], "admin rotated") {
+		t.Errorf("after the rotation, %s", audit[len(audit)-1])
+	}
+}
+
+func TestAThiefsKeyGetsIntoTheLogOnlyOnRecord(t *testing.T) {
+	fleet := devtest.Start(t)
+	admin, thief := client.New(load(t, fleet.Admin())), client.New(forge(t, fleet, "thief"))
+	// With the key of a refused order, an order to rotate does nothing and leaves no record of its own.
+	if _, err := thief.Freeze(t.Context(), &api.ServiceOrder{Key: "k", Service: "none"}); err == nil {
+		t.Fatal("there is no such service")
+	}
+	if _, err := thief.RotateKeys(t.Context(), &api.KeysRequest{Key: "k"}); err == nil {
+		t.Fatal("the key was answered already")
+	}
+	if _, err := admin.RotateKeys(t.Context(), &api.KeysRequest{}); err != nil {
+		t.Fatal(err)
+	}
+
+	audit := auditOf(t, admin)
+	onRecord := slices.ContainsFunc(audit, func(line string) bool { return strings.HasPrefix(line, "thief ") })
+	if err := thief.RenewNow(t.Context(), ""); err == nil && !onRecord {
+		t.Errorf("the thief has a certificate under the new keys, and the audit has only %q", audit)
+	}
+}

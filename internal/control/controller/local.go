@@ -1,0 +1,101 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+// A file with overrulingPrefix holds an overruling or a restore until the log does. There is no leader to record it at
+// the time.
+const overrulingPrefix = "overruling-"
+
+func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error) {
+	status := c.raft.Status()
+	t, _ := c.currentTerm()
+	d := &api.DescribeResponse{
+		Name: c.Identity.Node().Name, IsLeader: t != nil, Leader: status.Leader, Term: status.Term,
+		AppliedIndex: status.Applied, WaitingBecause: status.Waiting, UnsecuredBecause: status.NotDurable,
+		WallUnixMs: clock.Wall().UnixMilli(), Servers: c.Identity.MemberList().GetServers(), Voters: status.Voters,
+	}
+	c.machine.Lock()
+	defer c.machine.Unlock()
+	d.HostCount = uint32(c.machine.state.AllHosts().GetCardinality())
+	if t != nil {
+		d.Linked, d.PresentHostCount = slices.Sorted(maps.Keys(t.links)), uint32(t.leader.Present().GetCardinality())
+	}
+	return d, nil
+}
+
+func (c control) Overrule(ctx context.Context, req *api.OverruleRequest) (*api.Done, error) {
+	name, status := c.Identity.Node().Name, c.raft.Status()
+	waiting := cmp.Or(status.Waiting, status.NotDurable)
+	if waiting == "" {
+		return nil, wire.Refusal(connect.CodeFailedPrecondition, fmt.Errorf("%s is not waiting to be vouched for", name))
+	}
+	what := fmt.Sprintf("overruled the wait of %s (%s)", name, waiting)
+	return &api.Done{}, c.onRecord(ctx, what, req.Reason, c.raft.Overrule)
+}
+
+// onRecord does something that can lose confirmed decisions. It writes the record first, so that there is no such act
+// without one.
+func (c *controller) onRecord(ctx context.Context, what, reason string, act func() error) error {
+	if reason == "" {
+		return wire.Refusal(connect.CodeInvalidArgument, errors.New("this can lose confirmed decisions, so it needs a reason"))
+	}
+	c.overruling.Lock()
+	defer c.overruling.Unlock()
+	key := client.NewKey()
+	path := filepath.Join(c.DataDir, overrulingPrefix+key)
+	record, err := proto.Marshal(&api.RecordRequest{Key: key, By: caller(ctx).Name, What: what + ": " + reason})
+	if err == nil {
+		err = atomicfile.WriteFile(path, record, 0o600)
+	}
+	if err == nil {
+		err = act()
+	}
+	if err != nil {
+		os.Remove(path)
+		return wire.Refusal(connect.CodeFailedPrecondition, err)
+	}
+	c.Log.Warn("an operator "+what, "by", caller(ctx).Name, "reason", reason)
+	return nil
+}
+
+func (c *controller) recordOverrulings(ctx context.Context, leader *client.Client) error {
+	c.overruling.Lock()
+	names, _ := fs.Glob(os.DirFS(c.DataDir), overrulingPrefix+"*")
+	c.overruling.Unlock()
+	for _, name := range names {
+		path, record := filepath.Join(c.DataDir, name), &api.RecordRequest{}
+		data, err := os.ReadFile(path)
+		if err == nil {
+			err = proto.Unmarshal(data, record)
+		}
+		if err == nil {
+			_, err = leader.Record(ctx, record)
+		}
+		if err == nil {
+			err = os.Remove(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/hashicorp/raft"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+)
+
+// A machine is the replicated state as Raft sees it, and this controller's estimate of the fleet's clock.
+type machine struct {
+	// The lock also covers the term's Leader, which reads the state.
+	sync.Mutex
+	state *state.State
+	clock state.Clock
+	// leading is the context of the last term in which this controller led.
+	leading context.Context
+}
+
+func newMachine() *machine {
+	return &machine{state: state.New(), clock: state.StartClock(clock.Boot())}
+}
+
+// now needs the lock.
+func (m *machine) now() *api.Stamp {
+	return &api.Stamp{FleetMs: m.clock.Read(clock.Boot()).Milliseconds(), WallUnixMs: clock.Wall().UnixMilli()}
+}
+
+func (m *machine) memberListVersion() uint64 {
+	m.Lock()
+	defer m.Unlock()
+	return m.state.MemberList().GetVersion()
+}
+
+// Apply returns a state.Result.
+func (m *machine) Apply(entry *raft.Log) any {
+	cmd := &api.Command{}
+	if err := proto.Unmarshal(entry.Data, cmd); err != nil {
+		// Going on without the entry would let this controller disagree with the others.
+		panic(fmt.Sprintf("entry %d of the log is damaged (%v): empty this controller's data folder, "+
+			"and it will catch up", entry.Index, err))
+	}
+	if err := state.CheckKnown(cmd); err != nil {
+		panic(fmt.Sprintf("entry %d of the log was written by a newer controller (%v): upgrade this one", entry.Index, err))
+	}
+	m.Lock()
+	defer m.Unlock()
+	result := m.state.Apply(entry.Index, cmd)
+	m.keepUp()
+	return result
+}
+
+func (m *machine) keepUp() {
+	if m.leading == nil || m.leading.Err() != nil {
+		m.clock.Follow(clock.Boot(), m.state)
+	}
+}
+
+func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
+	m.Lock()
+	defer m.Unlock()
+	data, err := m.state.Snapshot()
+	return snapshot(data), err
+}
+
+func (m *machine) Restore(from io.ReadCloser) error {
+	defer from.Close()
+	data, err := io.ReadAll(from)
+	if err != nil {
+		return fmt.Errorf("reading a snapshot: %w", err)
+	}
+	state, err := state.Restore(data)
+	if err != nil {
+		return err
+	}
+	m.Lock()
+	defer m.Unlock()
+	m.state = state
+	m.keepUp()
+	return nil
+}
+
+type snapshot []byte
+
+func (s snapshot) Persist(sink raft.SnapshotSink) error {
+	if _, err := sink.Write(s); err != nil {
+		sink.Cancel()
+		return fmt.Errorf("writing a snapshot: %w", err)
+	}
+	return sink.Close()
+}
+
+func (snapshot) Release() {}

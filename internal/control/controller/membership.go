@@ -1,0 +1,175 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/consensus"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+const (
+	defaultTokenLife = time.Hour
+	// maxEnrolmentBytes lets a whole fleet enrol in a few hundred entries, each far below maxCommandBytes.
+	maxEnrolmentBytes = 128 << 10
+
+	// A node may change its address moveBurst times, and then once every moveEvery. Each move is an entry in the log
+	// and, for a server, a new member list that every host saves.
+	moveBurst, moveEvery = 5, time.Minute
+)
+
+// membership is the Membership service.
+type membership struct{}
+
+// An enrolment waits for the next entry.
+type enrolment struct {
+	*api.Enrolment
+	done chan state.Enrolled
+}
+
+func tokenHash(secret []byte) []byte {
+	sum := sha256.Sum256(secret)
+	return sum[:]
+}
+
+func (membership) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Credentials, error) {
+	if !identity.HoldsKey(req) {
+		return nil, wire.Refusal(connect.CodePermissionDenied,
+			errors.New("the request is not signed by the key that it names"))
+	}
+	if err := fleet.CheckNode(req.Node); err != nil {
+		return nil, wire.Refusal(connect.CodeInvalidArgument, err)
+	}
+	t := termOf(ctx)
+	e := &enrolment{&api.Enrolment{TokenHash: tokenHash(req.TokenSecret), Node: req.Node}, make(chan state.Enrolled, 1)}
+
+	// Anybody can call this, so nothing gets as far as the log that the log would not take.
+	_, err := read(ctx, func(t *term) (*api.Node, uint64, error) {
+		n, err := t.state.CheckEnrolment(e.Enrolment)
+		e.Node = n
+		return n, 0, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case t.enrolments <- e:
+	case <-t.ctx.Done():
+		return nil, refusal(consensus.ErrDeposed)
+	}
+	enrolled := <-e.done
+	if enrolled.Err != nil {
+		return nil, enrolled.Err
+	}
+	return t.credentials(t.Identity.Authority(), enrolled.Node)
+}
+
+// keepEnrolling puts all the enrolments that are waiting into one entry.
+func (t *term) keepEnrolling() {
+	for {
+		var batch []*enrolment
+		select {
+		case <-t.ctx.Done():
+			return
+		case e := <-t.enrolments:
+			batch = append(batch, e)
+		}
+		for size, more := 0, true; more && size < maxEnrolmentBytes; {
+			select {
+			case e := <-t.enrolments:
+				batch, size = append(batch, e), size+proto.Size(e)
+			default:
+				more = false
+			}
+		}
+
+		entry := &api.Enrolments{}
+		for _, e := range batch {
+			entry.Enrolments = append(entry.Enrolments, e.Enrolment)
+		}
+		result, err := t.order(t.ctx, &api.Command{Kind: &api.Command_Enrol{Enrol: entry}})
+		for i, e := range batch {
+			switch {
+			case err != nil:
+				e.done <- state.Enrolled{Err: err}
+			case result.Enrolled[i].Err != nil:
+				e.done <- state.Enrolled{Err: refusal(result.Enrolled[i].Err)}
+			default:
+				e.done <- result.Enrolled[i]
+			}
+		}
+	}
+}
+
+// Renew certifies what the log says of the caller, and only for the key that the log has.
+func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Credentials, error) {
+	t, who := termOf(ctx), caller(ctx)
+	if who == nil {
+		return nil, refusal(&state.Rejection{Kind: state.Denied, Message: "only a node that has enrolled can renew"})
+	}
+	// Taken first, or a stranger who asks during the first rotation could be given a certificate under the new keys.
+	authority := t.Identity.Authority()
+	n, err := read(ctx, func(t *term) (*api.Node, uint64, error) {
+		switch n := t.state.Node(who.Name); {
+		case n == nil && who.Role == api.Role_ROLE_ADMIN && t.state.MemberList().Keys == nil:
+			return who, 0, nil
+		case n == nil || !bytes.Equal(n.PublicKey, who.PublicKey) || t.state.Revoked(n.PublicKey):
+			return nil, 0, &state.Rejection{
+				Kind: state.Denied, Message: "the fleet does not know this key as " + who.Name + "'s: enrol again",
+			}
+		default:
+			return n, t.state.DecidedIndex(), nil
+		}
+	})
+	if err == nil && req.Address != "" && req.Address != n.Address && who.Role != api.Role_ROLE_UNSPECIFIED {
+		n = proto.CloneOf(n)
+		n.Address = req.Address
+		err = t.move(ctx, n)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t.credentials(authority, n)
+}
+
+func (t *term) move(ctx context.Context, n *api.Node) error {
+	if err := fleet.CheckNode(n); err != nil {
+		return wire.Refusal(connect.CodeInvalidArgument, err)
+	}
+	t.machine.Lock()
+	if t.moves[n.Name] == nil {
+		t.moves[n.Name] = rate.NewLimiter(rate.Every(moveEvery), moveBurst)
+	}
+	allowed := t.moves[n.Name].Allow()
+	t.machine.Unlock()
+	if !allowed {
+		return wire.Refusal(connect.CodeResourceExhausted,
+			fmt.Errorf("%s has changed its address too often: wait %v", n.Name, moveEvery))
+	}
+	_, err := t.order(ctx, &api.Command{Kind: &api.Command_MoveNode{MoveNode: &api.Node{Name: n.Name, Address: n.Address}}})
+	return err
+}
+
+func (t *term) credentials(authority *identity.Authority, n *api.Node) (*api.Credentials, error) {
+	credentials, err := authority.Credentials(n, t.Identity.SignedMemberList())
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInternal, err)
+	}
+	return credentials, nil
+}
+
+func (membership) GetRoster(ctx context.Context, _ *api.GetRosterRequest) (*api.Signed, error) {
+	return termOf(ctx).Identity.SignedMemberList(), nil
+}

@@ -1,0 +1,177 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+// control is the Control service. Its orders are here, and its reads in reads.go.
+type control struct{ *controller }
+
+// done carries out an order that has nothing to say but that it was.
+func done(ctx context.Context, cmd *api.Command) (*api.Done, error) {
+	if _, err := termOf(ctx).order(ctx, cmd); err != nil {
+		return nil, err
+	}
+	return &api.Done{}, nil
+}
+
+// orderThenLook carries out an order, and answers with how things stand after it.
+func orderThenLook[T any](
+	ctx context.Context, cmd *api.Command, look func(t *term, rollout string) (*T, uint64, error),
+) (*T, error) {
+	result, err := termOf(ctx).order(ctx, cmd)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := peek(ctx, func(t *term) (*T, uint64, error) { return look(t, result.Rollout) })
+	if failed, ok := err.(*connect.Error); ok {
+		// The order has been carried out, so whatever went wrong now is no refusal.
+		return nil, connect.NewError(failed.Code(), failed.Unwrap())
+	}
+	return answer, err
+}
+
+func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (*api.ApplyServiceResponse, error) {
+	spec := cmp.Or(req.Service, &api.Service{})
+	answer, err := peek(ctx, func(t *term) (*api.ApplyServiceResponse, uint64, error) {
+		return replacedSettings(t.state, spec, req.Retry), 0, nil
+	})
+	if failed, ok := err.(*connect.Error); ok {
+		return nil, refusal(failed.Unwrap())
+	}
+	cmd := &api.Command{Key: req.Key, Service: spec.Name, Kind: &api.Command_ApplyService{ApplyService: spec}}
+	if req.Retry {
+		cmd.LiftBars = answer.BarredBuilds
+	}
+	return orderThenLook(ctx, cmd, func(t *term, _ string) (*api.ApplyServiceResponse, uint64, error) {
+		svc, err := t.state.Service(spec.Name)
+		if err != nil {
+			return nil, 0, err
+		}
+		answer.HostCount = uint32(t.state.Members(svc).GetCardinality())
+		answer.NeedsRollout = svc.Stable() != nil && !proto.Equal(svc.Stable().Run, svc.Spec.Run)
+		return answer, 0, nil
+	})
+}
+
+// replacedSettings says what became of the settings that a service file is about to replace.
+func replacedSettings(state *state.State, spec *api.Service, retry bool) *api.ApplyServiceResponse {
+	svc, err := state.Service(spec.Name)
+	if err != nil {
+		return &api.ApplyServiceResponse{}
+	}
+	spec = proto.CloneOf(spec)
+	fleet.FillDefaults(spec)
+	return &api.ApplyServiceResponse{
+		BarredBuilds: svc.BarredUnderReplaced(spec.Run, retry), SettingsWithdrawnWith: svc.SettingsWithdrawnWith,
+	}
+}
+
+func (control) DeleteService(ctx context.Context, req *api.ServiceOrder) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_DeleteService{DeleteService: req}})
+}
+
+func (control) Freeze(ctx context.Context, req *api.ServiceOrder) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Freeze{Freeze: req}})
+}
+
+func (control) Thaw(ctx context.Context, req *api.ServiceOrder) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Thaw{Thaw: req}})
+}
+
+func (control) Rebuild(ctx context.Context, req *api.RebuildRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Rebuild{Rebuild: req}})
+}
+
+func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
+	cmd := &api.Command{Service: req.Service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}
+	return orderThenLook(ctx, cmd, func(t *term, _ string) (*api.RegisterBuildResponse, uint64, error) {
+		svc, err := t.state.Service(req.Service)
+		if err != nil {
+			return nil, 0, err
+		}
+		return &api.RegisterBuildResponse{
+			Signature: c.Identity.Authority().Sign(&api.BuildSignature{Build: req.Build}),
+			Stores:    c.Identity.Servers(api.Role_ROLE_STORE), Base: svc.Base(),
+		}, 0, nil
+	})
+}
+
+func (control) StartRollout(ctx context.Context, req *api.StartRolloutRequest) (*api.Rollout, error) {
+	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_StartRollout{StartRollout: req}}
+	return orderThenLook(ctx, cmd, lookAtRollout)
+}
+
+func (control) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Rollout, error) {
+	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Rollback{Rollback: req}}
+	return orderThenLook(ctx, cmd, lookAtRollout)
+}
+
+func (control) LiftBar(ctx context.Context, req *api.LiftBarRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_LiftBar{LiftBar: req}})
+}
+
+func (c control) Steer(ctx context.Context, req *api.SteerRequest) (*api.Rollout, error) {
+	r, err := c.GetRollout(ctx, &api.GetRolloutRequest{Rollout: req.Rollout})
+	if failed, ok := err.(*connect.Error); ok {
+		return nil, wire.Refusal(failed.Code(), failed.Unwrap())
+	}
+	req.Rollout = r.Id
+	cmd := &api.Command{Key: req.Key, Service: r.Service, Kind: &api.Command_Steer{Steer: req}}
+	return orderThenLook(ctx, cmd, lookAtRollout)
+}
+
+func (control) ChangeNode(ctx context.Context, req *api.ChangeNodeRequest) (*api.Node, error) {
+	cmd := &api.Command{Key: req.Key, Kind: &api.Command_ChangeNode{ChangeNode: req}}
+	return orderThenLook(ctx, cmd, func(t *term, _ string) (*api.Node, uint64, error) {
+		return t.state.Node(req.Name), t.state.DecidedIndex(), nil
+	})
+}
+
+func (control) SetLimits(ctx context.Context, req *api.SetLimitsRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Kind: &api.Command_SetLimits{SetLimits: cmp.Or(req.Limits, &api.Limits{})}})
+}
+
+// CreateToken derives the secret from the order's key, so that a retry gets the same token while the log holds only its hash.
+func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*api.CreateTokenResponse, error) {
+	authority := c.Identity.Authority()
+	mac := hmac.New(sha256.New, authority.Secret())
+	mac.Write([]byte("token " + caller(ctx).Name + " " + cmp.Or(req.Key, rand.Text())))
+	token := identity.Token{Secret: mac.Sum(nil), Fingerprint: authority.Fingerprint()}
+	for _, n := range c.Identity.Servers(api.Role_ROLE_CONTROLLER) {
+		token.Controllers = append(token.Controllers, n.Address)
+	}
+
+	record := &api.Token{
+		Hash: tokenHash(token.Secret), Role: req.Role, Name: req.Name,
+		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
+	}
+	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}
+	return orderThenLook(ctx, cmd, func(t *term, _ string) (*api.CreateTokenResponse, uint64, error) {
+		created, err := t.state.Token(record.Hash)
+		return &api.CreateTokenResponse{
+			Token: token.String(), ExpiresUnixMs: created.GetCreated().GetWallUnixMs() + created.GetTtlMs(),
+		}, 0, err
+	})
+}
+
+func (control) RevokeTokens(ctx context.Context, req *api.RevokeTokensRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Kind: &api.Command_RevokeTokens{RevokeTokens: req}})
+}
+
+func (control) Record(ctx context.Context, req *api.RecordRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, By: req.By, Kind: &api.Command_Note{Note: req.What}})
+}

@@ -1,0 +1,221 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	maxRolloutWait = 30 * time.Second
+	defaultLimit   = 1000
+	maxLimit       = 10_000
+)
+
+func limit(asked uint32) int { return int(min(cmp.Or(asked, defaultLimit), maxLimit)) }
+
+// lookAtService is a read of one service. Its answer rests only on that service's entries, unless there is none.
+func lookAtService[T any](name string, look func(*term, *state.Service) *T) func(*term) (*T, uint64, error) {
+	return func(t *term) (*T, uint64, error) {
+		svc, err := t.state.Service(name)
+		if err != nil {
+			return nil, t.state.DecidedIndex(), err
+		}
+		return look(t, svc), restsOn(t, svc), nil
+	}
+}
+
+func restsOn(t *term, services ...*state.Service) uint64 {
+	var index uint64
+	for _, svc := range services {
+		if !t.leader.MayShow(svc) {
+			index = max(index, svc.ChangedIndex)
+		}
+	}
+	return index
+}
+
+// servicesNamed returns one service, or all that exist if the name is empty.
+func servicesNamed(t *term, name string) ([]*state.Service, error) {
+	if name == "" {
+		return slices.DeleteFunc(t.state.Services(), (*state.Service).GetDeleted), nil
+	}
+	svc, err := t.state.Service(name)
+	if err != nil {
+		return nil, err
+	}
+	return []*state.Service{svc}, nil
+}
+
+func describeService(t *term, svc *state.Service) *api.GetServiceResponse {
+	return &api.GetServiceResponse{
+		Service: svc.Spec, Goal: svc.Goal, ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
+		Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
+	}
+}
+
+func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api.GetServiceResponse, error) {
+	return read(ctx, lookAtService(req.Service, describeService))
+}
+
+func (control) ListServices(ctx context.Context, _ *api.ListServicesRequest) (*api.ListServicesResponse, error) {
+	return read(ctx, func(t *term) (*api.ListServicesResponse, uint64, error) {
+		list := &api.ListServicesResponse{}
+		for _, svc := range t.state.Services() {
+			if !svc.Deleted {
+				list.Services = append(list.Services, describeService(t, svc))
+			}
+		}
+		return list, restsOn(t, t.state.Services()...), nil
+	})
+}
+
+func (control) GetBuild(ctx context.Context, req *api.GetBuildRequest) (*api.Build, error) {
+	return read(ctx, func(t *term) (*api.Build, uint64, error) {
+		build, err := t.state.FindBuild(req.Build)
+		return proto.CloneOf(build), t.state.DecidedIndex(), err
+	})
+}
+
+func lookAtRollout(t *term, id string) (*api.Rollout, uint64, error) {
+	svc, r, err := t.state.FindRollout(id)
+	switch {
+	case err != nil:
+		return nil, t.state.DecidedIndex(), err
+	case t.leader.Inevitable(r):
+		return proto.CloneOf(r), 0, nil
+	}
+	return proto.CloneOf(r), restsOn(t, svc), nil
+}
+
+func (control) GetRollout(ctx context.Context, req *api.GetRolloutRequest) (*api.Rollout, error) {
+	t, began, ended := termOf(ctx), time.Now(), false
+	waiting, cancel := context.WithTimeout(ctx, min(fleet.Millis(req.WaitMs), maxRolloutWait))
+	defer cancel()
+	// However the wait ends, the read below gives the answer.
+	_ = t.await(waiting, func() bool {
+		svc, r, err := t.state.FindRollout(req.Rollout)
+		ended = r.GetEnding() != nil && (t.leader.MayShow(svc) || t.leader.Inevitable(r))
+		return ended || err != nil
+	})
+	look := func(t *term) (*api.Rollout, uint64, error) { return lookAtRollout(t, req.Rollout) }
+
+	// An entry that a majority stored during the call confirms the leader as well as asking would.
+	t.machine.Lock()
+	confirmed := ended && t.proposedAt.After(began)
+	t.machine.Unlock()
+	if confirmed {
+		return peek(ctx, look)
+	}
+	return read(ctx, look)
+}
+
+func (control) ListRollouts(ctx context.Context, req *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error) {
+	return read(ctx, func(t *term) (*api.ListRolloutsResponse, uint64, error) {
+		services, err := servicesNamed(t, req.Service)
+		var rollouts []*api.Rollout
+		for _, svc := range services {
+			rollouts = append(rollouts, svc.Rollouts[max(0, len(svc.Rollouts)-limit(req.Limit)):]...)
+		}
+		slices.SortStableFunc(rollouts,
+			func(a, b *api.Rollout) int { return cmp.Compare(a.Accepted.FleetMs, b.Accepted.FleetMs) })
+		slices.Reverse(rollouts)
+		list := &api.ListRolloutsResponse{Rollouts: rollouts[:min(len(rollouts), limit(req.Limit))]}
+		return proto.CloneOf(list), restsOn(t, services...), err
+	})
+}
+
+func (control) GetCommit(ctx context.Context, req *api.GetCommitRequest) (*api.GetCommitResponse, error) {
+	return read(ctx, func(t *term) (*api.GetCommitResponse, uint64, error) {
+		services, err := servicesNamed(t, req.Service)
+		if err != nil {
+			return nil, t.state.DecidedIndex(), err
+		}
+		where, err := t.leader.WhereInAll(t.machine.now(), services, req.Commit)
+		if err != nil {
+			return nil, t.state.DecidedIndex(), err
+		}
+		return where, restsOn(t, services...), nil
+	})
+}
+
+func (control) ListCommits(ctx context.Context, req *api.ListCommitsRequest) (*api.ListCommitsResponse, error) {
+	return read(ctx, lookAtService(req.Service, func(_ *term, svc *state.Service) *api.ListCommitsResponse {
+		list := &api.ListCommitsResponse{}
+		commits := svc.Commits
+		if req.Newest {
+			commits = commits[max(0, len(commits)-limit(req.Limit)):]
+		}
+		for _, c := range commits {
+			if c.Seq > req.AfterSeq && len(list.Commits) < limit(req.Limit) {
+				list.Commits = append(list.Commits, proto.CloneOf(c))
+			}
+		}
+		return list
+	}))
+}
+
+func (control) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
+	return read(ctx, func(t *term) (*api.ListHostsResponse, uint64, error) {
+		services, err := servicesNamed(t, req.Service)
+		if err != nil {
+			return nil, t.state.DecidedIndex(), err
+		}
+		hosts := t.state.AllHosts()
+		if req.Service != "" {
+			hosts.And(t.state.Members(services[0]))
+		}
+		if req.OnlyTroubled {
+			troubled := roaring.AndNot(hosts, t.leader.Present())
+			for _, svc := range services {
+				troubled.Or(t.leader.Troubled(svc))
+			}
+			hosts.And(troubled)
+		}
+
+		list := &api.ListHostsResponse{}
+		for number := range roaring.Values(hosts) {
+			if host := t.state.Host(number); fleet.Selects(req.Selector, host) {
+				if list.Total++; number > req.AfterNumber && len(list.Hosts) < limit(req.Limit) {
+					list.Hosts = append(list.Hosts, t.leader.HostStatus(host, services))
+				}
+			}
+		}
+		return list, t.state.DecidedIndex(), nil
+	})
+}
+
+func (control) ListAudit(ctx context.Context, req *api.ListAuditRequest) (*api.ListAuditResponse, error) {
+	return read(ctx, func(t *term) (*api.ListAuditResponse, uint64, error) {
+		audit := t.state.Audit()
+		records := slices.Clone(audit[max(0, len(audit)-limit(req.Limit)):])
+		slices.Reverse(records)
+		return &api.ListAuditResponse{Records: records}, t.state.DecidedIndex(), nil
+	})
+}
+
+// statusService is the Status service, answered from the same board as relays keep.
+type statusService struct{}
+
+func (statusService) GetStatus(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
+	return termOf(ctx).bulletin.board.GetStatus(ctx, req)
+}
+
+func (statusService) WatchStatus(
+	ctx context.Context, req *api.StatusRequest, stream *connect.ServerStream[api.StatusResponse],
+) error {
+	t := termOf(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)()
+	return t.bulletin.board.WatchStatus(ctx, req, stream)
+}

@@ -1,0 +1,185 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/consensus"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+const (
+	// justBacked is how recently a majority must have stored an entry for an order to skip asking it again. If the
+	// majority has gone since, the order's fate is unknown rather than refused, which is still the truth.
+	justBacked = 200 * time.Millisecond
+	// settleTimeout bounds each wait of a call: for the term to begin, and for its answer to be durable.
+	settleTimeout = 5 * time.Second
+
+	maxKeyBytes     = 128
+	maxCommandBytes = 1 << 20
+)
+
+var errNotDurable = errors.New("the answer is not yet safe on one more controller or in a store: bring one of them back")
+
+// order carries out a command for the caller, and returns once the result is durable.
+func (t *term) order(ctx context.Context, cmd *api.Command) (state.Result, error) {
+	if err := t.admit(ctx, cmd); err != nil {
+		return state.Result{}, refusal(err)
+	}
+	out := t.submit(cmd)
+	if errors.Is(out.err, consensus.ErrNotProposed) {
+		return state.Result{}, refusal(out.err)
+	}
+	if out.err == nil {
+		out.err = t.awaitDurable(ctx, func() bool { return t.durable >= out.index })
+	}
+	if out.err != nil {
+		return state.Result{}, connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("the order may or may not be carried out (%w): repeating it with the same key is safe", out.err))
+	}
+	if out.result.Err != nil {
+		return out.result, refusal(out.result.Err)
+	}
+	return out.result, nil
+}
+
+// admit is all that comes before the log, so whatever fails here is refused for certain.
+func (t *term) admit(ctx context.Context, cmd *api.Command) error {
+	if len(cmd.Key) > maxKeyBytes || proto.Size(cmd) > maxCommandBytes {
+		return &state.Rejection{Kind: state.Invalid, Message: "the request, or its key, is too large"}
+	}
+	if err := state.CheckKnown(cmd); err != nil {
+		return &state.Rejection{Kind: state.Invalid, Message: err.Error() + ": upgrade the controllers first"}
+	}
+	var (
+		backed, introduce bool
+		denied            error
+	)
+	who := caller(ctx)
+	err := t.awaitDurable(ctx, func() bool {
+		backed = time.Since(t.backedAt) < justBacked
+		cmd.Stranger = t.state.Stranger(who)
+		introduce, denied = t.state.Recognise(who, cmd)
+		return true
+	})
+	if err == nil && !backed {
+		err = t.raft.Confirm(ctx)
+	}
+	if err = cmp.Or(err, denied); err == nil && introduce {
+		err = t.submit(&api.Command{Stranger: who, Kind: &api.Command_Introduce{Introduce: who}}).err
+	}
+	if cmd.By == "" {
+		cmd.By = who.GetName()
+	}
+	return err
+}
+
+// submit hands a command to the leader, and waits for it to be applied or for the term to end.
+func (t *term) submit(cmd *api.Command) outcome {
+	done := make(chan outcome, 1)
+	t.machine.Lock()
+	p, atOnce, err := t.leader.Order(t.machine.now(), cmd)
+	if err == nil && !atOnce {
+		t.orders[p] = done
+	}
+	t.machine.Unlock()
+	switch {
+	case err != nil:
+		return outcome{err: notProposed{err}}
+	case atOnce:
+		return t.commit(p)
+	}
+
+	wait.Nudge(t.step)
+	select {
+	case out := <-done:
+		return out
+	case <-t.ctx.Done():
+	}
+	t.machine.Lock()
+	queued := t.orders[p] != nil
+	delete(t.orders, p)
+	t.machine.Unlock()
+	if queued {
+		// Even if one last step launches it, nothing is appended in a term that is over.
+		return outcome{err: notProposed{consensus.ErrDeposed}}
+	}
+	return <-done
+}
+
+type notProposed struct{ error }
+
+func (e notProposed) Unwrap() []error { return []error{e.error, consensus.ErrNotProposed} }
+
+func (t *term) awaitDurable(ctx context.Context, ready func() bool) error {
+	bounded, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	err := t.await(bounded, ready)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errNotDurable
+	}
+	return err
+}
+
+// read answers from the replicated state, linearizably. look runs under the lock, must copy what it returns, and says which
+// entry the answer rests on.
+func read[T any](ctx context.Context, look func(*term) (answer *T, restsOn uint64, err error)) (*T, error) {
+	t := termOf(ctx)
+	if err := t.raft.Confirm(ctx); err != nil {
+		return nil, refusal(err)
+	}
+	return peek(ctx, look)
+}
+
+// peek is read without the confirmation, for a call that has just had one, or whose answer may be out of date.
+func peek[T any](ctx context.Context, look func(*term) (*T, uint64, error)) (*T, error) {
+	t := termOf(ctx)
+	var (
+		answer  *T
+		restsOn uint64
+		lookErr error
+		looked  bool
+	)
+	err := t.awaitDurable(ctx, func() bool {
+		if !looked {
+			answer, restsOn, lookErr = look(t)
+			looked = true
+		}
+		return t.durable >= restsOn
+	})
+	switch {
+	case err != nil:
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	case lookErr != nil:
+		return nil, refusal(lookErr)
+	}
+	return answer, nil
+}
+
+var rejectionCodes = map[state.RejectionKind]connect.Code{
+	state.Invalid:  connect.CodeInvalidArgument,
+	state.NotFound: connect.CodeNotFound,
+	state.Conflict: connect.CodeFailedPrecondition,
+	state.Denied:   connect.CodePermissionDenied,
+}
+
+// refusal is the error of an order that was not carried out and never will be.
+func refusal(err error) error {
+	if rejection, ok := errors.AsType[*state.Rejection](err); ok {
+		return wire.Refusal(rejectionCodes[rejection.Kind], rejection)
+	}
+	if !errors.Is(err, rollout.ErrBusy) && !errors.Is(err, rollout.ErrStuck) && !errors.Is(err, errNotDurable) {
+		err = fmt.Errorf("no majority of controllers stands behind this one (%w): `fleetwave doctor` shows which are down", err)
+	}
+	return wire.Refusal(connect.CodeUnavailable, err)
+}

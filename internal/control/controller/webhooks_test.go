@@ -1,0 +1,121 @@
+package controller
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/pem"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+func TestWebhooksAreSignedAndOutliveTheirLeader(t *testing.T) {
+	fleet := devtest.Start(t)
+	admin, key := client.New(load(t, fleet.Admin())), fleetKey(t, fleet)
+
+	var up atomic.Bool
+	turnedAway, taken := make(chan struct{}, 100), make(chan string, 100)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		signature, _ := base64.StdEncoding.DecodeString(strings.TrimPrefix(r.Header.Get("Webhook-Signature"), "v1a,"))
+		n := &api.Notification{}
+		signed := r.Header.Get("Webhook-Id") + "." + r.Header.Get("Webhook-Timestamp") + "." + string(body)
+		if !ed25519.Verify(key, []byte(signed), signature) {
+			t.Errorf("the signature does not verify: %v", r.Header)
+		} else if err := protojson.Unmarshal(body, n); err != nil || n.Rollout.GetEnding() == nil {
+			t.Errorf("the body is %s (%v)", body, err)
+		}
+		if up.Load() {
+			taken <- n.Type
+			return
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		turnedAway <- struct{}{}
+	}))
+	defer receiver.Close()
+
+	spec := &api.Service{Name: "s", Run: &api.Run{Command: []string{"sleep", "1000"}}, Notify: []string{receiver.URL}}
+	if _, err := admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: spec}); err != nil {
+		t.Fatal(err)
+	}
+	for _, version := range []string{"one", "two"} {
+		build := filepath.Join(t.TempDir(), version)
+		if err := os.WriteFile(build, []byte(version), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		fleet.Do(t, "ship", build, "--service", "s")
+	}
+	fleet.Do(t, "rollback", "s")
+
+	<-turnedAway
+	described, err := admin.Describe(t.Context(), &api.DescribeRequest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := fleet.Signal(described.Leader, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	up.Store(true)
+	successes := 0
+	for event := range taken {
+		if event == "rollout.withdrawn" {
+			break
+		}
+		successes++
+	}
+	if successes < 2 {
+		t.Errorf("the withdrawal came after %d successes, want both", successes)
+	}
+}
+
+func fleetKey(t *testing.T, fleet devtest.Fleet) ed25519.PublicKey {
+	text, err := os.ReadFile(filepath.Join(fleet.Admin(), identity.RootsFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	block, _ := pem.Decode(text)
+	root, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return root.PublicKey.(ed25519.PublicKey)
+}
+
+func TestARedirectIsNoDelivery(t *testing.T) {
+	fleet := devtest.Start(t)
+	requests := make(chan string, 100)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		requests <- r.Method + " " + r.URL.Path
+		if r.URL.Path == "/hook" {
+			http.Redirect(w, r, "/login", http.StatusFound)
+		}
+	}))
+	defer receiver.Close()
+
+	spec := &api.Service{Name: "s", Run: &api.Run{Command: []string{"sleep", "1000"}}, Notify: []string{receiver.URL + "/hook"}}
+	if _, err := client.New(load(t, fleet.Admin())).ApplyService(t.Context(), &api.ApplyServiceRequest{Service: spec}); err != nil {
+		t.Fatal(err)
+	}
+	build := filepath.Join(t.TempDir(), "one")
+	if err := os.WriteFile(build, []byte("one"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	fleet.Do(t, "ship", build, "--service", "s")
+	if first, second := <-requests, <-requests; first != "POST /hook" || second != first {
+		t.Errorf("the receiver got %q and then %q, want the same POST again", first, second)
+	}
+}

@@ -1,0 +1,190 @@
+package rollout_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+)
+
+// secondRollout returns a fleet with a stable build, and a rollout whose first wave has one host and the full deadline.
+func secondRollout(t *testing.T, hosts int, bake time.Duration) (*rig, *api.Rollout) {
+	r := newRig(t, hosts, &api.Policy{WavesPercent: []float64{0.01, 50, 100}, BakeMs: bake.Milliseconds()})
+	wantSuccess(t, r.ending(r.ship("v1")))
+	return r, r.ship("v2")
+}
+
+func (r *rig) awaitBake(of *api.Rollout) *host {
+	r.runUntil("the first bake", func() bool { return state.OpenWave(of).GetReached() != nil })
+	return r.exposed(of)[0]
+}
+
+func (r *rig) wantEnd(of *api.Rollout, cause api.Cause, within time.Duration) {
+	r.T.Helper()
+	ending := r.ending(of)
+	if took := time.Duration(ending.Ended.FleetMs-of.Accepted.FleetMs) * time.Millisecond; ending.Cause != cause || took > within {
+		r.T.Fatalf("after %v the ending is %v, want %v within %v", took, ending, cause, within)
+	}
+	if barred := r.Svc().Barred(of.Release.Build) != nil; barred != (cause == api.Cause_CAUSE_VERDICT) {
+		r.T.Errorf("barred is %v after %v", barred, ending)
+	}
+}
+
+func (r *rig) wantExposed(to *api.Rollout, n int) {
+	r.T.Helper()
+	if got := len(r.exposed(to)); got != n {
+		r.T.Errorf("%d hosts ran the build, want %d", got, n)
+	}
+}
+
+func TestOneFailureStartsTheBakeAgainAndBarsNothing(t *testing.T) {
+	for _, failover := range []bool{false, true} {
+		r, v2 := secondRollout(t, 24, 15*time.Second)
+		first := r.awaitBake(v2)
+		r.runFor(3 * time.Second)
+		if first.fail(v2.Release); failover {
+			r.elect()
+		}
+		failedAt := r.Time
+		r.runUntil("the second wave", func() bool { return len(v2.Waves) > 1 || v2.Ending != nil })
+		if r.Time < failedAt+15*time.Second {
+			t.Errorf("with failover %v, the wave ended %v after the failure: %v", failover, r.Time-failedAt, v2.Ending)
+		}
+		r.wantEnd(v2, api.Cause_CAUSE_UNSPECIFIED, time.Minute)
+		if shown := r.leader.HostStatus(first.Node, r.Services()).Services[0].Failures; shown != 1 {
+			t.Errorf("%d failures are shown", shown)
+		}
+	}
+}
+
+func TestAFirstWaveOfOneTakesOneMoreHostToBlameABuild(t *testing.T) {
+	r, v2 := secondRollout(t, 24, 5*time.Second)
+	r.crashes = is("v2")
+	r.wantEnd(v2, api.Cause_CAUSE_VERDICT, 4*time.Second)
+	r.wantExposed(v2, 2)
+}
+
+func TestABuildThatIsBadInOneRegionIsBlamedThere(t *testing.T) {
+	r, v2 := secondRollout(t, 24, 5*time.Second)
+	first := r.awaitBake(v2)
+	r.crashes = func(h *host, build string) bool { return is("v2")(h, build) && h.Region == first.Region }
+	first.fail(v2.Release)
+	r.wantEnd(v2, api.Cause_CAUSE_VERDICT, 5*time.Second)
+	r.wantExposed(v2, 2)
+}
+
+func TestASecondHostRunsTheBuildForAsLongAsTheFirstDid(t *testing.T) {
+	r := newRig(t, 12, &api.Policy{WavesPercent: []float64{1, 100}, BakeMs: 10_000})
+	v1 := r.ship("v1")
+	first := r.awaitBake(v1)
+	r.runUntil("an ending", func() bool {
+		for _, h := range r.hosts {
+			// The first host fails early in the last bake, and has baked again just before any other fails.
+			lasts := 12700 * time.Millisecond
+			if h == first {
+				lasts = 12 * time.Second
+			}
+			if h.serving != nil && r.Time-h.since > lasts {
+				h.fail(v1.Release)
+			}
+		}
+		return v1.Ending != nil
+	})
+	wantCause(t, v1.Ending, api.Cause_CAUSE_VERDICT)
+}
+
+func TestABuildThatFailsOnOneHostAloneEndsSoonAndIsNotBarred(t *testing.T) {
+	r, v2 := secondRollout(t, 24, 5*time.Second)
+	first := r.awaitBake(v2)
+	r.crashes = func(h *host, build string) bool { return is("v2")(h, build) && h == first }
+	first.fail(v2.Release)
+	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 10*time.Second)
+	r.wantExposed(v2, 2)
+	if !strings.Contains(v2.Ending.Reason, first.Name) {
+		t.Errorf("the reason is %q", v2.Ending.Reason)
+	}
+}
+
+func TestAFleetOfOneBlamesOnTheSecondFailure(t *testing.T) {
+	for failures, cause := range []api.Cause{api.Cause_CAUSE_UNSPECIFIED, api.Cause_CAUSE_UNSPECIFIED, api.Cause_CAUSE_VERDICT} {
+		r, v2 := secondRollout(t, 1, 5*time.Second)
+		only := r.awaitBake(v2)
+		for range failures {
+			only.fail(v2.Release)
+			r.runFor(time.Second)
+		}
+		r.wantEnd(v2, cause, time.Minute)
+	}
+}
+
+func TestTroubleThatTheStableBuildSharesIsTheHosts(t *testing.T) {
+	for _, hosts := range []int{1, 24} {
+		r, v2 := secondRollout(t, hosts, 5*time.Second)
+		for _, h := range r.hosts[:min(hosts, 3)] {
+			h.broken = true
+		}
+		r.crashes = func(h *host, _ string) bool { return h.broken }
+		r.wantEnd(v2, api.Cause_CAUSE_STALLED, 3*time.Minute)
+	}
+}
+
+func TestHostsThatCanRunNothingAreNoWitnesses(t *testing.T) {
+	r, v2 := secondRollout(t, 24, 5*time.Second)
+	r.crashes = is("v2")
+	r.lie = func(aggregate *api.Aggregate) {
+		for _, set := range aggregate.Facts {
+			if set.Fact.Kind == api.Fact_KIND_HEALTHY {
+				set.Fact.Subject = "nothing"
+			}
+		}
+	}
+	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 3*time.Minute)
+	r.wantExposed(v2, 2)
+}
+
+func TestARolloutThatHasStoppedGettingNearerEndsInMinutes(t *testing.T) {
+	for name, c := range map[string]struct {
+		dead, failing int // of 1,200, of which 6 may be missing
+		cause         api.Cause
+		within        time.Duration
+	}{
+		"the build and the dead together": {4, 4, api.Cause_CAUSE_VERDICT, 3 * time.Minute},
+		"mostly the dead":                 {7, 2, api.Cause_CAUSE_STALLED, 3 * time.Minute},
+		"silence alone":                   {7, 0, api.Cause_CAUSE_DEADLINE, 5 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1200, &api.Policy{WavesPercent: []float64{100}, BakeMs: 5000, DeadlineMs: 300_000})
+			for _, h := range r.hosts[:c.dead] {
+				h.dead = true
+			}
+			r.crashes = func(h *host, _ string) bool { return int(h.Number) > len(r.hosts)-c.failing }
+			r.wantEnd(r.ship("v1"), c.cause, c.within)
+		})
+	}
+}
+
+func TestAHostThatDropsOutOfABakeIsNotReplacedBeforeItCanSayWhy(t *testing.T) {
+	r := newRig(t, 24, &api.Policy{WavesPercent: []float64{20, 100}, BakeMs: 60_000})
+	v1 := r.ship("v1")
+	first := r.awaitBake(v1)
+	r.runFor(30 * time.Second)
+	first.serving, first.slow = nil, true
+	r.runFor(time.Second)
+	r.wantExposed(v1, 5)
+}
+
+func TestTheTrainRestsAfterAStalledRollout(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{BakeMs: 1000})
+	r.crashes = func(h *host, _ string) bool { return h == r.hosts[0] }
+	r.mergeAndBuild("c1", "c2")
+	r.runUntil("a train", func() bool { return r.Svc().Running() != nil })
+	r.wantEnd(r.Svc().Running(), api.Cause_CAUSE_STALLED, time.Minute)
+	if r.runFor(2 * time.Minute); len(r.Svc().Rollouts) != 2 {
+		t.Fatalf("two commits had %d rollouts in two minutes", len(r.Svc().Rollouts))
+	}
+	r.crashes = is()
+	r.runUntil("a success", func() bool { return r.Svc().Stable() != nil })
+}

@@ -1,0 +1,153 @@
+package rollout_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+)
+
+func rollback() *api.Command {
+	return &api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}}
+}
+
+// A string that is not UTF-8 cannot be marshalled, so one in a verdict would keep the rollout from ever ending.
+func TestARelaysProseCanBeLoggedAndPrinted(t *testing.T) {
+	r := newRig(t, 1, nil)
+	r.crashes = is("v1")
+	r.lie = func(t *api.Aggregate) { t.Troubles = map[uint32]string{1: "\x1b[2J\n" + strings.Repeat("€", 200)} }
+	ending := r.ending(r.ship("v1"))
+	if _, err := proto.Marshal(ending); err != nil || strings.ContainsAny(ending.Reason, "\x1b\n") {
+		t.Errorf("the reason is %q (%v)", ending.Reason, err)
+	}
+}
+
+func TestATrainWhoseBuildTurnsUpAtTheLastMomentGoesOn(t *testing.T) {
+	r := newRig(t, 3, nil)
+	for _, h := range r.hosts {
+		h.slow = true
+	}
+	r.mergeAndBuild("c1")
+	r.runUntil("the wave", func() bool { return r.goal.GetCandidate() != nil })
+	first := r.Svc().Running()
+	r.mergeAndBuild("c2")
+	r.Register("c1")
+	r.runUntil("the decision to make way", func() bool {
+		return !r.granted(first.Release) && strings.Contains(r.waitingFor(), "permits")
+	})
+	r.Publish("c1")
+	for _, h := range r.hosts {
+		h.slow = false
+	}
+	wantSuccess(t, r.ending(first))
+}
+
+func TestAFloodOfOrdersDoesNotPutOffTheEnding(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{DeadlineMs: 60_000})
+	r.crashes = is("v1")
+	v1 := r.ship("v1")
+	r.runUntil("the wave", func() bool { return len(v1.Waves) > 0 })
+	r.runUntil("an ending", func() bool {
+		if v1.Ending == nil && r.Time < time.Minute {
+			r.order(&api.Command{Kind: &api.Command_ApplyService{ApplyService: r.Svc().Spec}})
+		}
+		return v1.Ending != nil
+	})
+	if wantCause(t, v1.Ending, api.Cause_CAUSE_VERDICT); r.Time >= time.Minute {
+		t.Errorf("it ended after %v", r.Time)
+	}
+}
+
+func TestARollbackThatAVerdictOvertakesUndoesNothingElse(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{BakeMs: 5000})
+	r.ending(r.ship("v1"))
+	r.ending(r.ship("v2"))
+	v3 := r.ship("v3")
+	r.order(rollback())
+	r.Must(&api.Command{Kind: &api.Command_OpenWave{OpenWave: &api.OpenWave{Rollout: v3.Id}}})
+	r.Must(&api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: v3.Id, Cause: api.Cause_CAUSE_VERDICT}}})
+	r.Time += time.Minute
+	for _, p := range r.leader.Step(r.Stamp()).Proposals {
+		r.Apply(r.Index()+1, p.Command)
+	}
+	if r.Svc().Stable().Build != statetest.BuildID("v2") {
+		t.Error("the order was about v3, and took back v2")
+	}
+}
+
+// The host says that it is healthy, ignores challenges, and keeps a permit alive that the success has to wait for.
+func TestOneStolenHostCannotHoldUpASuccess(t *testing.T) {
+	r := newRig(t, 200, &api.Policy{DeadlineMs: 60_000})
+	r.ending(r.ship("v1"))
+	r.ending(r.ship("v2"))
+	fallback := r.Svc().Goal.Fallback
+	r.hosts[7].mute = true
+	v3 := r.ship("v3")
+	r.runUntil("an ending", func() bool { r.granted(fallback); return v3.Ending != nil })
+	wantSuccess(t, v3.Ending)
+}
+
+func TestWithdrawnCommitsWaitForTheFixAndAreNotHalved(t *testing.T) {
+	for _, succeeded := range []bool{true, false} {
+		r := newRig(t, 3, &api.Policy{BakeMs: 5000})
+		r.mergeAndBuild("c1")
+		r.runUntil("c1 live", func() bool { return r.stageOf("c1") == "live" })
+		r.mergeAndBuild("c2", "c3", "c4")
+		r.runUntil("c4 out",
+			func() bool { return r.stageOf("c4") == map[bool]string{true: "live", false: "rolling_out"}[succeeded] })
+		r.order(rollback())
+		r.runFor(10 * time.Second)
+		for _, c := range r.Svc().Commits {
+			if (c.ShippedIn != "") != (c.Id == "c1") || (r.stageOf(c.Id) == "live") != (c.Id == "c1") {
+				t.Errorf("after the rollback, %v is %s", c, r.stageOf(c.Id))
+			}
+		}
+
+		// The health checks passed what the operator objects to, so halving would send it to every host again.
+		r.Must(&api.Command{Kind: &api.Command_Thaw{}})
+		r.runFor(time.Minute)
+		r.mergeAndBuild("fix")
+		r.runUntil("c2 live", func() bool { return r.stageOf("c2") == "live" })
+		if n := len(r.Svc().Rollouts); n != 3 || r.Svc().Stable().Commit != "fix" {
+			t.Errorf("rollout %d shipped %s", n, r.Svc().Stable().Commit)
+		}
+	}
+}
+
+func TestALostBuildIsMadeAgainThoughTheHeadIsBroken(t *testing.T) {
+	r := newRig(t, 3, nil)
+	r.Merge("c1", "c2", "c3")
+	for _, id := range []string{"c1", "c2"} {
+		r.Must(&api.Command{
+			Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: id, Build: r.Register(id)}},
+		})
+	}
+	r.Broke("c3")
+	r.runFor(time.Minute)
+	claim := func() string { _, c := r.leader.Claim(r.Stamp(), "builder"); return c.GetId() }
+	if first, second := claim(), claim(); first != "c2" || second != "" {
+		t.Errorf("builders were given %q and %q, and only c2 is needed", first, second)
+	}
+}
+
+// A rollback at the deadline is shown not durable, and with it the service's whole record.
+func TestNoRolloutStartsOnTopOfAnEndingThatMayYetBeLost(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{DeadlineMs: 60_000})
+	r.Publish("v2")
+	v1 := r.ship("v1")
+	r.runUntil("the wave", func() bool { return r.goal.GetCandidate() != nil })
+	r.cannotMakeDurable = true
+	wantSuccess(t, r.ending(v1))
+	r.order(statetest.Start("v2"))
+	if r.runFor(2 * time.Minute); r.leader.MayShow(r.Svc()) || r.goal.Stable != nil {
+		t.Error("a success was shown that one lost disk would undo")
+	}
+	r.cannotMakeDurable = false
+	if r.runFor(time.Minute); r.Svc().Latest() != v1 {
+		t.Error("the order was to be refused, and ran")
+	}
+}

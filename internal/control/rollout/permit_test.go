@@ -1,0 +1,89 @@
+package rollout_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+func (r *rig) ask(release *api.Release, extended bool) *api.Grant {
+	wanted := &api.Activation{Service: service, Release: release.Id, Extended: extended}
+	return r.leader.Grant(r.Stamp(), &api.AskBatch{Wanted: []*api.Activation{wanted}})
+}
+
+func (r *rig) succeed(build string) *api.Rollout {
+	rollout := r.ship(build)
+	r.ending(rollout)
+	r.runFor(time.Minute)
+	return rollout
+}
+
+// rollBack orders a rollback, and returns how long the release took to leave the goal.
+func (r *rig) rollBack(release *api.Release) time.Duration {
+	ordered := r.Time
+	r.order(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
+	r.runUntil("the rollback", func() bool { return !fleet.Names(r.Svc().Goal, release.Id) })
+	return r.Time - ordered
+}
+
+func TestAWithdrawalOutwaitsExtendedPermitsOnlyIfThereMayBeAny(t *testing.T) {
+	for name, c := range map[string]struct {
+		extended, failover bool
+		wait               time.Duration
+	}{
+		"ordinary":   {wait: fleet.PermitDrain},
+		"extended":   {extended: true, wait: fleet.ExtendedPermitDrain},
+		"new leader": {failover: true, wait: fleet.ExtendedPermitDrain},
+	} {
+		r := newRig(t, 3, &api.Policy{})
+		r.succeed("v1")
+		v2 := r.succeed("v2").Release
+		r.ask(v2, c.extended)
+		r.ask(v2, false) // A later, shorter permit must not shorten the wait.
+		if c.failover {
+			r.elect()
+		}
+		if took := r.rollBack(v2); took < c.wait || took > c.wait+2*step {
+			t.Errorf("%s: the withdrawal took %v, not %v", name, took, c.wait)
+		}
+	}
+}
+
+func TestACandidatesPermitIsNeverExtendedAndItsRollbackIsNoSlower(t *testing.T) {
+	for _, failover := range []bool{false, true} {
+		r := newRig(t, 3, &api.Policy{BakeMs: 60_000})
+		stable, candidate := r.succeed("v1").Release, r.ship("v2").Release
+		r.runFor(10 * time.Second)
+		for release, want := range map[*api.Release]time.Duration{stable: fleet.ExtendedPermitLife, candidate: fleet.PermitLife} {
+			if life := fleet.Life(r.ask(release, true), r.goal, release.Id); life != want {
+				t.Fatalf("a permit lasts %v, not %v", life, want)
+			}
+		}
+		if failover {
+			r.elect()
+		}
+		if took := r.rollBack(candidate); took > fleet.PermitDrain+2*step {
+			t.Errorf("with failover %v, the rollback took %v", failover, took)
+		}
+	}
+}
+
+func TestOnlyALeaderThatCanChangeTheGoalTellsHostsToWaitForThat(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{})
+	r.succeed("v1")
+	v2 := r.succeed("v2").Release
+	r.ask(v2, true)
+	r.order(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
+	r.cannotMakeDurable = true
+	for r.step(); fleet.Names(r.Svc().Goal, v2.Id); r.step() {
+		if grant := r.ask(v2, true); len(grant.Allowed) > 0 || len(grant.Changing) == 0 {
+			t.Fatalf("while the withdrawal waits, the answer is %v", grant)
+		}
+	}
+	r.runFor(5 * time.Second)
+	if grant := r.ask(v2, true); len(grant.Allowed)+len(grant.Changing) > 0 {
+		t.Errorf("when the new goal cannot be shown, the answer is %v", grant)
+	}
+}

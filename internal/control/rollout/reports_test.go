@@ -1,0 +1,62 @@
+package rollout_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// What the leader pays, under its lock, for one relay's news in the last wave of 120,000 hosts.
+func BenchmarkSummaryAndStep(b *testing.B) {
+	const hosts, relays = 120_000, 27
+	log := statetest.New(b, hosts, &api.Policy{})
+	log.Publish("build")
+	log.Must(statetest.Start("build"))
+	leader := rollout.NewLeader(log.State, log.Stamp(), rollout.Config{Begin: &api.BeginTerm{}})
+	leader.Inventory("store-a2", &api.Inventory{})
+	step := func() {
+		for _, p := range leader.Step(log.Stamp()).Proposals {
+			log.Apply(log.Index()+1, p.Command)
+			leader.Settled(p, true)
+			leader.Durable(log.Stamp(), log.Index())
+		}
+	}
+
+	// Each relay says two things in turn, which differ in who has switched.
+	r, random := log.Svc().Running(), rand.New(rand.NewPCG(1, 1))
+	var summaries [2 * relays]*api.Summary
+	order := random.Perm(hosts)
+	for i := range summaries {
+		present, switched := roaring.New(), roaring.New()
+		for j := i % relays; j < hosts; j += relays {
+			if present.AddInt(order[j] + 1); random.IntN(2) == 0 {
+				switched.AddInt(order[j] + 1)
+			}
+		}
+		says := func(kind api.Fact_Kind, subject string, set *roaring.Bitmap) *api.FactSet {
+			return &api.FactSet{Fact: &api.Fact{Kind: kind, Subject: subject}, Hosts: fleet.EncodeHosts(set)}
+		}
+		summaries[i] = &api.Summary{Aggregates: []*api.Aggregate{{Service: service, Facts: []*api.FactSet{
+			says(api.Fact_KIND_HOLDS, "older", present), says(api.Fact_KIND_HOLDS, "old", present),
+			says(api.Fact_KIND_HOLDS, r.Release.Build, present), says(api.Fact_KIND_STARTED, r.Id, present),
+			says(api.Fact_KIND_SERVES, r.Release.Id, switched), says(api.Fact_KIND_HEALTHY, r.Release.Id, switched),
+		}}}}
+		leader.Summary(fmt.Sprint(i%relays),
+			&api.Summary{PresentHosts: fleet.EncodeHosts(present), Aggregates: summaries[i].Aggregates})
+		step()
+	}
+
+	for i := 0; b.Loop(); i++ {
+		if err := leader.Summary(fmt.Sprint(i%relays), summaries[i%len(summaries)]); err != nil {
+			b.Fatal(err)
+		}
+		step()
+	}
+}

@@ -1,0 +1,250 @@
+package rollout_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	service = statetest.ServiceName
+	step    = 100 * time.Millisecond
+)
+
+var secret = []byte("the fleet's secret")
+
+// A rig is a leader over a replicated state that commits at once, and hosts that do as they are told within a step.
+type rig struct {
+	*statetest.Log
+	leader *rollout.Leader
+	hosts  []*host
+	goal   *api.Goal
+	// forewarned hears each forewarning.
+	forewarned func(*api.Forewarning)
+
+	// crashes says whether a build fails on a host, and kills whether it takes the host down.
+	crashes, kills func(h *host, build string) bool
+	// unsecurable is a bare majority that reaches no store.
+	cannotMakeDurable bool
+	// lie changes what the relay says.
+	lie     func(*api.Aggregate)
+	compare func(*rollout.Analysis) rollout.Finding
+}
+
+type host struct {
+	*api.Node
+	dead, slow bool
+	mute       bool // to challenges
+	serving    *api.Release
+	since      time.Duration
+	started    map[string]bool
+	failed     string // the last rollout whose release failed here
+	failures   uint32 // of that release
+	broken     bool   // the stable build keeps failing here
+}
+
+func newRig(t *testing.T, hosts int, policy *api.Policy) *rig {
+	never := func(*host, string) bool { return false }
+	r := &rig{Log: statetest.New(t, hosts, policy), crashes: never, kills: never, lie: func(*api.Aggregate) {}}
+	for number := range uint32(hosts) {
+		r.hosts = append(r.hosts, &host{Node: r.Host(number + 1), started: map[string]bool{}})
+	}
+	r.elect()
+	return r
+}
+
+// elect replaces the leader with one that knows only the replicated state.
+func (r *rig) elect() {
+	r.leader = rollout.NewLeader(r.State, r.Stamp(),
+		rollout.Config{Begin: &api.BeginTerm{}, Secret: secret, Entropy: rand.NewChaCha8([32]byte{byte(r.Index())})})
+	r.leader.Inventory("store-a2", &api.Inventory{})
+}
+
+// ship starts a rollout of a ready build.
+func (r *rig) ship(build string) *api.Rollout {
+	r.Publish(build)
+	r.Must(statetest.Start(build))
+	return r.Svc().Running()
+}
+
+func (r *rig) order(cmd *api.Command) {
+	r.T.Helper()
+	cmd.Service = service
+	if _, now, err := r.leader.Order(r.Stamp(), cmd); now || err != nil {
+		r.T.Fatalf("the order was not queued: %v", err)
+	}
+}
+
+func (r *rig) runFor(d time.Duration) {
+	for end := r.Time + d; r.Time < end; {
+		r.step()
+	}
+}
+
+func (r *rig) runUntil(what string, done func() bool) {
+	r.T.Helper()
+	for end := r.Time + time.Hour; !done(); r.step() {
+		if r.Time > end {
+			r.T.Fatalf("an hour went by without %s; the service is waiting for %s", what, r.waitingFor())
+		}
+	}
+}
+
+func (r *rig) ending(of *api.Rollout) *api.Ending {
+	r.T.Helper()
+	r.runUntil("an ending", func() bool { return of.Ending != nil })
+	return of.Ending
+}
+
+func (r *rig) waitingFor() string { return r.leader.Status(r.Svc()).WaitingFor }
+
+func (r *rig) step() {
+	r.Time += step
+	r.report()
+	effects := r.leader.Step(r.Stamp())
+	for _, p := range effects.Proposals {
+		if err := r.Apply(r.Index()+1, p.Command).Err; err != nil {
+			r.T.Fatalf("the replicated state rejected %v: %v", p.Command, err)
+		}
+		r.leader.Settled(p, true)
+	}
+	if !r.cannotMakeDurable {
+		r.leader.Durable(r.Stamp(), r.Index())
+	}
+	for _, goal := range effects.Goals {
+		r.goal = goal
+	}
+	for _, challenge := range effects.Challenges {
+		r.answer(challenge)
+	}
+	for _, f := range effects.Forewarnings {
+		if r.forewarned != nil {
+			r.forewarned(f)
+		}
+	}
+	for _, analysis := range effects.Analyses {
+		r.leader.Found(analysis, r.compare(analysis))
+	}
+	for _, h := range r.hosts {
+		r.follow(h)
+	}
+}
+
+func (r *rig) granted(release *api.Release) bool {
+	asks := &api.AskBatch{Wanted: []*api.Activation{{Service: service, Release: release.Id}}}
+	return fleet.Allows(r.leader.Grant(r.Stamp(), asks), r.goal, release.Id)
+}
+
+func (r *rig) follow(h *host) {
+	want := fleet.Assign(r.goal, h.Node).Release
+	if h.dead || h.slow || want == nil {
+		return
+	}
+	if h.gaveUp(want) {
+		h.serving = fleet.Assign(r.goal, h.Node).Fallback
+	} else if want.Id == h.serving.GetId() {
+		h.started[want.Rollout] = true
+		h.dead = r.kills(h, want.Build)
+	} else if r.granted(want) {
+		h.started[want.Rollout] = true
+		if r.crashes(h, want.Build) {
+			h.fail(want)
+		} else {
+			h.serving, h.since = want, r.Time
+		}
+	}
+}
+
+func (h *host) fail(release *api.Release) {
+	if h.failed != release.Rollout {
+		h.failed, h.failures = release.Rollout, 0
+	}
+	if h.failures++; h.serving.GetId() == release.Id {
+		h.serving = nil
+	}
+}
+
+func (h *host) gaveUp(release *api.Release) bool {
+	return h.failed == release.Rollout && h.failures >= 3
+}
+
+func (r *rig) report() {
+	present, aggregate := roaring.New(), &api.Aggregate{Service: service}
+	says := func(kind api.Fact_Kind, subject string, of func(*host) bool) *api.Fact {
+		set := roaring.New()
+		for _, h := range r.hosts {
+			if !h.dead && of(h) {
+				set.Add(h.Number)
+			}
+		}
+		fact := &api.Fact{Kind: kind, Subject: subject}
+		aggregate.Facts = append(aggregate.Facts, &api.FactSet{Fact: fact, Hosts: fleet.EncodeHosts(set)})
+		return fact
+	}
+	for _, stage := range r.goal.GetStage() {
+		says(api.Fact_KIND_HOLDS, stage.Build, func(h *host) bool { return !h.slow })
+	}
+	for _, release := range fleet.Releases(r.goal) {
+		says(api.Fact_KIND_HEALTHY, release.Id, func(h *host) bool { return h.serving.GetId() == release.Id })
+		says(api.Fact_KIND_STARTED, release.Rollout, func(h *host) bool { return h.started[release.Rollout] })
+		says(api.Fact_KIND_FAILED, release.Rollout, func(h *host) bool { return h.failed == release.Rollout })
+		says(api.Fact_KIND_GAVE_UP, release.Rollout, func(h *host) bool { return h.gaveUp(release) })
+		says(api.Fact_KIND_KEEPS_FAILING, release.Rollout, func(h *host) bool {
+			return h.failed == release.Rollout && h.failures > 1 || h.broken && release == r.goal.Stable
+		})
+		for n := uint32(1); n <= 5; n++ {
+			says(api.Fact_KIND_FAILURES, release.Rollout, func(h *host) bool {
+				return h.failed == release.Rollout && h.failures == n
+			}).Count = n
+		}
+	}
+	for _, h := range r.hosts {
+		if !h.dead {
+			present.Add(h.Number)
+		}
+	}
+	r.lie(aggregate)
+	if err := r.leader.Summary("relay",
+		&api.Summary{PresentHosts: fleet.EncodeHosts(present), Aggregates: []*api.Aggregate{aggregate}}); err != nil {
+		r.T.Fatal(err)
+	}
+}
+
+// answer has every live host answer honestly. For the others, the relay passes off the first host's proof as theirs.
+func (r *rig) answer(c *api.Challenge) {
+	batch := &api.ProofBatch{Nonce: c.Nonce}
+	for _, h := range r.hosts {
+		if h.mute {
+			continue
+		}
+		prover := h
+		if h.dead || h.serving.GetId() != c.Release {
+			prover = r.hosts[0]
+		}
+		var mac []byte
+		if r.Time-prover.since >= fleet.Millis(c.HealthyForMs) {
+			mac = fleet.Prove(fleet.ProofKey(secret, prover.Node), c)
+		}
+		batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, mac)
+	}
+	r.leader.Proofs(batch)
+}
+
+func (r *rig) exposed(to *api.Rollout) []*host {
+	return slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return !h.started[to.Id] })
+}
+
+// is makes a test of whether a build is one of those that the words stand for.
+func is(words ...string) func(*host, string) bool {
+	return func(_ *host, build string) bool {
+		return slices.ContainsFunc(words, func(word string) bool { return statetest.BuildID(word) == build })
+	}
+}

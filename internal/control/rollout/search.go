@@ -1,0 +1,147 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file chooses the commit that the train takes.
+//
+// Any commit may break the program and any may mend it, so a failure proves nothing about the commits on either side.
+// The rule is therefore that every waiting commit is tried, until it has failed itself or a later one has shipped. That
+// alone makes the newest sound commit ship, whatever the pattern of faults. All the rest is the order of the tries.
+
+// A gap is a run of untried commits that ends at one which has failed. It may be empty.
+type gap struct {
+	untried []*api.Commit
+	failed  *api.Commit
+}
+
+// choose returns the commit to take next, or nil if none is worth a try.
+//
+// Two things are wanted. New commits should go out at once, since any of them may be the fix. And the gaps should be
+// searched, for the sound commits in them. The two take turns, the search first, because once a later commit has shipped
+// the culprit can no longer be found. While nothing has failed there is no gap, and the newest commit is all there is.
+func choose(svc *state.Service, waiting []*api.Commit) *api.Pick {
+	gaps, beyond := divide(svc, waiting)
+	searched := cmp.Or(search(gaps, waiting[len(waiting)-1].Seq), retry(svc, gaps))
+	if len(beyond) == 0 {
+		return searched
+	}
+	newest := &api.Pick{Seq: beyond[len(beyond)-1].Seq, Because: "the newest ready commit"}
+	if len(gaps) == 0 {
+		return newest
+	}
+	lastFailed, lastTried := gaps[len(gaps)-1].failed, svc.Latest().GetToSeq()
+	if justSearched := lastTried != 0 && lastTried < lastFailed.Seq; searched != nil && !justSearched {
+		return searched
+	}
+	newest.Because += ", which may fix " + fleet.Short(lastFailed.Id)
+	return newest
+}
+
+// divide cuts the waiting commits at those that have failed on hosts: their build is barred, or has run out of time. It
+// returns the gaps, oldest first, and the untried commits beyond the last. Only commits that are ready count as untried.
+func divide(svc *state.Service, waiting []*api.Commit) (gaps []gap, beyond []*api.Commit) {
+	timedOut, first := timeouts(svc), firstToTry(svc, waiting)
+	for _, c := range waiting {
+		switch {
+		case barOn(svc, c) != nil || timedOut[c.Build] != 0 && c.Seq >= first:
+			gaps, beyond = append(gaps, gap{beyond, c}), nil
+		case c.Seq >= first && svc.Shippable(c):
+			beyond = append(beyond, c)
+		}
+	}
+	return gaps, beyond
+}
+
+// search halves a gap. The first gap comes before the others: it follows a sound commit, so it surely holds the start of
+// a fault, and halving it to the end names the culprit. Of the others it takes the one whose commits have waited longest
+// in all, counted in commits merged since. So wide gaps go early, and a stream of new ones cannot starve an old one.
+func search(gaps []gap, head uint64) *api.Pick {
+	if len(gaps) == 0 {
+		return nil
+	}
+	if g := gaps[0]; len(g.untried) > 0 {
+		return g.halve(fmt.Sprintf("halves the %d commits that may have broken %s", len(g.untried)+1, fleet.Short(g.failed.Id)))
+	}
+	waited := func(g gap) (sum uint64) {
+		for _, c := range g.untried {
+			sum += head + 1 - c.Seq
+		}
+		return sum
+	}
+	if g := slices.MaxFunc(gaps, func(a, b gap) int { return cmp.Compare(waited(a), waited(b)) }); len(g.untried) > 0 {
+		return g.halve(fmt.Sprintf("may fix %s, and comes before %s, which may have a fault of its own",
+			fleet.Short(gaps[0].failed.Id), fleet.Short(g.failed.Id)))
+	}
+	return nil
+}
+
+func (g gap) halve(because string) *api.Pick {
+	return &api.Pick{Seq: g.untried[len(g.untried)/2].Seq, Because: because}
+}
+
+// retry takes the commit that ran out of time longest ago. That says little about a build, so each gets further turns.
+func retry(svc *state.Service, gaps []gap) *api.Pick {
+	timedOut := timeouts(svc)
+	var oldest *api.Commit
+	for _, g := range gaps {
+		if c := g.failed; svc.Shippable(c) && (oldest == nil || timedOut[c.Build] <= timedOut[oldest.Build]) {
+			oldest = c
+		}
+	}
+	if oldest == nil {
+		return nil
+	}
+	return &api.Pick{Seq: oldest.Seq, Because: "its last rollout ended without a verdict"}
+}
+
+// timeouts returns the fleet time at which each build last ran out of time, at its deadline or by stalling. A success
+// shows that the fleet works again, so what came before the last one is left out.
+func timeouts(svc *state.Service) map[string]int64 {
+	at := map[string]int64{}
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
+			break
+		}
+		if cause := r.Ending.GetCause(); cause == api.Cause_CAUSE_DEADLINE || cause == api.Cause_CAUSE_STALLED {
+			at[r.Release.Build] = max(at[r.Release.Build], r.Ending.Ended.FleetMs)
+		}
+	}
+	return at
+}
+
+// firstToTry returns the number of the oldest commit that the train may take.
+//
+// Health checks may not see a fault that an operator has rolled back, so a search would let it through. The train keeps
+// to the commits after the one that was rolled back. It goes back behind a later failure only as far as the commit that
+// was newest at the thaw, which is the operator's word that the fix is in.
+func firstToTry(svc *state.Service, waiting []*api.Commit) uint64 {
+	var rolledBack, lastBarred uint64
+	for _, c := range waiting {
+		if bar := barOn(svc, c); bar != nil {
+			lastBarred = c.Seq
+			if bar.Cause == api.Cause_CAUSE_OPERATOR {
+				rolledBack = c.Seq
+			}
+		}
+	}
+	if rolledBack == 0 {
+		return 0
+	}
+	return max(rolledBack+1, min(lastBarred+1, svc.ThawedSeq))
+}
+
+// barOn returns the bar on a commit's build, or nil.
+func barOn(svc *state.Service, c *api.Commit) *api.Bar {
+	if c.Build == "" {
+		return nil
+	}
+	return svc.Barred(c.Build)
+}

@@ -1,0 +1,76 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+type barKey struct{ build, onlyRelease string }
+
+// Barred returns the reason why a build may not be rolled out as the service now runs it, or nil.
+func (svc *Service) Barred(build string) *api.Bar {
+	if bar := svc.bars[barKey{build: build}]; bar != nil || build != svc.Stable().GetBuild() {
+		return bar
+	}
+	return svc.bars[barKey{build, fleet.ReleaseID(build, svc.settings())}]
+}
+
+// bar rejects a rollout's release. Its build goes with it, unless those are the very bytes that the fleet returns to.
+func (svc *Service) bar(r *api.Rollout, cause api.Cause, reason string) {
+	release := r.Release
+	bar := &api.Bar{Build: release.Build, Cause: cause, Reason: reason, SettingsRevision: r.SettingsRevision}
+	switch stable := svc.Stable(); {
+	case stable.GetId() == release.Id:
+		return
+	case stable.GetBuild() == release.Build:
+		bar.OnlyRelease = release.Id
+	case cause == api.Cause_CAUSE_OPERATOR || slices.ContainsFunc(svc.Good, withBuild(release.Build)):
+		// Hosts may remember it as a good build to start when they are cut off.
+		svc.Withdrawn = newest(append(svc.Withdrawn, release.Build), keptWithdrawals)
+		svc.Good = slices.DeleteFunc(svc.Good, withBuild(release.Build))
+	}
+	svc.Bars = append(svc.Bars, bar)
+	svc.bars[barKey{bar.Build, bar.OnlyRelease}] = bar
+}
+
+func withBuild(build string) func(*api.Release) bool {
+	return func(r *api.Release) bool { return r.Build == build }
+}
+
+func (s *State) liftBarOnOrder(svc *Service, by string, req *api.LiftBarRequest) error {
+	if req.Reason == "" {
+		return reject(Invalid, "lifting a bar needs a reason: say what was at fault, if the build was not")
+	}
+	search := search[string]{what: "barred build", prefix: req.Build}
+	for _, bar := range svc.Bars {
+		search.consider(bar.Build, bar.Build)
+	}
+	build, err := search.result()
+	if err == nil {
+		s.liftBar(svc, by, build, req.Reason)
+	}
+	return err
+}
+
+// liftBar lets a build be rolled out again, and takes back the blame of the commits that it was built from. It changes no
+// assignment: a withdrawn build stays withdrawn, so that no host starts it, until a new rollout brings it.
+func (s *State) liftBar(svc *Service, by, build, reason string) {
+	ofBuild := func(bar *api.Bar) bool { return bar.Build == build }
+	if !slices.ContainsFunc(svc.Bars, ofBuild) {
+		return
+	}
+	for _, bar := range svc.Bars {
+		if ofBuild(bar) {
+			delete(svc.bars, barKey{bar.Build, bar.OnlyRelease})
+		}
+	}
+	svc.Bars = slices.DeleteFunc(svc.Bars, ofBuild)
+	for _, c := range svc.Commits {
+		if c.Build == build {
+			c.CulpritBecause = ""
+		}
+	}
+	s.record(by, "lifted the bar on build %s of %s, which was not at fault: %s", fleet.Short(build), svc.Name(), reason)
+}

@@ -1,0 +1,134 @@
+package state
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// ReadyRegions is how many regions must have a build in a store before it may run.
+const ReadyRegions = 2
+
+// Build returns one of the service's builds, or nil.
+func (svc *Service) Build(id string) *api.Build {
+	for _, b := range slices.Backward(svc.Builds) {
+		if b.Id == id {
+			return b
+		}
+	}
+	return nil
+}
+
+// FindBuild returns the build whose id starts with prefix.
+func (s *State) FindBuild(prefix string) (*api.Build, error) {
+	return findBuild(prefix, s.Services()...)
+}
+
+func findBuild(prefix string, services ...*Service) (*api.Build, error) {
+	search := search[*api.Build]{what: "build", prefix: prefix}
+	for _, svc := range services {
+		for _, b := range svc.Builds {
+			search.consider(b.Id, b)
+		}
+	}
+	return search.result()
+}
+
+func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildRequest) error {
+	if id, err := hex.DecodeString(req.Build); err != nil || len(id) != sha256.Size || hex.EncodeToString(id) != req.Build {
+		return reject(Invalid, "%q is not a build's id, which is the SHA-256 of its manifest in lower-case hex", req.Build)
+	}
+	if req.SizeBytes < 0 {
+		return reject(Invalid, "a build's size cannot be negative")
+	}
+	if req.Draft {
+		return s.registerDraft(svc, by, req)
+	}
+
+	// Registering again makes a build young again, so that it is not collected during the upload.
+	b := svc.Build(req.Build)
+	if b == nil {
+		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: svc.Name()}
+	}
+	b.Registered, b.RegisteredBy = s.data.Now, by
+	if c := svc.CommitByID(req.Commit); c != nil && c.Built == nil {
+		c.Storing = b.Id
+	}
+	svc.Builds = append(slices.DeleteFunc(svc.Builds, func(old *api.Build) bool { return old == b }), b)
+	return nil
+}
+
+func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
+	b := svc.Build(stored.Build)
+	if b == nil {
+		return reject(NotFound, "build %s is no longer kept", fleet.Short(stored.Build))
+	}
+	s.setStores(b, stored.Stores)
+	return nil
+}
+
+// forgetStore takes back all that a store has said it holds.
+func (s *State) forgetStore(name string) {
+	for _, svc := range s.Services() {
+		for _, b := range svc.Builds {
+			s.setStores(b, slices.DeleteFunc(slices.Clone(b.Stores), func(store string) bool { return store == name }))
+		}
+		s.settle(svc)
+	}
+}
+
+func (s *State) setStores(b *api.Build, stores []string) {
+	b.Stores = stores
+	switch ready := len(s.StoreRegions(b.Stores)) >= ReadyRegions; {
+	case !ready:
+		b.Ready = nil
+	case b.Ready == nil:
+		b.Ready = s.data.Now
+	}
+}
+
+// StoreRegions returns the regions that the named stores are in.
+func (s *State) StoreRegions(stores []string) []string {
+	var regions []string
+	for _, name := range stores {
+		if n := s.byName[name]; n.GetRole() == api.Role_ROLE_STORE && !n.Retired && !s.Revoked(n.PublicKey) {
+			regions = append(regions, n.Region)
+		}
+	}
+	slices.Sort(regions)
+	return slices.Compact(regions)
+}
+
+// Base returns the build against which a new one is best sent: the newest that both stores and hosts hold.
+func (svc *Service) Base() string {
+	if r := svc.Running(); len(r.GetWaves()) > 0 {
+		return r.Release.Build
+	}
+	return svc.Stable().GetBuild()
+}
+
+// Catalogue lists the builds that stores must keep: first those that hosts need, then the rest from new to old.
+func (s *State) Catalogue() *api.Catalogue {
+	var needed, rest []*api.CatalogueEntry
+	for _, svc := range s.Services() {
+		staged := map[string]bool{}
+		for _, stage := range svc.Goal.Stage {
+			staged[stage.Build] = true
+			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: stage})
+		}
+		contender := true
+		for _, b := range slices.Backward(svc.Builds) {
+			if contender = contender && b.Ready == nil; !staged[b.Id] {
+				stage := newStage(b.Id, b.SizeBytes, svc.Base())
+				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: stage, Contender: contender})
+			}
+		}
+		if d := svc.Draft; d != nil && !staged[d.Id] {
+			rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: newStage(d.Id, d.SizeBytes, svc.Base())})
+		}
+	}
+	return &api.Catalogue{Version: s.data.Serial, Builds: append(needed, rest...)}
+}

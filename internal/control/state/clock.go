@@ -1,0 +1,28 @@
+package state
+
+import (
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A Clock is one controller's estimate of the fleet's time. The leader's is the fleet's time. A follower's is that of
+// the newest entry that it has applied, plus what has passed on its own boot clock since. So a new leader goes on from
+// where the old one would be, and no wall clock comes into it.
+//
+// An estimate is behind by the time that an entry took to arrive, which costs a little of a deadline's slack. It must
+// not be ahead, or an election would cut a bake short. So a follower goes back when the leader is behind it.
+type Clock struct {
+	offset time.Duration
+}
+
+// StartClock returns a clock that reads zero now.
+func StartClock(boot time.Duration) Clock { return Clock{offset: -boot} }
+
+// Read returns the fleet's time.
+func (c *Clock) Read(boot time.Duration) time.Duration { return boot + c.offset }
+
+// Follow sets the clock by the entry that has just been applied. A leader does not call it.
+func (c *Clock) Follow(boot time.Duration, s *State) {
+	c.offset = fleet.Millis(s.Now().GetFleetMs()) - boot
+}

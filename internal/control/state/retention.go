@@ -1,0 +1,88 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// What is kept for each service. Stores keep exactly the builds that the replicated state does.
+const (
+	keptRollouts       = 2000
+	keptShippedCommits = 2000
+	// keptGoodReleases is also one more than the number of successes in a row that an operator can undo.
+	keptGoodReleases = 5
+	keptWithdrawals  = 16
+	// keptNotices is how many webhooks can wait for receivers that are down.
+	keptNotices = 1000
+	keptBars    = 10_000
+	// keptRecalls is for how many rollbacks the hosts that missed the deadline can be named.
+	keptRecalls = 64
+
+	// keptSpareBuilds are the newest builds, whatever became of them.
+	keptSpareBuilds = 10
+	// keptQueuedBuilds are those of the newest commits that have not shipped.
+	keptQueuedBuilds = 200
+	// keptUploads are the newest builds that no store has yet, or whose builders have not said which commit they are of.
+	// Each is kept for as long as a rollout could wait for it.
+	keptUploads = 100
+
+	// maxQueuedCommits makes builders hold on to further commits, which are safe in git, until some have shipped.
+	maxQueuedCommits = 50_000
+)
+
+// forgetOld applies the retention policy. It never takes a commit that has not shipped, or a build that a goal, a
+// rollback or an upload needs.
+func (s *State) forgetOld(svc *Service) {
+	svc.Rollouts = newest(svc.Rollouts, keptRollouts)
+	svc.Commits = newest(svc.Commits, len(svc.Queue())+keptShippedCommits)
+	svc.Good = svc.Good[:min(len(svc.Good), keptGoodReleases)]
+	if len(svc.Bars) > keptBars {
+		delete(svc.bars, barKey{svc.Bars[0].Build, svc.Bars[0].OnlyRelease})
+		svc.Bars = svc.Bars[1:]
+	}
+	if len(svc.Builds) > keptSpareBuilds {
+		needed := s.neededBuilds(svc)
+		svc.Builds = slices.DeleteFunc(svc.Builds, func(b *api.Build) bool { return !needed[b.Id] })
+	}
+}
+
+func (s *State) neededBuilds(svc *Service) map[string]bool {
+	needed := map[string]bool{
+		svc.Running().GetRelease().GetBuild(): true,
+		svc.NextBuild().GetId():               true,
+	}
+	for _, release := range svc.Good {
+		needed[release.Build] = true
+	}
+	queue := svc.Queue()
+	for _, c := range queue[max(0, len(queue)-keptQueuedBuilds):] {
+		needed[c.Build] = true
+	}
+	uploads := 0
+	for i, b := range slices.Backward(svc.Builds) {
+		young := fleet.Millis(s.data.Now.FleetMs-b.Registered.FleetMs) < fleet.MaxDeadline
+		if young && uploads < keptUploads && !needed[b.Id] && (len(b.Stores) == 0 || s.awaitsCommit(svc, b)) {
+			needed[b.Id] = true
+			uploads++
+		}
+		if i >= len(svc.Builds)-keptSpareBuilds {
+			needed[b.Id] = true
+		}
+	}
+	return needed
+}
+
+// awaitsCommit reports whether a build's builder has yet to finish. The stores can report the build before it does.
+func (s *State) awaitsCommit(svc *Service, b *api.Build) bool {
+	if s.Node(b.RegisteredBy).GetRole() != api.Role_ROLE_BUILDER {
+		return false
+	}
+	for _, c := range slices.Backward(svc.Commits) {
+		if c.Build == b.Id {
+			return false
+		}
+	}
+	return true
+}

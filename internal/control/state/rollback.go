@@ -1,0 +1,99 @@
+package state
+
+import (
+	"cmp"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// Complete writes into a rollback or a verdict what it takes back besides one release. The leader calls it before proposing
+// a command. Apply does not work this out for itself, so that entries which older controllers wrote keep their meaning.
+func (s *State) Complete(cmd *api.Command) {
+	svc := s.services[cmd.Service]
+	if svc == nil {
+		return
+	}
+	candidate, stable := svc.Running().GetRelease(), svc.Stable()
+	switch {
+	case cmd.GetRollback() != nil:
+		// Ending a rollout that only repeats the stable release would leave every host on what the operator objects to.
+		cmd.WithdrawStable = candidate != nil && candidate.Id == stable.GetId()
+		if candidate == nil || cmd.WithdrawStable {
+			cmd.WithdrawSettings = svc.keepsChanges(stable, at(svc.Good, 1))
+		} else {
+			cmd.WithdrawSettings = svc.keepsChanges(candidate, stable)
+		}
+	case cmd.GetFail().GetCause() == api.Cause_CAUSE_VERDICT:
+		// If the bytes are new too, they may be the fault, and their fix may need the new settings.
+		cmd.WithdrawSettings = candidate.GetBuild() == stable.GetBuild() && svc.keepsChanges(candidate, stable)
+	}
+}
+
+// checkRollback returns the success that an operator's rollback would withdraw, or nil if it only ends the running rollout.
+func (s *State) checkRollback(svc *Service, cmd *api.Command) (success *api.Rollout, err error) {
+	running := svc.Running()
+	if running == nil || cmd.WithdrawStable {
+		if len(svc.Good) < 2 {
+			return nil, reject(Conflict, "%s has no earlier good build to return to: ship one", svc.Name())
+		}
+		if _, success, _ = s.FindRollout(svc.Stable().Rollout); success == nil {
+			return nil, reject(NotFound, "the rollout of the stable build is no longer kept: ship the build that you want")
+		}
+	}
+
+	named, undone := cmd.GetRollback().GetRollout(), cmp.Or(success, running)
+	switch _, meant, _ := s.FindRollout(named); {
+	case named == "" || meant != nil && (meant == running || meant == success):
+		return success, nil
+	case meant.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK:
+		return nil, reject(Conflict, "rollout %s has been rolled back already, so a rollback now would bar build %s: "+
+			"to do that on purpose, run `fleetwave rollback %s --rollout %s`",
+			meant.Id, fleet.Short(undone.Release.Build), svc.Name(), undone.Id)
+	}
+	return nil, reject(Conflict, "a rollback now would undo rollout %s, not %s: see `fleetwave history %s`",
+		undone.Id, named, svc.Name())
+}
+
+// rollback is the operator's order: it ends the running rollout, takes back the last success, or both.
+func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
+	success, err := s.checkRollback(svc, cmd)
+	if err != nil {
+		return nil, err
+	}
+	undone, reason := cmp.Or(success, svc.Running()), "rolled back by "+cmd.By+suffix(": ", req.Reason)
+	if svc.Running() != nil {
+		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_OPERATOR, reason)
+	}
+	if success != nil {
+		success.Withdrawal = &api.Withdrawal{
+			Ordered: cmp.Or(cmd.Decided, s.data.Now), Committed: s.data.Now, OrderedBy: cmd.By, Reason: req.Reason,
+		}
+		svc.Good, svc.Next = svc.Good[1:], nil
+		svc.bar(success, api.Cause_CAUSE_OPERATOR, reason)
+		s.recall(svc, success, cmd.Decided)
+		svc.markWithdrawn(success.Release)
+		svc.notify(success, "rollout.withdrawn")
+	}
+	if cmd.WithdrawSettings {
+		svc.SettingsWithdrawnWith = undone.Id
+	}
+	svc.stopTrain(undone, reason)
+	s.record(cmd.By, "rolled back rollout %s of %s%s", undone.Id, svc.Name(), suffix(": ", req.Reason))
+	return undone, nil
+}
+
+// recall starts the rollback deadline for the hosts that were told to run a rollout's release.
+func (s *State) recall(svc *Service, r *api.Rollout, decided *api.Stamp) {
+	if len(r.Waves) == 0 || r.Release.Id == svc.Stable().GetId() {
+		return
+	}
+	recall := &api.Recall{
+		Rollout: r.Id, Release: r.Release.Id, Hosts: svc.WaveHosts,
+		DueFleetMs: cmp.Or(decided, s.data.Now).FleetMs + svc.Spec.Policy.RollbackDeadlineMs,
+	}
+	if InLastWave(r) {
+		recall.Hosts = fleet.EncodeHosts(s.Members(svc))
+	}
+	svc.Recalls = newest(append(svc.Recalls, recall), keptRecalls)
+}

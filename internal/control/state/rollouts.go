@@ -1,0 +1,363 @@
+package state
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// FindRollout returns the rollout whose id starts with prefix, and its service.
+func (s *State) FindRollout(prefix string) (*Service, *api.Rollout, error) {
+	search := search[*api.Rollout]{what: "rollout", prefix: prefix}
+	for _, svc := range s.Services() {
+		if r := svc.Latest(); r != nil && r.Id == prefix {
+			return svc, r, nil
+		}
+	}
+	for _, svc := range s.Services() {
+		for _, r := range svc.Rollouts {
+			search.consider(r.Id, r)
+		}
+	}
+	r, err := search.result()
+	return s.services[r.GetService()], r, err
+}
+
+// GiveUpAt is the fleet time at which a rollout that has not ended is rolled back.
+func GiveUpAt(r *api.Rollout) time.Duration {
+	return fleet.Millis(r.Accepted.FleetMs-r.LostMs) + fleet.TimeAllowed(r.Policy)
+}
+
+// Needed is how many hosts must prove their health for a success.
+func Needed(r *api.Rollout) int {
+	return max(1, int(r.HostCount)-fleet.MayBeMissing(int(r.HostCount)))
+}
+
+// WaveSize is how many hosts a wave aims at, earlier waves included. An early wave never needs more than a success.
+func WaveSize(r *api.Rollout, wave int) int {
+	if wave == len(r.Policy.WavesPercent)-1 {
+		return int(r.HostCount)
+	}
+	// The small subtraction keeps 7% of 100 from rounding up to 8.
+	size := math.Ceil(r.Policy.WavesPercent[wave]*float64(r.HostCount)/100 - 1e-9)
+	return min(max(1, int(size)), Needed(r))
+}
+
+// OpenWave returns the newest wave, or nil.
+func OpenWave(r *api.Rollout) *api.Wave { return at(r.GetWaves(), len(r.GetWaves())-1) }
+
+// InLastWave reports whether every host has been told to switch.
+func InLastWave(r *api.Rollout) bool { return len(r.Waves) == len(r.Policy.WavesPercent) }
+
+// BakedAt is the fleet time at which the open wave's bake ends. It is false if enough hosts have yet to be healthy.
+func BakedAt(r *api.Rollout) (time.Duration, bool) {
+	switch wave := OpenWave(r); {
+	case wave.GetReached() == nil:
+		return 0, false
+	case wave.PromotedBy != "":
+		return fleet.Millis(wave.Reached.FleetMs), true
+	default:
+		return fleet.Millis(wave.Reached.FleetMs + r.Policy.BakeMs), true
+	}
+}
+
+func (s *State) now() time.Duration { return fleet.Millis(s.data.Now.FleetMs) }
+
+func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRolloutRequest) (*api.Rollout, error) {
+	build, commit, err := svc.resolve(req)
+	if err != nil {
+		return nil, err
+	}
+	running := svc.Running()
+	switch {
+	case svc.FrozenBecause != "" && !req.DespiteFreeze:
+		return nil, reject(Conflict, "%[1]s is frozen (%[2]s): run `fleetwave thaw %[1]s`, or ship with --despite-freeze",
+			svc.Name(), svc.FrozenBecause)
+	case running != nil && req.IfIdle:
+		return nil, reject(Conflict, "rollout %s of %s is still running", running.Id, svc.Name())
+	}
+	r, err := s.newRollout(svc, cmd.By, build, commit)
+	if err != nil {
+		return nil, err
+	}
+	if running != nil {
+		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN,
+			fmt.Sprintf("overtaken by rollout %s, ordered by %s", r.Id, cmd.By))
+	}
+	svc.accept(r)
+	svc.Draft = nil // If it is not of this build, its publisher will register it again.
+	s.record(cmd.By, "started rollout %s of build %s to %s", r.Id, fleet.Short(build.Id), svc.Name())
+	return r, nil
+}
+
+// resolve finds the build that an order names, directly or by its commit.
+func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Commit, error) {
+	if (req.Build == "") == (req.Commit == "") {
+		return nil, nil, reject(Invalid, "name either a build or a commit")
+	}
+	if req.Build != "" {
+		build, err := findBuild(req.Build, svc)
+		return build, nil, err
+	}
+	c, err := svc.FindCommit(req.Commit)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case c.BuildFailure != "":
+		return nil, nil, reject(Conflict, "commit %[1]s did not build: see `fleetwave where %[1]s`, "+
+			"or try again with `fleetwave rebuild %[1]s`", fleet.Short(c.Id))
+	case c.Build == "":
+		return nil, nil, reject(Conflict, "commit %[1]s has no build: see `fleetwave where %[1]s`", fleet.Short(c.Id))
+	case svc.Build(c.Build) == nil:
+		return nil, nil, reject(NotFound, "the build of commit %s is no longer kept: build it and use `fleetwave ship`",
+			fleet.Short(c.Id))
+	}
+	return svc.Build(c.Build), c, nil
+}
+
+// newRollout counts the hosts and fixes the release and the policy. It changes nothing.
+func (s *State) newRollout(svc *Service, by string, build *api.Build, commit *api.Commit) (*api.Rollout, error) {
+	if bar := svc.Barred(build.Id); bar != nil {
+		return nil, reject(Conflict, "build %[1]s is barred (%[2]s): ship a different one or, if the build was not at fault, "+
+			"have an admin run `fleetwave unbar %[3]s %[1]s --reason ...`", fleet.Short(build.Id), bar.Reason, svc.Name())
+	}
+	counted := s.Counted(svc)
+	if counted.IsEmpty() {
+		return nil, reject(Conflict, "no host matches %s: enrol some, or change `hosts` in its service file", svc.Name())
+	}
+
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", build.Id, s.data.Serial, s.data.Now.WallUnixMs))
+	id := hex.EncodeToString(sum[:6])
+	return &api.Rollout{
+		Id: id, Service: svc.Name(), Previous: svc.Stable(), Policy: svc.Spec.Policy, OrderedBy: by, Accepted: s.data.Now,
+		Release: &api.Release{
+			Id: fleet.ReleaseID(build.Id, svc.settings()), Build: build.Id, Run: svc.settings(),
+			SizeBytes: build.SizeBytes, Rollout: id, Commit: commit.GetId(),
+		},
+		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()),
+		FromSeq: min(svc.ShippedSeq, commit.GetSeq()), ToSeq: commit.GetSeq(),
+		SettingsRevision: svc.SettingsRevision, SettingsWithheld: svc.SettingsWithdrawnWith != "",
+	}, nil
+}
+
+func (svc *Service) accept(r *api.Rollout) {
+	svc.Rollouts, svc.Next = append(svc.Rollouts, r), nil
+}
+
+// running returns the running rollout if it is the one meant.
+func (svc *Service) running(id string) (*api.Rollout, error) {
+	if r := svc.Running(); r != nil && r.Id == id {
+		return r, nil
+	}
+	return nil, reject(Conflict, "rollout %s has ended", id)
+}
+
+// mayAdvance returns the rollout if it is allowed to expose more hosts, or to succeed.
+func (s *State) mayAdvance(svc *Service, id string) (*api.Rollout, error) {
+	r, err := svc.running(id)
+	switch {
+	case err != nil:
+		return nil, err
+	case r.PausedBy != "":
+		return nil, reject(Conflict, "rollout %s is paused", id)
+	case s.now() >= GiveUpAt(r):
+		return nil, reject(Conflict, "rollout %s is out of time", id)
+	}
+	return r, nil
+}
+
+// finishBake checks that the open wave has baked. With no bake to time, the leader need not have logged its start.
+func (s *State) finishBake(r *api.Rollout, findings []string) error {
+	if wave := OpenWave(r); wave.Reached == nil && r.Policy.BakeMs == 0 {
+		wave.Reached = s.data.Now
+	}
+	if at, reached := BakedAt(r); !reached || s.now() < at {
+		return reject(Conflict, "wave %d of rollout %s has not baked", len(r.Waves), r.Id)
+	}
+	OpenWave(r).Findings = findings
+	return nil
+}
+
+func (s *State) openWave(svc *Service, open *api.OpenWave) error {
+	r, err := s.mayAdvance(svc, open.Rollout)
+	if err != nil {
+		return err
+	}
+	added, err := fleet.DecodeHosts(open.AddHosts)
+	if err != nil {
+		return reject(Invalid, "%v", err)
+	}
+
+	switch wave := int(open.Wave); {
+	case InLastWave(r) || wave < len(r.Waves)-1 || wave > len(r.Waves):
+		return reject(Conflict, "wave %d of rollout %s is not the next", wave+1, r.Id)
+	case wave == len(r.Waves):
+		if wave > 0 {
+			err = s.finishBake(r, open.Findings)
+		} else if svc.Build(r.Release.Build).GetReady() == nil {
+			err = reject(Conflict, "build %s is not in stores of two regions", fleet.Short(r.Release.Build))
+		}
+		if err != nil {
+			return err
+		}
+		r.Waves = append(r.Waves, &api.Wave{Size: uint32(WaveSize(r, wave)), Opened: s.data.Now})
+	case open.RestartBake:
+		r.Waves[wave].Reached = nil
+	}
+
+	if InLastWave(r) {
+		svc.WaveHosts = nil
+	} else {
+		svc.WaveHosts = fleet.EncodeHosts(roaring.Or(Hosts(svc.WaveHosts), added))
+	}
+	return nil
+}
+
+func (s *State) reachWave(svc *Service, reach *api.ReachWave) error {
+	r, err := svc.running(reach.Rollout)
+	if err != nil {
+		return err
+	}
+	if int(reach.Wave) != len(r.Waves)-1 || OpenWave(r).Reached != nil {
+		return reject(Conflict, "wave %d of rollout %s is not waiting for its hosts", reach.Wave+1, r.Id)
+	}
+	OpenWave(r).Reached, OpenWave(r).FailuresBefore = s.data.Now, reach.Failures
+	return nil
+}
+
+func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) error {
+	r, err := s.mayAdvance(svc, success.Rollout)
+	if err != nil {
+		return err
+	}
+	proven, err := fleet.DecodeHosts(success.ProvenHosts)
+	if err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	counted := Hosts(r.CountedHosts)
+	healthy := int(counted.AndCardinality(proven))
+	if !InLastWave(r) || healthy < Needed(r) {
+		return reject(Conflict, "rollout %s has %d hosts proven healthy in wave %d, and needs %d in the last",
+			r.Id, healthy, len(r.Waves), Needed(r))
+	}
+	if err := s.finishBake(r, success.Findings); err != nil {
+		return err
+	}
+
+	ending := &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, Decided: cmd.Decided, HealthyCount: uint32(healthy)}
+	ending.Reason = fmt.Sprintf("%d of %d hosts proved healthy through the last bake", healthy, r.HostCount)
+	for _, number := range roaring.AndNot(counted, proven).ToArray() {
+		ending.Missing = append(ending.Missing, &api.MissingHost{
+			Name: s.Host(number).Name, Reason: cmp.Or(success.Reasons[number], "gave no proof of health"),
+		})
+	}
+	s.end(svc, ending)
+	svc.Good = slices.DeleteFunc(svc.Good, func(old *api.Release) bool { return old.Id == r.Release.Id })
+	svc.Good = slices.Insert(svc.Good, 0, r.Release)
+	// A build whose bar was lifted becomes one that hosts may fall back on only now.
+	svc.Withdrawn = slices.DeleteFunc(svc.Withdrawn, func(build string) bool { return build == r.Release.Build })
+	for _, recall := range svc.Recalls {
+		recall.Superseded = true
+	}
+	svc.markShipped(r)
+	return nil
+}
+
+func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
+	r, err := svc.running(failure.Rollout)
+	switch {
+	case err != nil:
+		return err
+	case failure.Cause == api.Cause_CAUSE_VERDICT && len(r.Waves) > 0:
+	case failure.Cause == api.Cause_CAUSE_STALLED && len(r.Waves) > 0:
+	case failure.Cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
+	case failure.Cause == api.Cause_CAUSE_OVERTAKEN && svc.Stranded(r):
+	default:
+		return reject(Conflict, "rollout %s has given no grounds for %v", r.Id, failure.Cause)
+	}
+	s.rollBack(svc, cmd.Decided, failure.Cause, failure.Reason)
+	if cmd.WithdrawSettings {
+		svc.SettingsWithdrawnWith = r.Id
+	}
+	return nil
+}
+
+// rollBack ends the running rollout. The goal that follows has no candidate, and so returns every host at once.
+func (s *State) rollBack(svc *Service, decided *api.Stamp, cause api.Cause, reason string) {
+	r := svc.Running()
+	if cause == api.Cause_CAUSE_VERDICT || cause == api.Cause_CAUSE_OPERATOR {
+		svc.bar(r, cause, reason)
+	}
+	s.recall(svc, r, decided)
+	s.end(svc, &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: cause, Reason: reason, Decided: decided})
+	svc.Next = nil
+}
+
+// end is the only place where an ending is written, and it can reach only a rollout that has none.
+func (s *State) end(svc *Service, ending *api.Ending) {
+	r := svc.Running()
+	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)
+	r.Ending, r.CountedHosts, svc.WaveHosts = ending, nil, nil
+	svc.EndedIndex, svc.StagedDrafts = s.data.Index, nil
+	if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
+		svc.notify(r, "rollout.succeeded")
+	} else {
+		svc.notify(r, "rollout.rolled_back")
+	}
+}
+
+// notify puts the webhooks in the log with the event itself, so that whoever leads next still owes them.
+func (svc *Service) notify(r *api.Rollout, event string) {
+	for i, url := range svc.Spec.Notify {
+		id := fmt.Sprintf("%s-%s-%d", r.Id, strings.TrimPrefix(event, "rollout."), i)
+		svc.Outbox = newest(append(svc.Outbox, &api.Notice{Id: id, Url: url, Type: event, Rollout: r.Id}), keptNotices)
+	}
+}
+
+// stopTrain keeps the next train from bringing back what an operator has just taken away.
+func (svc *Service) stopTrain(r *api.Rollout, reason string) {
+	if svc.Spec.Source != nil {
+		svc.FrozenBecause = fmt.Sprintf("rollout %s was %s", r.Id, reason)
+	}
+}
+
+func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*api.Rollout, error) {
+	r, err := svc.running(req.Rollout)
+	if err != nil {
+		return nil, err
+	}
+	var did string
+	switch req.Action {
+	case api.SteerRequest_ACTION_PAUSE:
+		did, r.PausedBy = "paused", cmd.By+suffix(": ", req.Reason)
+	case api.SteerRequest_ACTION_RESUME:
+		did, r.PausedBy = "resumed", ""
+	case api.SteerRequest_ACTION_PROMOTE:
+		if OpenWave(r).GetReached() == nil || InLastWave(r) {
+			return nil, reject(Conflict,
+				"rollout %s is not in the bake of an early wave, and nothing else can be cut short", r.Id)
+		}
+		did, OpenWave(r).PromotedBy = "promoted", cmd.By
+	case api.SteerRequest_ACTION_ABORT:
+		did = "aborted"
+		reason := "aborted by " + cmd.By + suffix(": ", req.Reason)
+		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, reason)
+		if r.ChosenBecause != "" {
+			svc.stopTrain(r, reason)
+		}
+	default:
+		return nil, reject(Invalid, "say what to do with rollout %s: pause, resume, promote or abort", r.Id)
+	}
+	s.record(cmd.By, "%s rollout %s of %s%s", did, r.Id, svc.Name(), suffix(": ", req.Reason))
+	return r, nil
+}

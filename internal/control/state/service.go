@@ -1,0 +1,252 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// maxServices does not count deleted services, whose records stay so that a host which was away learns to stop them.
+const maxServices = 1000
+
+// A Service is all that the log holds about one service.
+type Service struct {
+	*api.ServiceRecord
+
+	members        *roaring.Bitmap
+	membersVersion uint64
+	bars           map[barKey]*api.Bar
+}
+
+func newService(record *api.ServiceRecord) *Service {
+	svc := &Service{ServiceRecord: record, members: roaring.New(), bars: map[barKey]*api.Bar{}}
+	for _, bar := range record.Bars {
+		svc.bars[barKey{bar.Build, bar.OnlyRelease}] = bar
+	}
+	return svc
+}
+
+// Name is the service's name.
+func (svc *Service) Name() string { return svc.Spec.Name }
+
+// Latest returns the newest rollout, or nil.
+func (svc *Service) Latest() *api.Rollout { return at(svc.Rollouts, len(svc.Rollouts)-1) }
+
+// Running returns the rollout that has not ended, or nil.
+func (svc *Service) Running() *api.Rollout {
+	if r := svc.Latest(); r.GetEnding() == nil {
+		return r
+	}
+	return nil
+}
+
+// Stable returns the newest release that succeeded and was not withdrawn, or nil.
+func (svc *Service) Stable() *api.Release { return at(svc.Good, 0) }
+
+// at returns an entry of a list, or nil if there is none there.
+func at[T any](list []*T, i int) *T {
+	if i < 0 || i >= len(list) {
+		return nil
+	}
+	return list[i]
+}
+
+// Hosts decodes a set of hosts that the replicated state itself encoded.
+func Hosts(encoded []byte) *roaring.Bitmap {
+	set, err := fleet.DecodeHosts(encoded)
+	if err != nil {
+		panic("replicated state: " + err.Error())
+	}
+	return set
+}
+
+// Services returns every service in order of name, deleted ones included: their goals still tell hosts to stop.
+func (s *State) Services() []*Service {
+	services := make([]*Service, len(s.data.Services))
+	for i, record := range s.data.Services {
+		services[i] = s.services[record.Spec.Name]
+	}
+	return services
+}
+
+// Service returns a service that has not been deleted.
+func (s *State) Service(name string) (*Service, error) {
+	svc := s.services[name]
+	if svc == nil || svc.Deleted {
+		return nil, reject(NotFound, "no service is called %q: create it with `fleetwave apply FILE`", name)
+	}
+	return svc, nil
+}
+
+func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, error) {
+	spec = proto.CloneOf(spec)
+	fleet.FillDefaults(spec)
+	if err := fleet.CheckService(spec); err != nil {
+		return nil, reject(Invalid, "%v", err)
+	}
+
+	svc := s.services[spec.Name]
+	revised := svc == nil || svc.revisedBy(spec.Run)
+	switch {
+	case (svc == nil || svc.Deleted) && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
+		return nil, reject(Conflict, "the fleet has %d services, which is the limit", maxServices)
+	case svc == nil:
+		svc = newService(&api.ServiceRecord{Spec: spec})
+		s.services[spec.Name] = svc
+		s.data.Services = append(s.data.Services, svc.ServiceRecord)
+		slices.SortFunc(s.data.Services, func(a, b *api.ServiceRecord) int { return cmp.Compare(a.Spec.Name, b.Spec.Name) })
+	case !proto.Equal(svc.Spec.Hosts, spec.Hosts):
+		if r := svc.Running(); r != nil {
+			return nil, reject(Conflict, "the hosts of %s cannot change while rollout %s is counting them: "+
+				"freeze the service, and wait for it or abort it", spec.Name, r.Id)
+		}
+		svc.members, svc.membersVersion = roaring.New(), 0
+	}
+	if !proto.Equal(svc.Spec.Source, spec.Source) {
+		svc.sourceChanged()
+	}
+	svc.Spec, svc.Deleted = spec, false
+	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
+	if revised {
+		svc.SettingsRevision, svc.SettingsWithdrawnWith = svc.SettingsRevision+1, ""
+	}
+	s.record(cmd.By, "applied service %s", spec.Name)
+	for _, build := range cmd.LiftBars {
+		s.liftBar(svc, cmd.By, build, "the settings that it ran under have been replaced")
+	}
+	return svc, nil
+}
+
+func (s *State) deleteService(svc *Service, cmd *api.Command) {
+	if svc.Running() != nil {
+		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, cmd.By+" deleted the service")
+	}
+	svc.Deleted, svc.Good, svc.Builds, svc.FrozenBecause = true, nil, nil, ""
+	svc.Commits, svc.Head, svc.Next = nil, "", nil
+	svc.ShippedSeq, svc.ThawedSeq = 0, 0
+	svc.Outbox, svc.Draft, svc.StagedDrafts = nil, nil, nil
+	svc.SettingsWithdrawnWith, svc.Recalls = "", nil
+	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
+}
+
+func (s *State) freeze(svc *Service, by, reason string) error {
+	if reason == "" {
+		return reject(Invalid, "freezing a service needs a reason, for whoever wonders why nothing ships")
+	}
+	svc.FrozenBecause, svc.Next = by+": "+reason, nil
+	s.record(by, "froze %s: %s", svc.Name(), reason)
+	return nil
+}
+
+func (s *State) thaw(svc *Service, by string) {
+	if svc.FrozenBecause != "" {
+		svc.ThawedSeq = at(svc.Commits, len(svc.Commits)-1).GetSeq()
+	}
+	svc.FrozenBecause = ""
+	s.record(by, "thawed %s", svc.Name())
+}
+
+// settle follows every change to a service. It is the only place where a goal is made, so no different goal can keep
+// an old epoch.
+func (s *State) settle(svc *Service) {
+	svc.ChangedIndex = s.data.Index
+	svc.nameCulprit()
+	s.forgetOld(svc)
+
+	goal := svc.deriveGoal()
+	goal.Epoch = svc.Goal.GetEpoch()
+	if !proto.Equal(goal, svc.Goal) {
+		goal.Epoch = s.data.Serial
+		svc.Goal = goal
+	}
+}
+
+func (svc *Service) deriveGoal() *api.Goal {
+	goal := &api.Goal{
+		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
+		Stable: svc.Stable(), Fallback: at(svc.Good, 1), Withdrawn: slices.Clone(svc.Withdrawn),
+	}
+	r := svc.Running()
+	if len(r.GetWaves()) > 0 {
+		goal.Candidate, goal.WaveHosts, goal.LastWave = r.Release, svc.WaveHosts, InLastWave(r)
+	}
+
+	// Each build is sent against the one that hosts will hold just before it.
+	stage := func(build string, size int64, base *api.Release) {
+		if build != "" && !slices.ContainsFunc(goal.Stage, func(s *api.Stage) bool { return s.Build == build }) {
+			goal.Stage = append(goal.Stage, newStage(build, size, base.GetBuild()))
+		}
+	}
+	stage(r.GetRelease().GetBuild(), r.GetRelease().GetSizeBytes(), goal.Stable)
+	stage(goal.Stable.GetBuild(), goal.Stable.GetSizeBytes(), goal.Fallback)
+	next := svc.NextBuild()
+	stage(next.GetId(), next.GetSizeBytes(), cmp.Or(r.GetRelease(), goal.Stable))
+	stage(svc.stagedDraft().GetId(), svc.stagedDraft().GetSizeBytes(), goal.Stable)
+	for _, draft := range svc.StagedDrafts {
+		goal.Drafts = append(goal.Drafts, draft.Id)
+	}
+	return goal
+}
+
+func newStage(build string, size int64, base string) *api.Stage {
+	if base == build {
+		base = ""
+	}
+	return &api.Stage{Build: build, SizeBytes: size, Base: base}
+}
+
+// Revokes returns the releases that a command may take away from some host. Their permits must have run out before it
+// is committed, or a host could activate a release that is no longer its goal.
+func (s *State) Revokes(cmd *api.Command) []string {
+	svc := s.services[cmd.Service]
+	if _, repeated := s.Answered(cmd); svc == nil || repeated {
+		return nil
+	}
+	goal := svc.Goal
+	var taken []*api.Release
+	switch kind := cmd.Kind.(type) {
+	case *api.Command_OpenWave:
+		taken = []*api.Release{goal.Stable, goal.Fallback}
+	case *api.Command_Succeed:
+		taken = []*api.Release{goal.Fallback}
+	case *api.Command_Fail, *api.Command_StartRollout:
+		taken = svc.takenByRollBack()
+	case *api.Command_Steer:
+		if kind.Steer.GetAction() == api.SteerRequest_ACTION_ABORT {
+			taken = svc.takenByRollBack()
+		}
+	case *api.Command_Rollback:
+		if success, err := s.checkRollback(svc, cmd); success != nil {
+			taken = []*api.Release{goal.Stable, goal.Fallback}
+		} else if err == nil {
+			taken = svc.takenByRollBack()
+		}
+	case *api.Command_ApplyService:
+		if !proto.Equal(svc.Spec.Hosts, cmp.Or(kind.ApplyService.GetHosts(), &api.Selector{})) {
+			taken = fleet.Releases(goal)
+		}
+	case *api.Command_DeleteService:
+		taken = fleet.Releases(goal)
+	}
+
+	var ids []string
+	for _, release := range taken {
+		if release != nil {
+			ids = append(ids, release.Id)
+		}
+	}
+	return ids
+}
+
+// takenByRollBack is the candidate, and also the fallback if barring the candidate's build would bar that too.
+func (svc *Service) takenByRollBack() []*api.Release {
+	if r := svc.Running(); r != nil && r.Release.Build == svc.Goal.Fallback.GetBuild() {
+		return []*api.Release{svc.Goal.Candidate, svc.Goal.Fallback}
+	}
+	return []*api.Release{svc.Goal.Candidate}
+}

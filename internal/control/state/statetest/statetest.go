@@ -1,0 +1,164 @@
+// Package statetest sets up replicated states for tests, through the same commands as a real fleet.
+package statetest
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+)
+
+// ServiceName is the one service that a Log starts with.
+const ServiceName = "search"
+
+// A Log applies commands to a replicated state in order, at a time that the test moves.
+type Log struct {
+	*state.State
+	T    testing.TB
+	Time time.Duration
+	// WallOffset is how wrong the wall clock is.
+	WallOffset time.Duration
+}
+
+// New returns a fleet with stores in two regions and one service. Its hosts are h1, h2 and so on, dealt round three
+// regions in racks of ten.
+func New(t testing.TB, hosts int, policy *api.Policy) *Log {
+	l := &Log{State: state.New(), T: t}
+	l.Enrol(api.Role_ROLE_STORE, &api.Node{Name: "store-a", Region: "a"}, &api.Node{Name: "store-a2", Region: "a"},
+		&api.Node{Name: "store-b", Region: "b"})
+	var nodes []*api.Node
+	for i := range hosts {
+		nodes = append(nodes, &api.Node{
+			Name: fmt.Sprint("h", i+1), Region: string(rune('a' + i%3)), Rack: fmt.Sprint("r", i/30),
+		})
+	}
+	l.Enrol(api.Role_ROLE_HOST, nodes...)
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: &api.Service{
+		Name: ServiceName, Run: &api.Run{Command: []string{"./server"}}, Policy: policy,
+		Source: &api.Source{Repository: "repo", BuildCommand: "make", Output: "out"},
+	}}})
+	return l
+}
+
+// Hash makes a build's id, a key or a token's hash out of a word.
+func Hash(word string) []byte {
+	sum := sha256.Sum256([]byte(word))
+	return sum[:]
+}
+
+// BuildID is the id of the build that a word stands for.
+func BuildID(word string) string { return hex.EncodeToString(Hash(word)) }
+
+// Stamp is the present time.
+func (l *Log) Stamp() *api.Stamp {
+	return &api.Stamp{FleetMs: l.Time.Milliseconds(), WallUnixMs: (1000*time.Hour + l.Time + l.WallOffset).Milliseconds()}
+}
+
+// Svc is the service.
+func (l *Log) Svc() *state.Service { return l.Services()[0] }
+
+// Do applies a command about the service, as a leader that has waited for the permits would.
+func (l *Log) Do(cmd *api.Command) state.Result {
+	cmd.At, cmd.Service = l.Stamp(), ServiceName
+	if len(l.Services()) > 0 {
+		l.Complete(cmd)
+		cmd.DrainedEpoch = l.Svc().Goal.Epoch
+	}
+	return l.Apply(l.Index()+1, cmd)
+}
+
+// Must is Do for a command that has to be accepted.
+func (l *Log) Must(cmd *api.Command) state.Result {
+	l.T.Helper()
+	result := l.Do(cmd)
+	if result.Err != nil {
+		l.T.Fatalf("%v was rejected: %v", cmd, result.Err)
+	}
+	return result
+}
+
+// Enrol adds nodes, each with the key that its name stands for.
+func (l *Log) Enrol(role api.Role, nodes ...*api.Node) {
+	l.T.Helper()
+	token, entry := Hash(role.String()), &api.Enrolments{}
+	l.Must(&api.Command{Kind: &api.Command_CreateToken{CreateToken: &api.Token{Hash: token, Role: role, TtlMs: 60_000}}})
+	for _, n := range nodes {
+		n.Address, n.PublicKey = n.Name+":1", Hash(n.Name)
+		entry.Enrolments = append(entry.Enrolments, &api.Enrolment{TokenHash: token, Node: n})
+	}
+	for _, enrolled := range l.Must(&api.Command{Kind: &api.Command_Enrol{Enrol: entry}}).Enrolled {
+		if enrolled.Err != nil {
+			l.T.Fatal(enrolled.Err)
+		}
+	}
+}
+
+// Register registers the build that a word stands for, as held by these stores.
+func (l *Log) Register(word string, stores ...string) string {
+	l.T.Helper()
+	id := BuildID(word)
+	l.Must(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: id, SizeBytes: 1}}})
+	l.Must(&api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: id, Stores: stores}}})
+	return id
+}
+
+// Publish makes a build ready.
+func (l *Log) Publish(word string) string { return l.Register(word, "store-a", "store-b") }
+
+// Start is the order to roll a build out.
+func Start(word string) *api.Command {
+	return &api.Command{By: "ann", Kind: &api.Command_StartRollout{
+		StartRollout: &api.StartRolloutRequest{Build: BuildID(word), DespiteFreeze: true},
+	}}
+}
+
+// Merge adds commits to the branch.
+func (l *Log) Merge(ids ...string) {
+	l.T.Helper()
+	seen := &api.ObserveCommitsRequest{After: l.Svc().Head}
+	for _, id := range ids {
+		seen.Commits = append(seen.Commits, &api.Commit{Id: id})
+	}
+	l.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: seen}})
+}
+
+// Built says that commits have been built, each into a ready build that its id stands for.
+func (l *Log) Built(ids ...string) {
+	l.T.Helper()
+	for _, id := range ids {
+		l.Must(&api.Command{
+			Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: id, Build: l.Publish(id)}},
+		})
+	}
+}
+
+// FailedOn says that one attempt to build a commit has failed.
+func (l *Log) FailedOn(builder, id string) {
+	l.T.Helper()
+	failed := &api.FinishCommitRequest{Commit: id, Failure: "exit status 1", Attempt: l.Svc().CommitByID(id).Rebuilds + 1}
+	l.Must(&api.Command{By: builder, Kind: &api.Command_FinishCommit{FinishCommit: failed}})
+}
+
+// Broke says that commits do not build, on either of two builders.
+func (l *Log) Broke(ids ...string) {
+	l.T.Helper()
+	for _, id := range ids {
+		l.FailedOn("builder-a", id)
+		l.FailedOn("builder-b", id)
+	}
+}
+
+// Culprits returns the commits that have been named as bad.
+func (l *Log) Culprits() []string {
+	var ids []string
+	for _, c := range l.Svc().Commits {
+		if c.CulpritBecause != "" {
+			ids = append(ids, c.Id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,275 @@
+// Package cache keeps builds on a local disk, for hosts and stores alike. It takes pieces from anyone, and gives out
+// only what it has verified.
+//
+// The invariants, from which the order of every write follows:
+//
+//  1. A chunk is held only if this process has seen its bytes match the manifest. Nothing on disk says which chunks
+//     are there, so nothing on disk can be wrong about it: after a restart they are hashed again.
+//  2. A copy is whole only when every chunk is held, every file and folder is synced, and no file is open for
+//     writing, so that it can be run.
+//  3. Every read is checked. A chunk that has changed on disk is no longer held, and is fetched again.
+//
+// A build lives in DIR/<build>/: "record" has its signature and manifest, "tree" its files, and "pieces" a cache.
+package cache
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+)
+
+var (
+	// ErrBadPiece is the sender's fault: ask someone else.
+	ErrBadPiece = artifact.ErrBadPiece
+	// ErrNoBase is nobody's fault: the piece is a delta, and the part of the base that it needs is missing or
+	// damaged here. Ask again; BaseFor now names no base for that chunk.
+	ErrNoBase = artifact.ErrNoBase
+	// ErrMissing means that a chunk has not arrived yet, or was found damaged and dropped.
+	ErrMissing = errors.New("missing or damaged")
+	// ErrNoSpace means that the disk is full, or would be. Nothing is lost: try again when there is room.
+	ErrNoSpace = errors.New("not enough disk space")
+	// ErrCollected means that Keep has removed the build.
+	ErrCollected = errors.New("the build was removed from this disk")
+)
+
+const (
+	// spareBytes is left free for everything else on the disk, such as the goal that an agent must be able to save.
+	spareBytes = 16 << 20
+	// guestWorkers bounds the cores, and the buffers, that one job of hashing or encoding takes on a host.
+	guestWorkers = 4
+	// trashPrefix begins the name of a folder that is waiting to be deleted.
+	trashPrefix = "trash-"
+)
+
+// Options are the ways in which one cache differs from another. The zero value suits a host.
+type Options struct {
+	// Seed is for a store: it works on all cores, and spends memory on encoding deltas. A host only forwards them.
+	Seed bool
+	// WriteProtect has Verify take the write permission off a build's files. It is for a host that cannot give programs
+	// a read-only mount.
+	WriteProtect bool
+	// BeforeStep, if set, is called before each step on the disk, and fails that step by returning an error.
+	BeforeStep func(step Step, path string) error
+}
+
+// Cache is the builds in one folder, which it owns. It is safe for concurrent use, and holds no file open.
+type Cache struct {
+	dir          string
+	disk         disk
+	seed         bool
+	writeProtect bool
+	workers      int
+	indexes      indexes
+	haste        haste
+
+	encoding, decoding, checking buffers
+
+	admitting sync.Mutex // held while a build's folder is added or removed
+	emptying  sync.Mutex // held while the trash is deleted
+	mu        sync.Mutex
+	copies    map[string]*Copy
+	recent    []string // the builds last begun, newest first
+}
+
+// Open opens the cache in dir, creating it if need be. It reads only the manifests.
+func Open(dir string, o Options) (*Cache, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	d := &Cache{dir: dir, disk: disk{o.BeforeStep, syscall.Statfs}, seed: o.Seed, copies: map[string]*Copy{}}
+	d.writeProtect = o.WriteProtect
+	d.haste.changed.L = &d.haste.mu
+	if d.workers = runtime.GOMAXPROCS(0); !o.Seed {
+		d.workers = min(d.workers, guestWorkers)
+	}
+	d.encoding, d.decoding, d.checking = newBuffers(d.workers), newBuffers(d.workers), newBuffers(d.workers)
+	// Whatever the umask, a program's own user must be able to reach its files.
+	if err := errors.Join(atomicfile.MkdirAll(dir, 0o755), os.Chmod(dir, 0o755)); err != nil {
+		return nil, fmt.Errorf("opening the folder of builds: %w", err)
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, fmt.Errorf("opening the folder of builds: %w", err)
+	}
+	for _, e := range entries {
+		// A folder with a bad record is left alone: a program may be running from it, and Begin can use its chunks.
+		if m, signature, err := readRecord(filepath.Join(dir, e.Name(), recordName)); err == nil && m.ID() == e.Name() {
+			d.copies[m.ID()] = newCopy(d, m, signature)
+		}
+	}
+	d.discardCaches()
+	return d, nil
+}
+
+// discardCaches frees the disk of all that builds can do without.
+func (d *Cache) discardCaches() {
+	for _, c := range d.all() {
+		c.pieces.discard()
+	}
+}
+
+func (d *Cache) all() []*Copy {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Collect(maps.Values(d.copies))
+}
+
+// Begin returns the copy of a build, ready for pieces. It makes one if there is room, keeps what an earlier attempt
+// left, and copies in every chunk that base or another recent build has, so it can take as long as copying the
+// build. It may be called again, to retry or to name another base. The caller has checked the signature.
+func (d *Cache) Begin(m *artifact.Manifest, signature *api.Signed, base string) (*Copy, error) {
+	c, err := d.admit(m, signature)
+	if err == nil {
+		err = c.begin(base)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("storing build %.12s in %s: %w", m.ID(), d.dir, err)
+	}
+	return c, nil
+}
+
+// admit finds the copy of m, or adds an empty one if there is room.
+func (d *Cache) admit(m *artifact.Manifest, signature *api.Signed) (*Copy, error) {
+	d.admitting.Lock()
+	defer d.admitting.Unlock()
+	if c := d.peek(m.ID()); c != nil {
+		return c, nil
+	}
+	c := newCopy(d, m, signature)
+	c.begun = true
+	if heir, draft := d.kin(c); heir != nil {
+		c.follow(heir)
+	} else if draft == nil || !c.inherit(draft) {
+		if err := d.makeRoom(c); err != nil {
+			return nil, err
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.copies[m.ID()] = c; !m.IsDraft() {
+		d.recent = slices.Insert(d.recent[:min(len(d.recent), maxDonors)], 0, m.ID())
+	}
+	return c, nil
+}
+
+// makeRoom gives up drafts and caches if a new build needs their room. A new draft takes only what is free.
+func (d *Cache) makeRoom(c *Copy) error {
+	need := c.unallocatedBytes()
+	err := d.checkSpace(need)
+	if errors.Is(err, ErrNoSpace) && !c.manifest.IsDraft() {
+		_ = d.EmptyTrash() // If it fails, the space is still lacking, and that is the error to report.
+		d.discardDrafts()
+		d.discardCaches()
+		err = d.checkSpace(need)
+	}
+	return err
+}
+
+// checkSpace fails unless need bytes fit beside all that other copies have yet to write.
+func (d *Cache) checkSpace(need int64) error {
+	free, err := d.disk.free(d.dir)
+	if err != nil || need == 0 {
+		return err
+	}
+	for _, c := range d.all() {
+		free -= c.unwrittenBytes()
+	}
+	if need += spareBytes; need > free {
+		return fmt.Errorf("%w: it needs %d MB and %d MB are free; make room, and it will be tried again",
+			ErrNoSpace, need/1e6+1, max(free, 0)/1e6)
+	}
+	return nil
+}
+
+// Get returns the copy of a build, whole or not. The first call for a build that an earlier process left hashes all
+// of it, and takes as long as that does.
+func (d *Cache) Get(id string) (*Copy, bool) {
+	c := d.peek(id)
+	if c == nil {
+		return nil, false
+	}
+	c.resume()
+	return c, true
+}
+
+func (d *Cache) peek(id string) *Copy {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.copies[id]
+}
+
+// List names the builds that Get would find, in order.
+func (d *Cache) List() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Sorted(maps.Keys(d.copies))
+}
+
+// Keep removes every build but these, and anything else in the cache's folder.
+func (d *Cache) Keep(ids []string) error {
+	return errors.Join(d.TrashAllBut(ids), d.EmptyTrash())
+}
+
+// TrashAllBut is the quick half of Keep: it only renames what is to go. Deleting large files can take many seconds, and
+// no new build should wait for that.
+func (d *Cache) TrashAllBut(ids []string) error {
+	d.admitting.Lock()
+	defer d.admitting.Unlock()
+	for _, id := range d.List() {
+		if !slices.Contains(ids, id) {
+			d.forget(d.peek(id))
+		}
+	}
+	entries, err := os.ReadDir(d.dir)
+	for _, e := range entries {
+		if slices.Contains(ids, e.Name()) || strings.HasPrefix(e.Name(), trashPrefix) {
+			continue
+		}
+		path := filepath.Join(d.dir, e.Name())
+		if d.disk.rename(path, filepath.Join(d.dir, trashPrefix+rand.Text())) != nil {
+			// A full disk may have no room for the new name. What a crash leaves of a build is treated as a damaged copy.
+			err = errors.Join(err, d.disk.remove(path))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("removing old builds: %w", err)
+	}
+	return nil
+}
+
+// EmptyTrash deletes what TrashAllBut has set aside, in this process or an earlier one.
+func (d *Cache) EmptyTrash() error {
+	d.emptying.Lock()
+	defer d.emptying.Unlock()
+	entries, err := os.ReadDir(d.dir)
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), trashPrefix) {
+			err = errors.Join(err, d.disk.remove(filepath.Join(d.dir, e.Name())))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("deleting old builds: %w", err)
+	}
+	return nil
+}
+
+// forget ends a copy, and leaves its folder for the caller to remove. It needs admitting.
+func (d *Cache) forget(c *Copy) {
+	c.retire()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.copies, c.manifest.ID())
+}

@@ -1,0 +1,187 @@
+package cache
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"runtime/debug"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Step names one kind of action on the disk, so that a test can fail it or crash before it.
+type Step string
+
+const (
+	StepSpace   Step = "space"   // ask how much is free
+	StepCreate  Step = "create"  // make a file, folder or link, or correct its size or mode
+	StepRead    Step = "read"    // read part of a file
+	StepWrite   Step = "write"   // write part of a file
+	StepReplace Step = "replace" // swap a running program's file for a copy that can be written
+	StepRename  Step = "rename"  // rename a build's folder
+	StepSync    Step = "sync"    // sync a file or a folder
+	StepRemove  Step = "remove"  // remove a file or a tree
+)
+
+// disk is every action that changes a cache or that chunks pass through. Each opens its file and closes it again,
+// which costs microseconds. In return open files need no bound, none is stale, and none stops a program from starting.
+type disk struct {
+	before func(Step, string) error
+	statfs func(string, *syscall.Statfs_t) error
+}
+
+func (d disk) step(step Step, path string, do func() error) (err error) {
+	if d.before != nil {
+		err = d.before(step, path)
+	}
+	if err == nil {
+		err = do()
+	}
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, unix.ENOSPC), errors.Is(err, unix.EDQUOT):
+		return fmt.Errorf("%w to %s %s; make room, and it will be tried again: %w", ErrNoSpace, step, path, err)
+	default:
+		return fmt.Errorf("cannot %s %s: %w", step, path, err)
+	}
+}
+
+// onFile is a step on an open file. It goes around package os, which would spend five more system calls on
+// finding that a file cannot be polled.
+func (d disk) onFile(step Step, path string, flags int, do func(fd int) error) error {
+	return d.step(step, path, func() error {
+		fd, err := unix.Open(path, flags|unix.O_CLOEXEC|unix.O_NONBLOCK, 0o600)
+		if err != nil {
+			return err
+		}
+		return errors.Join(do(fd), unix.Close(fd))
+	})
+}
+
+func (d disk) read(path string, p []byte, offset int64) error {
+	return d.onFile(StepRead, path, unix.O_RDONLY|unix.O_NOFOLLOW, func(fd int) error {
+		return transferAll(unix.Pread, fd, p, offset)
+	})
+}
+
+// ownerWrites is the only write permission that a build's files have.
+const ownerWrites fs.FileMode = 0o200
+
+// write lifts a file's write protection if it has to. The next Verify puts that back.
+func (d disk) write(path string, p []byte, offset int64) error {
+	write := func(fd int) error { return transferAll(unix.Pwrite, fd, p, offset) }
+	err := d.onFile(StepWrite, path, unix.O_WRONLY|unix.O_NOFOLLOW, write)
+	if !errors.Is(err, unix.EACCES) {
+		return err
+	}
+	if info, statErr := os.Lstat(path); statErr != nil || d.chmod(path, info.Mode()|ownerWrites) != nil {
+		return err
+	}
+	return d.onFile(StepWrite, path, unix.O_WRONLY|unix.O_NOFOLLOW, write)
+}
+
+// view shows part of a file, from an offset that is a multiple of the page size, to look. Unlike a read it copies
+// nothing, and does not tell the kernel that the pages are in demand.
+func (d disk) view(path string, offset int64, n int, look func([]byte)) error {
+	return d.onFile(StepRead, path, unix.O_RDONLY|unix.O_NOFOLLOW, func(fd int) (err error) {
+		mapped, err := unix.Mmap(fd, offset, n, unix.PROT_READ, unix.MAP_SHARED)
+		if err != nil {
+			return err
+		}
+		defer unix.Munmap(mapped)
+		_ = unix.Madvise(mapped, unix.MADV_SEQUENTIAL)
+		// A file that is cut short, or a failing disk, shows as a fault.
+		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+		defer func() {
+			if fault := recover(); fault != nil {
+				err = fmt.Errorf("%w: %v", unix.EIO, fault)
+			}
+		}()
+		look(mapped)
+		return nil
+	})
+}
+
+func transferAll(call func(int, []byte, int64) (int, error), fd int, p []byte, offset int64) error {
+	for len(p) > 0 {
+		switch n, err := call(fd, p, offset); {
+		case err == unix.EINTR:
+		case err != nil:
+			return err
+		case n == 0:
+			return io.ErrUnexpectedEOF
+		default:
+			p, offset = p[n:], offset+int64(n)
+		}
+	}
+	return nil
+}
+
+func (d disk) sync(path string) error { return d.onFile(StepSync, path, unix.O_RDONLY, unix.Fsync) }
+
+// create makes path a file of this size and mode, keeping what it already holds.
+func (d disk) create(path string, size int64, mode fs.FileMode) error {
+	return d.onFile(StepCreate, path, unix.O_WRONLY|unix.O_CREAT|unix.O_NOFOLLOW, func(fd int) error {
+		return errors.Join(unix.Ftruncate(fd, size), unix.Fchmod(fd, uint32(mode)))
+	})
+}
+
+func (d disk) mkdir(path string) error {
+	return d.step(StepCreate, path, func() error {
+		if err := os.MkdirAll(path, 0o755); err != nil {
+			return err
+		}
+		return os.Chmod(path, 0o755) // whatever the umask
+	})
+}
+
+func (d disk) chmod(path string, mode fs.FileMode) error {
+	return d.step(StepCreate, path, func() error { return os.Chmod(path, mode) })
+}
+
+func (d disk) symlink(target, path string) error {
+	return d.step(StepCreate, path, func() error { return os.Symlink(target, path) })
+}
+
+func (d disk) remove(path string) error {
+	return d.step(StepRemove, path, func() error { return os.RemoveAll(path) })
+}
+
+func (d disk) rename(from, to string) error {
+	return d.step(StepRename, from, func() error { return os.Rename(from, to) })
+}
+
+// replace puts a copy of the file at path in its place, by way of spare. A program that runs from it keeps the old one.
+func (d disk) replace(path, spare string, mode fs.FileMode) error {
+	return d.step(StepReplace, path, func() error {
+		from, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer from.Close()
+		to, err := os.OpenFile(spare, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		if err != nil {
+			return err
+		}
+		defer os.Remove(spare)
+		_, err = io.Copy(to, from)
+		if err := errors.Join(err, to.Chmod(mode), to.Close()); err != nil {
+			return err
+		}
+		// Synced first, or a power cut could trade a file with one bad chunk for an empty one.
+		if err := d.sync(spare); err != nil {
+			return err
+		}
+		return os.Rename(spare, path)
+	})
+}
+
+func (d disk) free(dir string) (bytes int64, err error) {
+	var stat syscall.Statfs_t
+	err = d.step(StepSpace, dir, func() error { return d.statfs(dir, &stat) })
+	return int64(stat.Bavail) * int64(stat.Bsize), err
+}

@@ -1,0 +1,178 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+const (
+	// A log that is too long loses its middle: the end is where a failure explains itself.
+	logTailBytes = 512 << 10
+	logHeadBytes = fleet.MaxBuildLogBytes - logTailBytes - 1024
+
+	logMessageBytes = 64 << 10
+	logRetry        = time.Second
+	// Close waits this long for the first store to have the whole log. The others get logLinger, in the background.
+	logFlush  = 2 * time.Second
+	logLinger = 15 * time.Second
+)
+
+// ErrNoLog means that no store which answered has the log.
+var ErrNoLog = errors.New("no store has that build's log: it has not started yet, or is too old")
+
+// OpenLog returns a writer that copies a build command's output to every store. Writing never waits for a store and
+// never fails, because a log is not worth holding up a build for.
+func OpenLog(id *identity.Identity, service, commit string) io.WriteCloser {
+	ctx, cancel := context.WithCancel(context.Background())
+	stores := id.Servers(api.Role_ROLE_STORE)
+	l := &logWriter{delivered: make(chan struct{}, len(stores)), cancel: cancel}
+	for _, store := range stores {
+		go func() {
+			logs, hangUp := dialLogs(id, store)
+			defer hangUp()
+			for l.copyTo(ctx, logs, service, commit) != nil {
+				if !wait.Sleep(ctx, logRetry) {
+					return
+				}
+			}
+			l.delivered <- struct{}{}
+		}()
+	}
+	return l
+}
+
+type logWriter struct {
+	delivered chan struct{}
+	cancel    context.CancelFunc
+
+	mu      sync.Mutex
+	text    []byte // only ever appended to
+	tail    []byte // the latest of what did not fit
+	spilled int
+	grew    wait.Signal
+	closed  bool
+}
+
+func (l *logWriter) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return len(p), nil
+	}
+	fits := min(len(p), logHeadBytes-len(l.text))
+	l.text, l.tail = append(l.text, p[:fits]...), append(l.tail, p[fits:]...)
+	l.spilled += len(p) - fits
+	l.tail = l.tail[max(0, len(l.tail)-logTailBytes):]
+	l.grew.Fire()
+	return len(p), nil
+}
+
+func (l *logWriter) Close() error {
+	l.mu.Lock()
+	if l.closed {
+		l.mu.Unlock()
+		return nil
+	}
+	if lost := l.spilled - len(l.tail); lost > 0 {
+		l.text = fmt.Appendf(l.text, "\n[%d bytes of output left out]\n", lost)
+	}
+	l.text, l.closed = append(l.text, l.tail...), true
+	l.grew.Fire()
+	l.mu.Unlock()
+
+	time.AfterFunc(logLinger, l.cancel)
+	if cap(l.delivered) > 0 {
+		select {
+		case <-l.delivered:
+		case <-time.After(logFlush):
+		}
+	}
+	return nil
+}
+
+// copyTo sends one store the log from its first byte, and goes on until it is closed.
+func (l *logWriter) copyTo(ctx context.Context, logs apiconnect.BuildLogsClient, service, commit string) error {
+	stream, err := logs.WriteLog(ctx)
+	if err != nil {
+		return err
+	}
+	err = stream.Send(&api.WriteLogRequest{Service: service, Commit: commit})
+	for sent := 0; err == nil; {
+		l.mu.Lock()
+		text, grew, closed := l.text[sent:min(len(l.text), sent+logMessageBytes)], l.grew.Next(), l.closed
+		l.mu.Unlock()
+		if len(text) > 0 {
+			err, sent = stream.Send(&api.WriteLogRequest{Text: text}), sent+len(text)
+			continue
+		}
+		if closed {
+			break
+		}
+		select {
+		case <-grew:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	_, refusal := stream.CloseAndReceive()
+	return cmp.Or(refusal, err)
+}
+
+// ReadLog copies the output of a commit's build to w. With follow it goes on until the build ends. If a store fails,
+// the next one carries on from the same byte.
+func ReadLog(ctx context.Context, id *identity.Identity, service, commit string, follow bool, w io.Writer) error {
+	req := &api.ReadLogRequest{Service: service, Commit: commit, Follow: follow}
+	var failures []error
+	for _, store := range nearestFirst(ctx, id, id.Servers(api.Role_ROLE_STORE)) {
+		err := readLog(ctx, id, store, req, w)
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return err
+		case connect.CodeOf(err) == connect.CodeNotFound && req.Offset == 0:
+			err = ErrNoLog
+		}
+		failures = append(failures, fmt.Errorf("store %s: %w", store.Name, err))
+	}
+	if err := errors.Join(failures...); err != nil && !errors.Is(err, ErrNoLog) {
+		return fmt.Errorf("reading the log of %s at %s: %w", service, fleet.Short(commit), err)
+	}
+	return ErrNoLog
+}
+
+func readLog(ctx context.Context, id *identity.Identity, store *api.Node, req *api.ReadLogRequest, w io.Writer) error {
+	logs, hangUp := dialLogs(id, store)
+	defer hangUp()
+	stream, err := logs.ReadLog(ctx, req)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		n, err := w.Write(stream.Msg().Text)
+		req.Offset += int64(n)
+		if err != nil {
+			return err
+		}
+	}
+	return stream.Err()
+}
+
+func dialLogs(id *identity.Identity, store *api.Node) (logs apiconnect.BuildLogsClient, hangUp func()) {
+	client := wire.HTTPClient(id, api.Role_ROLE_STORE)
+	limit := connect.WithReadMaxBytes(fleet.MaxRequestBytes)
+	return apiconnect.NewBuildLogsClient(client, "https://"+store.Address, limit), client.CloseIdleConnections
+}

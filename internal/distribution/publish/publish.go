@@ -1,0 +1,180 @@
+// Package publish hands a build to the stores, for builders and for `fleetwave ship`. It also carries the logs of build
+// commands, which the stores keep.
+//
+// A publisher uploads to one store only. That store seeds each chunk as it arrives, and the other stores fetch from it.
+package publish
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+const (
+	// retryAfter separates one try of every store from the next.
+	retryAfter = 500 * time.Millisecond
+	// giveUpAfter is how long an upload goes on while no store takes a byte.
+	giveUpAfter = 2 * time.Minute
+	// While it waits for a second region, a publisher asks the controllers, and checks on the stores, this often.
+	askReadyEvery   = 500 * time.Millisecond
+	offerAgainEvery = 2 * time.Second
+)
+
+// Registry is the part of the controllers' API that a publisher uses.
+type Registry interface {
+	RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error)
+	GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error)
+}
+
+// A Publication is a build that the fleet has sealed, and that stores will therefore take.
+type Publication struct {
+	Build string
+
+	registry Registry
+	id       *identity.Identity
+	source   *artifact.Source
+	offer    *api.Offer
+	stores   []*api.Node
+}
+
+// Progress is how far an upload has got.
+type Progress struct {
+	Store string
+	// Done is the plain bytes that the store has, of Total. It can fall when another store takes over.
+	Done, Total int64
+	// Sent is the bytes that this upload has put on the network.
+	Sent int64
+}
+
+// Register makes a build known to the controllers. From here on it can be rolled out, and uploaded.
+func Register(ctx context.Context, registry Registry, id *identity.Identity, service string,
+	source *artifact.Source) (*Publication, error) {
+	m := source.Manifest
+	answer, err := registry.RegisterBuild(ctx, registration(service, m))
+	if err != nil {
+		return nil, fmt.Errorf("registering build %s: %w", fleet.Short(m.ID()), err)
+	}
+	if len(answer.Stores) == 0 {
+		return nil, errors.New("the fleet has no store to publish to: start `fleetwave store` in two regions")
+	}
+	return &Publication{
+		Build: m.ID(), registry: registry, id: id, source: source, stores: nearestFirst(ctx, id, answer.Stores),
+		offer: &api.Offer{Signature: answer.Signature, Manifest: m.Bytes(), Base: answer.Base},
+	}, nil
+}
+
+func registration(service string, m *artifact.Manifest) *api.RegisterBuildRequest {
+	return &api.RegisterBuildRequest{Service: service, Build: m.ID(), SizeBytes: m.Size(), Draft: m.IsDraft()}
+}
+
+// Upload returns nil once the build is whole, verified and synced in one store. If a store fails it goes to the next,
+// and sends only what that one lacks. It calls progress, if that is not nil, several times a second.
+func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error {
+	var sent int64
+	furthest := map[string]int64{}
+	lastGain := time.Now()
+	failures := map[string]error{}
+	for {
+		for _, store := range p.stores {
+			u := &upload{source: p.source}
+			err := u.run(ctx, p.id, store, p.offer, func(done int64) {
+				if done > furthest[store.Name] {
+					furthest[store.Name], lastGain = done, time.Now()
+				}
+				if progress != nil {
+					progress(Progress{store.Name, done, p.source.Manifest.Size(), sent + u.sent.Load()})
+				}
+			})
+			if err == nil {
+				return nil
+			}
+			if sent += u.sent.Load(); ctx.Err() != nil {
+				break
+			}
+			failures[store.Name] = fmt.Errorf("store %s: %w", store.Name, err)
+			if errors.As(err, new(hopeless)) {
+				return fmt.Errorf("uploading build %s to %w", fleet.Short(p.Build), failures[store.Name])
+			}
+		}
+		if time.Since(lastGain) > giveUpAfter || !wait.Sleep(ctx, retryAfter) {
+			all := []error{ctx.Err()}
+			for _, name := range slices.Sorted(maps.Keys(failures)) {
+				all = append(all, failures[name])
+			}
+			return fmt.Errorf("no store took build %s: %w", fleet.Short(p.Build), errors.Join(all...))
+		}
+	}
+}
+
+// AwaitReady follows Upload, and returns nil once stores of two regions have the build. Until then the publisher's may
+// be the only other copy, so it keeps checking that some store has one, and uploads again if none does.
+func (p *Publication) AwaitReady(ctx context.Context) error {
+	for nextOffer := time.Now().Add(offerAgainEvery); ; {
+		// Controllers that do not answer are no reason to stop standing by.
+		if b, err := p.registry.GetBuild(ctx, &api.GetBuildRequest{Build: p.Build}); err == nil && b.Ready != nil {
+			return nil
+		}
+		if began := time.Now(); began.After(nextOffer) {
+			if err := p.Upload(ctx, nil); err != nil {
+				return err
+			}
+			// A store reads the whole build back to answer, so a large one is offered less often.
+			nextOffer = time.Now().Add(max(offerAgainEvery, 2*time.Since(began)))
+		}
+		if !wait.Sleep(ctx, askReadyEvery) {
+			return fmt.Errorf("waiting for build %s to reach stores of two regions: %w", fleet.Short(p.Build), ctx.Err())
+		}
+	}
+}
+
+// nearestFirst puts the stores of one region first, and otherwise keeps their order. That region is the caller's if it
+// has a store. An operator belongs to none, and is taken to be where a store answers soonest.
+func nearestFirst(ctx context.Context, id *identity.Identity, stores []*api.Node) []*api.Node {
+	region := id.Node().Region
+	if !slices.ContainsFunc(stores, func(store *api.Node) bool { return store.Region == region }) {
+		region = quickest(ctx, stores).GetRegion()
+	}
+	var near, far []*api.Node
+	for _, store := range stores {
+		if store.Region == region {
+			near = append(near, store)
+		} else {
+			far = append(far, store)
+		}
+	}
+	return append(near, far...)
+}
+
+// quickest returns the store that first accepts a connection, or nil if none does.
+func quickest(ctx context.Context, stores []*api.Node) *api.Node {
+	ctx, cancel := context.WithTimeout(ctx, fleet.LinkTimeout)
+	defer cancel()
+	answers := make(chan *api.Node, len(stores))
+	for _, store := range stores {
+		go func() {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", store.Address)
+			if err != nil {
+				answers <- nil
+				return
+			}
+			answers <- store
+			conn.Close()
+		}()
+	}
+	for range stores {
+		if store := <-answers; store != nil {
+			return store
+		}
+	}
+	return nil
+}

@@ -1,0 +1,223 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+const (
+	// The oldest logs go when there are more, or more bytes of them, than this: two days' worth, at 5,000 commits a day.
+	maxLogs         = 10_000
+	maxAllLogsBytes = 1 << 30
+	// maxOpenLogs bounds the logs being written at once.
+	maxOpenLogs  = 1024
+	logReadBytes = 64 << 10
+)
+
+// logs keeps the output of build commands, one file each. They are not synced or repaired: every store has a copy, and
+// no promise rests on them.
+type logs struct {
+	dir string
+
+	mu       sync.Mutex
+	open     map[string]*openLog
+	finished []finishedLog // oldest first
+	bytes    int64         // of the finished ones
+}
+
+type openLog struct {
+	// grew is closed and replaced when there is more to read, and closed for good when the log ends.
+	grew chan struct{}
+}
+
+type finishedLog struct {
+	name  string
+	bytes int64
+	cut   bool // its builder did not get to the end
+}
+
+func openLogs(dir string) (*logs, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	var found []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			found = append(found, info)
+		}
+	}
+	slices.SortFunc(found, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+	l := &logs{dir: dir, open: map[string]*openLog{}}
+	for _, info := range found {
+		l.keep(finishedLog{name: info.Name(), bytes: info.Size()})
+	}
+	return l, nil
+}
+
+// logName is a hash so that no service or commit, however spelt, can name a path.
+func logName(service, commit string) string {
+	sum := sha256.Sum256([]byte(service + "\x00" + commit))
+	return hex.EncodeToString(sum[:16])
+}
+
+// WriteLog records what a builder sends.
+func (l *logs) WriteLog(ctx context.Context, stream *connect.ClientStream[api.WriteLogRequest]) (*api.Done, error) {
+	if err := allow(ctx, "write a build log", api.Role_ROLE_BUILDER); err != nil {
+		return nil, err
+	}
+	if !stream.Receive() {
+		return &api.Done{}, stream.Err()
+	}
+	name := logName(stream.Msg().Service, stream.Msg().Commit)
+	file, log, err := l.begin(name)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("starting a build log: %w", err))
+	}
+	defer file.Close()
+	written := finishedLog{name: name, cut: true}
+	defer func() { l.end(log, written) }()
+	for more := true; more; more = stream.Receive() {
+		text := stream.Msg().Text
+		if written.bytes+int64(len(text)) > fleet.MaxBuildLogBytes {
+			return nil, connect.NewError(connect.CodeResourceExhausted,
+				fmt.Errorf("a build log may have %d bytes at most", fleet.MaxBuildLogBytes))
+		}
+		n, err := file.Write(text)
+		written.bytes += int64(n)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("writing a build log: %w", err))
+		}
+		l.mu.Lock()
+		close(log.grew)
+		log.grew = make(chan struct{})
+		l.mu.Unlock()
+	}
+	written.cut = stream.Err() != nil
+	return &api.Done{}, stream.Err()
+}
+
+// begin starts a log in a new file, so that a builder which has lost its claim writes on into one that nobody reads.
+func (l *logs) begin(name string) (*os.File, *openLog, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.open) >= maxOpenLogs {
+		return nil, nil, fmt.Errorf("%d logs are being written already", maxOpenLogs)
+	}
+	if i := slices.IndexFunc(l.finished, func(f finishedLog) bool { return f.name == name }); i >= 0 {
+		l.bytes -= l.finished[i].bytes
+		l.finished = slices.Delete(l.finished, i, i+1)
+	}
+	os.Remove(filepath.Join(l.dir, name))
+	file, err := os.OpenFile(filepath.Join(l.dir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, nil, err
+	}
+	l.open[name] = &openLog{grew: make(chan struct{})}
+	return file, l.open[name], nil
+}
+
+func (l *logs) end(log *openLog, f finishedLog) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	close(log.grew)
+	if l.open[f.name] == log {
+		delete(l.open, f.name)
+		l.keep(f)
+	}
+}
+
+// keep adds a finished log, and removes the oldest if that makes too many.
+func (l *logs) keep(f finishedLog) {
+	l.finished, l.bytes = append(l.finished, f), l.bytes+f.bytes
+	for len(l.finished) > maxLogs || l.bytes > maxAllLogsBytes {
+		os.Remove(filepath.Join(l.dir, l.finished[0].name))
+		l.finished, l.bytes = l.finished[1:], l.bytes-l.finished[0].bytes
+	}
+}
+
+// ReadLog sends a log to an operator.
+func (l *logs) ReadLog(ctx context.Context, req *api.ReadLogRequest, stream *connect.ServerStream[api.LogText]) error {
+	if err := allow(ctx, "read a build log", api.Role_ROLE_VIEW, api.Role_ROLE_DEPLOY, api.Role_ROLE_ADMIN); err != nil {
+		return err
+	}
+	name := logName(req.Service, req.Commit)
+	buf := make([]byte, logReadBytes)
+	for offset := req.Offset; ; {
+		n, grew, err := l.read(name, buf, offset)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("no log of %s at %s", req.Service, req.Commit))
+		case err != nil && err != io.EOF:
+			return err
+		case n > 0:
+			offset += int64(n)
+			if err := stream.Send(&api.LogText{Text: buf[:n]}); err != nil {
+				return err
+			}
+		case grew == nil && l.wasCut(name):
+			// Another store may have heard the rest.
+			return connect.NewError(connect.CodeUnavailable, errors.New("it lost touch with the builder before the log's end"))
+		case grew == nil || !req.Follow:
+			return nil
+		default:
+			select {
+			case <-grew:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+}
+
+func (l *logs) wasCut(name string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.finished, func(f finishedLog) bool { return f.name == name && f.cut })
+}
+
+// read returns part of a log and, if the log is still being written, a channel that tells when to read again.
+func (l *logs) read(name string, buf []byte, offset int64) (n int, grew <-chan struct{}, err error) {
+	l.mu.Lock()
+	if log := l.open[name]; log != nil {
+		grew = log.grew
+	}
+	file, err := os.Open(filepath.Join(l.dir, name))
+	l.mu.Unlock()
+	if err != nil {
+		return 0, nil, err
+	}
+	defer file.Close()
+	n, err = file.ReadAt(buf, offset)
+	return n, grew, err
+}
+
+func allow(ctx context.Context, what string, roles ...api.Role) error {
+	caller := wire.Caller(ctx)
+	if caller == nil {
+		return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("a certificate is needed to %s", what))
+	}
+	if !slices.Contains(roles, caller.Role) {
+		return connect.NewError(connect.CodePermissionDenied,
+			fmt.Errorf("%s has %v, and only %v may %s", caller.Name, caller.Role, roles, what))
+	}
+	return nil
+}

@@ -1,0 +1,29 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/fleetwave/fleetwave/internal/support/metrics"
+)
+
+func (s *store) measure(p *metrics.Page) {
+	whole, _ := s.inventory.list()
+	lacking := 0
+	s.mu.Lock()
+	for _, stages := range s.wanted {
+		for _, stage := range stages {
+			if !slices.Contains(whole, stage.Build) {
+				lacking++
+			}
+		}
+	}
+	s.mu.Unlock()
+	const builds = "Builds that are whole here, and those that it is fetching or repairing."
+	p.Gauge("store_builds", builds, float64(len(whole)), "state", "whole")
+	p.Gauge("store_builds", builds, float64(lacking), "state", "lacking")
+	p.Counter("store_damaged_total", "Times that a stored build was found damaged.", s.damaged.Load())
+	p.Counter("store_failures_total", "Attempts on the disk or the bucket that failed.", s.failures.Load())
+	if s.leaders.Load() == 0 {
+		p.Unwell("it hears no leader")
+	}
+}

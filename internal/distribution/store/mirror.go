@@ -1,0 +1,133 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/cache"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// A mirror keeps one build the same in the cache and in a remote bucket. Each side repairs the other.
+type mirror struct {
+	*remote
+	copy    *cache.Copy
+	changed *wait.Signal
+	// sound has the chunks whose objects this process has written, or read back and found right.
+	sound []bool
+}
+
+func (r *remote) mirror(c *cache.Copy, changed *wait.Signal) *mirror {
+	return &mirror{remote: r, copy: c, changed: changed, sound: make([]bool, c.Manifest().NumChunks())}
+}
+
+func (m *mirror) key(chunk int) string { return key(m.copy.Manifest().ID(), strconv.Itoa(chunk)) }
+
+// complete returns nil when the bucket has the whole build. It writes each chunk as soon as the cache gains it, so
+// that little is left to do after the last.
+func (m *mirror) complete(ctx context.Context) error {
+	build := m.copy.Manifest().ID()
+	names, err := m.list(ctx, key(build, ""))
+	if err != nil {
+		return err
+	}
+	listed := map[string]bool{}
+	for _, name := range names {
+		listed[key(build, name)] = true
+	}
+	unread := m.chunks(func(i int) bool { return !m.sound[i] && listed[m.key(i)] || m.sound[i] && !m.copy.Has(i) })
+	if err := each(ctx, m.remote, unread, m.download); err != nil {
+		return err
+	}
+	if err := m.uploadAsGained(ctx, m.chunks(func(i int) bool { return !m.sound[i] })); err != nil {
+		return err
+	}
+	return m.write(ctx, key(build, manifestName), m.record())
+}
+
+func (m *mirror) uploadAsGained(ctx context.Context, chunks []int) error {
+	group, running := errgroup.WithContext(ctx)
+	for len(chunks) > 0 && running.Err() == nil {
+		gained := m.changed.Next()
+		var waiting []int
+		for _, i := range chunks {
+			if !m.copy.Has(i) || !m.start(running, group, func(ctx context.Context) error { return m.upload(ctx, i) }) {
+				waiting = append(waiting, i)
+			}
+		}
+		if chunks = waiting; len(chunks) > 0 {
+			select {
+			case <-gained:
+			case <-running.Done():
+			}
+		}
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+func (m *mirror) upload(ctx context.Context, i int) error {
+	piece, err := m.copy.Piece(i, "", nil)
+	if err == nil {
+		err = m.write(ctx, m.key(i), piece)
+	}
+	m.sound[i] = err == nil
+	return err
+}
+
+// download judges a chunk's object, and gives it to the cache if it is sound.
+func (m *mirror) download(ctx context.Context, i int) error {
+	piece, err := m.read(ctx, m.key(i), m.copy.Manifest().ChunkLen(i))
+	if err != nil && err != errNoObject {
+		return err
+	}
+	plain, err := m.copy.Manifest().Decode(i, piece, nil)
+	if m.sound[i] = err == nil; !m.sound[i] {
+		return nil
+	}
+	return m.copy.PutPiece(i, plain)
+}
+
+func (m *mirror) chunks(chosen func(i int) bool) (chunks []int) {
+	for i := range m.sound {
+		if chosen(i) {
+			chunks = append(chunks, i)
+		}
+	}
+	return chunks
+}
+
+// check reads the build back from the bucket. It fails if any of it is wrong, or if the bucket cannot be read.
+func (m *mirror) check(ctx context.Context) error {
+	if err := each(ctx, m.remote, m.chunks(func(int) bool { return true }), m.download); err != nil {
+		return err
+	}
+	if i := slices.Index(m.sound, false); i >= 0 {
+		return fmt.Errorf("the bucket's %s is missing or wrong", m.key(i))
+	}
+	want := m.record()
+	found, err := m.read(ctx, key(m.copy.Manifest().ID(), manifestName), len(want))
+	if err == nil && !bytes.Equal(found, want) {
+		err = errors.New("wrong")
+	}
+	if err != nil {
+		return fmt.Errorf("the bucket's manifest: %w", err)
+	}
+	return nil
+}
+
+func (m *mirror) record() []byte {
+	record, err := proto.Marshal(&api.Offer{Signature: m.copy.Signature(), Manifest: m.copy.Manifest().Bytes()})
+	if err != nil {
+		panic("store: a parsed message does not marshal: " + err.Error())
+	}
+	return record
+}

@@ -1,0 +1,288 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/distribution/cache"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+// A rig is real stores on loopback, under a leader that does no more than list builds and note inventories.
+type rig struct {
+	t          testing.TB
+	fleet      *identitytest.Fleet
+	controller *api.Node
+	builder    *identity.Identity
+	stores     []*rigStore
+
+	mu          sync.Mutex
+	catalogue   *api.Catalogue
+	inventories map[string][]string
+	withdrawals map[string]int // how often each store's inventory has shrunk
+	changed     wait.Signal
+}
+
+type rigStore struct {
+	rig    *rig
+	cfg    Config
+	tuning tuning
+	node   *api.Node
+	disk   atomic.Pointer[func(cache.Step) error]
+	stop   func()
+}
+
+func newRig(t testing.TB) *rig {
+	r := &rig{
+		t: t, fleet: identitytest.NewFleet(t), catalogue: &api.Catalogue{},
+		inventories: map[string][]string{}, withdrawals: map[string]int{},
+	}
+	id := r.member("controller", api.Role_ROLE_CONTROLLER, "east")
+	server := listen(t, id)
+	t.Cleanup(func() { server.Close() })
+	r.controller = identitytest.At(id, server.Addr().String())
+	r.builder = r.member("builder", api.Role_ROLE_BUILDER, "east")
+	links := server.Stream(wire.LeaderLink, api.Role_ROLE_STORE)
+	go func() {
+		for conn, err := links.AcceptConn(); err == nil; conn, err = links.AcceptConn() {
+			go r.lead(conn)
+		}
+	}()
+	return r
+}
+
+func listen(t testing.TB, id *identity.Identity) *wire.Server {
+	server, err := wire.Listen("127.0.0.1:0", id)
+	must(t, err)
+	return server
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (r *rig) member(name string, role api.Role, region string) *identity.Identity {
+	n := &api.Node{Name: name, Role: role, Region: region, Address: "127.0.0.1:1"}
+	if role == api.Role_ROLE_HOST {
+		n.Rack, n.Number = "r0", 1
+	}
+	return r.fleet.Identity(n)
+}
+
+func (r *rig) lead(conn *wire.Conn) {
+	defer conn.Close()
+	go func() {
+		for {
+			changed := r.changed.Next()
+			r.mu.Lock()
+			m := &api.FromLeader{Term: 1, Catalogue: r.catalogue}
+			r.mu.Unlock()
+			if conn.Send(m) != nil {
+				return
+			}
+			select {
+			case <-changed:
+			case <-time.After(fleet.BeatEvery / 5):
+			}
+		}
+	}()
+	name := conn.Peer().Name
+	for m := new(api.ToLeader); conn.Receive(m, fleet.MaxLeaderLinkBytes) == nil; m = new(api.ToLeader) {
+		r.mu.Lock()
+		if m.Inventory != nil {
+			if len(m.Inventory.Builds) < len(r.inventories[name]) {
+				r.withdrawals[name]++
+			}
+			r.inventories[name] = m.Inventory.Builds
+		}
+		r.mu.Unlock()
+	}
+}
+
+// list replaces the catalogue.
+func (r *rig) list(builds ...string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.catalogue = catalogue(r.catalogue.Version+1, builds...)
+	r.changed.Fire()
+}
+
+func (r *rig) RegisterBuild(_ context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
+	r.mu.Lock()
+	builds := []string{req.Build}
+	for _, entry := range r.catalogue.Builds {
+		builds = append(builds, entry.Stage.Build)
+	}
+	r.mu.Unlock()
+	r.list(builds...)
+	signature := r.fleet.Sign(&api.BuildSignature{Build: req.Build})
+	return &api.RegisterBuildResponse{Signature: signature, Stores: r.builder.Servers(api.Role_ROLE_STORE)}, nil
+}
+
+func (r *rig) GetBuild(_ context.Context, req *api.GetBuildRequest) (*api.Build, error) {
+	if slices.ContainsFunc(r.stores, func(s *rigStore) bool { return !s.lists(req.Build) }) {
+		return &api.Build{}, nil
+	}
+	return &api.Build{Ready: &api.Stamp{}}, nil
+}
+
+// store starts a store named after its region.
+func (r *rig) store(region string, options ...func(*rigStore)) *rigStore {
+	s := &rigStore{rig: r, tuning: tuning{grace: time.Hour, scrubGap: time.Hour}}
+	s.cfg = Config{Identity: r.member(region, api.Role_ROLE_STORE, region), DataDir: r.t.TempDir()}
+	s.cfg.Log = slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("store", region)
+	s.tuning.beforeStep = func(step cache.Step, _ string) error {
+		if hook := s.disk.Load(); hook != nil {
+			return (*hook)(step)
+		}
+		return nil
+	}
+	for _, option := range options {
+		option(s)
+	}
+	r.stores = append(r.stores, s)
+	s.start()
+	r.t.Cleanup(func() { s.stop() })
+	return s
+}
+
+func scrubOften(s *rigStore) { s.tuning.scrubGap = 50 * time.Millisecond }
+
+// start takes a new port each time, and tells the fleet.
+func (s *rigStore) start() {
+	r := s.rig
+	r.mu.Lock()
+	delete(r.inventories, s.cfg.Identity.Node().Name)
+	r.mu.Unlock()
+	server := listen(r.t, s.cfg.Identity)
+	s.node = identitytest.At(s.cfg.Identity, server.Addr().String())
+	servers := []*api.Node{r.controller}
+	for _, s := range r.stores {
+		servers = append(servers, s.node)
+	}
+	r.fleet.SetServers(servers...)
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- serve(ctx, s.cfg, server, s.tuning) }()
+	s.stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-done; err != nil {
+			r.t.Error(err)
+		}
+	})
+	await(r.t, s.node.Name+" to start", func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		_, linked := r.inventories[s.node.Name]
+		return linked
+	})
+}
+
+func (s *rigStore) wipe() {
+	s.stop()
+	must(s.rig.t, os.RemoveAll(s.cfg.DataDir))
+}
+
+// onDisk has hook called before each step on the store's disk.
+func (s *rigStore) onDisk(hook func(cache.Step) error) { s.disk.Store(&hook) }
+
+func (s *rigStore) lists(build string) bool {
+	s.rig.mu.Lock()
+	defer s.rig.mu.Unlock()
+	return slices.Contains(s.rig.inventories[s.cfg.Identity.Node().Name], build)
+}
+
+func (s *rigStore) withdrawals() int {
+	s.rig.mu.Lock()
+	defer s.rig.mu.Unlock()
+	return s.rig.withdrawals[s.cfg.Identity.Node().Name]
+}
+
+// path is where the store keeps the build's one file.
+func (s *rigStore) path(b *build) string {
+	folder := s.cfg.DataDir
+	if filepath.IsAbs(s.cfg.Bucket) {
+		folder = s.cfg.Bucket
+	}
+	return filepath.Join(folder, "builds", b.id, "tree", "program")
+}
+
+// awaitStored waits until the store lists the build, and fails if its bytes are wrong when it does.
+func (s *rigStore) awaitStored(b *build) {
+	t := s.rig.t
+	t.Helper()
+	await(t, s.node.Name+" to list the build", func() bool { return s.lists(b.id) })
+	if found, err := os.ReadFile(s.path(b)); !bytes.Equal(found, b.content) {
+		t.Fatalf("%s lists a build that it does not have (%v)", s.node.Name, err)
+	}
+}
+
+var await = waittest.Poller(2*time.Millisecond, time.Minute)
+
+type build struct {
+	id      string
+	path    string
+	content []byte
+	source  *artifact.Source
+}
+
+func random(n int) []byte {
+	b := make([]byte, n)
+	rand.Read(b)
+	return b
+}
+
+func newBuild(t testing.TB, content []byte) *build {
+	path := filepath.Join(t.TempDir(), "program")
+	must(t, os.WriteFile(path, content, 0o755))
+	source, err := artifact.Cut(path)
+	must(t, err)
+	return &build{source.Manifest.ID(), path, content, source}
+}
+
+func (r *rig) register(b *build) *publish.Publication {
+	p, err := publish.Register(r.t.Context(), r, r.builder, "search", b.source)
+	must(r.t, err)
+	return p
+}
+
+// publish uploads a build, and returns the last word on its progress.
+func (r *rig) publish(b *build) (last publish.Progress) {
+	r.t.Helper()
+	must(r.t, r.register(b).Upload(r.t.Context(), func(p publish.Progress) { last = p }))
+	return last
+}
+
+// flip changes one byte of a file in place.
+func flip(t testing.TB, path string, offset int64) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(t, err)
+	defer f.Close()
+	b := make([]byte, 1)
+	_, err = f.ReadAt(b, offset)
+	must(t, err)
+	_, err = f.WriteAt([]byte{^b[0]}, offset)
+	must(t, err)
+}
+
+func quiet(s *rigStore) { s.cfg.Log = slog.New(slog.DiscardHandler) }

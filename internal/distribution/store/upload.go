@@ -1,0 +1,258 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/distribution/cache"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+const (
+	maxUploads = 64
+	// maxCheckers bounds the chunks of one upload that are being hashed and written at once.
+	maxCheckers = 8
+	// maxRounds bounds how often one upload is asked for chunks. A second round means that the disk lost some.
+	maxRounds = 3
+	// envelopeBytes is the room for all that travels beside a manifest or a piece.
+	envelopeBytes = 4 << 10
+	receiptEvery  = 200 * time.Millisecond
+	// publisherTimeout is how long one message may take to arrive: a whole chunk at 0.3 Mbit/s.
+	publisherTimeout = 30 * time.Second
+)
+
+// A rejection is the publisher's fault.
+type rejection struct{ error }
+
+func (s *store) acceptUploads(ctx context.Context, listener *wire.Listener) {
+	slots := make(chan struct{}, maxUploads)
+	for {
+		conn, err := listener.AcceptConn()
+		if err != nil {
+			return
+		}
+		select {
+		case slots <- struct{}{}:
+			s.running.Go(func() {
+				defer func() { <-slots }()
+				s.serveUpload(ctx, conn)
+			})
+		default:
+			sendReceipt(conn, &api.Receipt{Failure: fmt.Sprintf("it is busy with %d other uploads", maxUploads)})
+			conn.Close()
+		}
+	}
+}
+
+// serveUpload keeps the publisher informed while its build is taken in.
+func (s *store) serveUpload(ctx context.Context, conn *wire.Conn) {
+	defer conn.Close()
+	u := &upload{conn: conn, gone: make(chan struct{})}
+	result := make(chan error, 1)
+	go func() { result <- s.take(ctx, u) }()
+	tick := time.NewTicker(receiptEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+			if sendReceipt(conn, &api.Receipt{DoneBytes: u.doneBytes()}) != nil {
+				tick.Stop()
+				conn.Close()
+				close(u.gone)
+				<-result
+				return
+			}
+		case err := <-result:
+			last := &api.Receipt{DoneBytes: u.doneBytes(), Stored: err == nil}
+			if err != nil {
+				// A publisher hangs up on a draft as soon as it has the next.
+				if c := u.copy.Load(); c == nil || !c.Manifest().IsDraft() {
+					s.log.Warn("an upload failed", "publisher", conn.Peer().Name, "err", err)
+				}
+				last.Failure, last.Rejected = err.Error(), errors.As(err, new(rejection))
+			}
+			sendReceipt(conn, last)
+			// Closing with deliveries unread would reset the connection, and could take that receipt with it.
+			conn.SetReadDeadline(time.Now().Add(fleet.LinkTimeout))
+			io.Copy(io.Discard, conn)
+			return
+		}
+	}
+}
+
+func sendReceipt(conn *wire.Conn, r *api.Receipt) error {
+	conn.SetWriteDeadline(time.Now().Add(publisherTimeout))
+	return conn.Send(r)
+}
+
+type upload struct {
+	conn *wire.Conn
+	copy atomic.Pointer[cache.Copy]
+	gone chan struct{} // closed if the publisher stops listening
+}
+
+func (u *upload) doneBytes() int64 {
+	if c := u.copy.Load(); c != nil {
+		return c.HeldBytes()
+	}
+	return 0
+}
+
+// take returns nil once the offered build is in the inventory, or the offered draft has all the chunks that it names.
+func (s *store) take(ctx context.Context, u *upload) error {
+	offer := new(api.Offer)
+	if err := u.receive(offer, artifact.MaxManifestBytes+envelopeBytes); err != nil {
+		return err
+	}
+	m, err := openManifest(offer, s.id.Open)
+	if err != nil {
+		return rejection{err}
+	}
+	defer s.pin(ctx, m.ID())()
+	c, err := s.begin(m, offer)
+	if err != nil {
+		return err
+	}
+	u.copy.Store(c)
+	if c.IsWhole() {
+		// The publisher may be the only one left who can repair it. What this finds is asked for below.
+		_ = c.Verify(ctx)
+	}
+	for rounds := 0; ; {
+		stored, changed := s.inventory.has(m.ID())
+		if stored && c.IsWhole() {
+			return nil
+		}
+		if lacks := lacking(c); len(lacks) > 0 {
+			if rounds++; rounds > maxRounds {
+				return fmt.Errorf("%d chunks are still missing after asking %d times", len(lacks), maxRounds)
+			}
+			if err := u.collect(c, lacks); err != nil {
+				return err
+			}
+			continue
+		}
+		if m.IsDraft() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(receiptEvery):
+		case <-u.gone:
+			return errors.New("the publisher hung up")
+		case <-ctx.Done():
+			return errors.New("it is shutting down")
+		}
+	}
+}
+
+// openManifest returns the manifest of an offer, if the fleet has sealed it.
+func openManifest(offer *api.Offer, open func(*api.Signed, proto.Message) error) (*artifact.Manifest, error) {
+	signature := new(api.BuildSignature)
+	if err := open(offer.Signature, signature); err != nil {
+		return nil, fmt.Errorf("the build has no signature of this fleet; register it first: %w", err)
+	}
+	m, err := artifact.ParseManifestOf(signature.Build, offer.Manifest)
+	if err != nil {
+		return nil, fmt.Errorf("the signature is for build %s: %w", fleet.Short(signature.Build), err)
+	}
+	return m, nil
+}
+
+// begin makes a build's copy in the cache, and tells those who wait for it.
+func (s *store) begin(m *artifact.Manifest, offer *api.Offer) (*cache.Copy, error) {
+	c, err := s.cache.Begin(m, offer.Signature, offer.Base)
+	if err == nil {
+		s.swarm.Added(m.ID())
+		s.begun.Fire()
+	}
+	return c, err
+}
+
+// pin keeps a build from being removed, whatever the catalogue says, until a while after release is called.
+func (s *store) pin(ctx context.Context, build string) (release func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.retention.uploadBegan(build, clock.Boot())
+	s.tend(ctx, build)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.retention.uploadEnded(build, clock.Boot())
+	}
+}
+
+func lacking(c *cache.Copy) (chunks []uint32) {
+	for i, held := range c.Have()[:c.Manifest().Hashed()] {
+		if !held {
+			chunks = append(chunks, uint32(i))
+		}
+	}
+	return chunks
+}
+
+// collect asks the publisher for these chunks, and stores as many deliveries.
+func (u *upload) collect(c *cache.Copy, lacks []uint32) error {
+	if err := sendReceipt(u.conn, &api.Receipt{Lacks: lacks, DoneBytes: c.HeldBytes()}); err != nil {
+		return err
+	}
+	checkers, failed := errgroup.WithContext(context.Background())
+	buffers := make(chan []byte, maxCheckers)
+	for range maxCheckers {
+		buffers <- make([]byte, c.Manifest().ChunkBytes())
+	}
+	for n := 0; n < len(lacks) && failed.Err() == nil; n++ {
+		chunk, piece, err := u.receivePiece(<-buffers)
+		if err != nil {
+			return cmp.Or(checkers.Wait(), err)
+		}
+		checkers.Go(func() error {
+			defer func() { buffers <- piece[:cap(piece)] }()
+			err := c.PutPiece(chunk, piece)
+			if errors.Is(err, cache.ErrBadPiece) {
+				return rejection{err}
+			}
+			return err
+		})
+	}
+	return checkers.Wait()
+}
+
+func (u *upload) receivePiece(buf []byte) (chunk int, piece []byte, err error) {
+	delivery := new(api.Delivery)
+	if err := u.receive(delivery, envelopeBytes); err != nil {
+		return 0, nil, err
+	}
+	if int(delivery.PieceBytes) > len(buf) {
+		return 0, nil, rejection{fmt.Errorf("a piece of %d bytes is too large for a chunk of %d", delivery.PieceBytes, len(buf))}
+	}
+	piece = buf[:delivery.PieceBytes]
+	if _, err := io.ReadFull(u.conn, piece); err != nil {
+		return 0, nil, fmt.Errorf("the upload was cut short: %w", err)
+	}
+	return int(delivery.Chunk), piece, nil
+}
+
+func (u *upload) receive(m proto.Message, maxBytes int) error {
+	u.conn.SetReadDeadline(time.Now().Add(publisherTimeout))
+	err := u.conn.Receive(m, maxBytes)
+	switch {
+	case errors.Is(err, wire.ErrTooLarge):
+		return rejection{err}
+	case err != nil:
+		return fmt.Errorf("the upload was cut short: %w", err)
+	}
+	return nil
+}

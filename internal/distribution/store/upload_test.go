@@ -1,0 +1,190 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+func (r *rig) offer(b *build) *api.Offer {
+	return &api.Offer{Signature: r.fleet.Sign(&api.BuildSignature{Build: b.id}), Manifest: b.source.Manifest.Bytes()}
+}
+
+func delivery(chunk uint32, piece []byte) []byte {
+	header, _ := wire.Frame(&api.Delivery{Chunk: chunk, PieceBytes: uint32(len(piece))})
+	return append(header, piece...)
+}
+
+func dialUpload(t testing.TB, id *identity.Identity, s *rigStore) (*wire.Conn, error) {
+	conn, err := wire.Dial(t.Context(), id, s.node, wire.Upload)
+	if err == nil {
+		conn.SetDeadline(time.Now().Add(time.Minute))
+	}
+	return conn, err
+}
+
+// verdict returns the store's last receipt, or the first that asks for chunks if that is enough.
+func verdict(conn *wire.Conn, orLacks bool) (*api.Receipt, error) {
+	for {
+		receipt := new(api.Receipt)
+		err := conn.Receive(receipt, 1<<20)
+		if err != nil || receipt.Stored || receipt.Failure != "" || orLacks && len(receipt.Lacks) > 0 {
+			return receipt, err
+		}
+	}
+}
+
+func TestWhoMayUpload(t *testing.T) {
+	r, east, _, b := twoStores(t)
+	for role, may := range map[api.Role]bool{
+		api.Role_ROLE_BUILDER: true, api.Role_ROLE_DEPLOY: true, api.Role_ROLE_ADMIN: true,
+		api.Role_ROLE_VIEW: false, api.Role_ROLE_HOST: false, api.Role_ROLE_RELAY: false, api.Role_ROLE_STORE: false,
+	} {
+		conn, err := dialUpload(t, r.member("some-"+fleet.RoleName(role), role, "east"), east)
+		if err == nil {
+			conn.Send(r.offer(b))
+			_, err = verdict(conn, true)
+			conn.Close()
+		}
+		if may != (err == nil) {
+			t.Errorf("%v: %v", role, err)
+		}
+	}
+}
+
+func TestBadUploadsAreRejected(t *testing.T) {
+	r, east, _, b := twoStores(t)
+	other, good := newBuild(t, random(100)), r.offer(b)
+	m := b.source.Manifest
+	first := b.content[:m.ChunkLen(0)]
+	deliverAll := func(d []byte) func(*wire.Conn) {
+		return func(c *wire.Conn) {
+			c.Send(good)
+			for range maxRounds * m.NumChunks() {
+				c.Write(d)
+			}
+		}
+	}
+	offer := func(signature *api.Signed, manifest []byte) func(*wire.Conn) {
+		return func(c *wire.Conn) { c.Send(&api.Offer{Signature: signature, Manifest: manifest}) }
+	}
+	for name, test := range map[string]struct {
+		send func(*wire.Conn)
+		want string
+	}{
+		"no signature":                {offer(nil, good.Manifest), "no signature"},
+		"another fleet's signature":   {offer(identitytest.NewFleet(t).Sign(&api.BuildSignature{Build: b.id}), good.Manifest), "no signature"},
+		"a signature on no signature": {offer(r.fleet.Sign(&api.Goal{Service: b.id}), good.Manifest), "no signature"},
+		"another build's signature":   {offer(r.offer(other).Signature, good.Manifest), "the signature is for"},
+		"half a manifest":             {offer(good.Signature, good.Manifest[:len(good.Manifest)/2]), "manifest"},
+		"an enormous offer":           {func(c *wire.Conn) { c.Write(binary.BigEndian.AppendUint32(nil, 1<<31)) }, "too large"},
+		"an oversized chunk":          {deliverAll(delivery(0, b.content[:2*len(first)])), "too large"},
+		"the wrong bytes":             {deliverAll(delivery(1, first)), "does not match"},
+		"a chunk beyond the last":     {deliverAll(delivery(1<<31, first)), "no chunk"},
+		"one chunk over and over":     {deliverAll(delivery(0, first)), "still missing"},
+	} {
+		conn, err := dialUpload(t, r.builder, east)
+		must(t, err)
+		go test.send(conn)
+		receipt, err := verdict(conn, false)
+		if conn.Close(); err != nil || receipt.Stored || !strings.Contains(receipt.Failure, test.want) {
+			t.Errorf("%s: got %v, %v; want %q", name, receipt, err, test.want)
+		}
+	}
+	if east.lists(b.id) {
+		t.Error("a bad upload was listed")
+	}
+	r.publish(b)
+	east.awaitStored(b)
+}
+
+func TestATruncatedUploadIsResumed(t *testing.T) {
+	r, east, _, b := twoStores(t)
+	conn, err := dialUpload(t, r.builder, east)
+	must(t, err)
+	conn.Send(r.offer(b))
+	m := b.source.Manifest
+	for i := range m.NumChunks() {
+		frame := delivery(uint32(i), b.content[m.ChunkOffset(i):][:m.ChunkLen(i)])
+		if i == m.NumChunks()-1 {
+			frame = frame[:len(frame)-1]
+		}
+		conn.Write(frame)
+	}
+	for receipt := new(api.Receipt); receipt.DoneBytes < m.ChunkOffset(m.NumChunks()-1); {
+		must(t, conn.Receive(receipt, 1<<20))
+	}
+	conn.Close()
+	if east.lists(b.id) {
+		t.Error("a build that is one byte short was listed")
+	}
+	if sent := r.publish(b).Sent; sent > 2*int64(m.ChunkBytes()) {
+		t.Errorf("the last chunk took %d bytes", sent)
+	}
+	east.awaitStored(b)
+}
+
+// FuzzUpload sends a sound offer, or not, and then anything. The store must stay up, and vouch for nothing.
+func FuzzUpload(f *testing.F) {
+	r := newRig(f)
+	east, b := r.store("east", quiet), newBuild(f, random(40<<10))
+	offer, _ := wire.Frame(r.offer(b))
+	f.Add(true, delivery(1, []byte{1, 0x28, 0xb5, 0x2f, 0xfd}))
+	f.Add(false, offer[:len(offer)/2])
+	f.Fuzz(func(t *testing.T, offered bool, data []byte) {
+		conn, err := dialUpload(t, r.builder, east)
+		must(t, err)
+		defer conn.Close()
+		if offered {
+			conn.Write(offer)
+		}
+		conn.Write(data)
+		must(t, conn.Conn.(interface{ CloseWrite() error }).CloseWrite())
+		if receipt, err := verdict(conn, false); err != nil || receipt.Stored {
+			t.Fatalf("got %v, %v", receipt, err)
+		}
+	})
+}
+
+func TestAPublisherLeavesAStoreThatAsksForEver(t *testing.T) {
+	r := newRig(t)
+	honest, b := r.store("west"), newBuild(t, random(100))
+	thief := r.member("thief", api.Role_ROLE_STORE, "east")
+	server := listen(t, thief)
+	defer server.Close()
+	uploads := server.Stream(wire.Upload)
+	go func() {
+		conn, err := uploads.AcceptConn()
+		for done := int64(0); err == nil; done++ {
+			err = conn.Send(&api.Receipt{Lacks: []uint32{0}, DoneBytes: done})
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	registry := listing{r, []*api.Node{identitytest.At(thief, server.Addr().String()), honest.node}}
+	publication, err := publish.Register(t.Context(), registry, r.member("ci", api.Role_ROLE_BUILDER, "east"), "web", b.source)
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	must(t, publication.Upload(ctx, nil))
+}
+
+// A listing is a registry that names other stores than the rig's.
+type listing struct {
+	*rig
+	stores []*api.Node
+}
+
+func (l listing) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
+	answer, err := l.rig.RegisterBuild(ctx, req)
+	answer.Stores = l.stores
+	return answer, err
+}

@@ -1,0 +1,88 @@
+package swarm
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+var someBuild = strings.Repeat("ab", hashBytes)
+
+func encode(notes ...Note) (b []byte) {
+	for _, n := range notes {
+		b = n.Append(b)
+	}
+	return b
+}
+
+func FuzzParseNote(f *testing.F) {
+	f.Add(encode(Note{Kind: Watch, Slot: 1, Subject: &Subject{Build: someBuild}}, Note{Kind: Ping}))
+	f.Add(encode(Note{Kind: Have, Slot: 7, Span: Span{3, 5}}))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if note, rest, err := ParseNote(b); err == nil && !bytes.Equal(append(note.Append(nil), rest...), b) {
+			t.Fatalf("%+v is not what %x says", note, b)
+		}
+	})
+}
+
+// Whatever a rack mate says, and whether it then lies or says nothing, a host gets the build from an honest store.
+func FuzzAHostilePeerCannotStopADownload(f *testing.F) {
+	const pieces, everything = 100, ^uint64(0)
+	watch := Note{Kind: Watch, Slot: 1, Span: Span{Bits: everything}, Subject: &Subject{someBuild, someBuild}}
+	both := func(kind Kind) []byte {
+		return encode(watch, Note{Kind: kind, Slot: 1, Span: Span{0, everything}},
+			Note{Kind: kind, Slot: 1, Span: Span{1, everything}})
+	}
+	for _, kind := range []Kind{Have, Claim, Ask, Lost, Progress, Spent, Unwatch} {
+		for outcome := range byte(4) {
+			f.Add(both(kind), outcome)
+		}
+	}
+	f.Add(encode(Note{Kind: Have, Slot: 1, Span: Span{MaxPieces/64 - 1, everything}}), byte(0))
+
+	f.Fuzz(func(t *testing.T, said []byte, outcome byte) {
+		host := func(name string) *api.Node { return &api.Node{Name: name, Role: api.Role_ROLE_HOST} }
+		n, now := NewNode(host("victim")), Time(0)
+		seats := []string{"hostile", "victim", "hostile", "victim", "hostile", "victim", "hostile", "victim"}
+		n.SetNeighbourhood(now, &api.Neighbourhood{Service: "search", RackGateways: seats, Gateways: seats})
+		n.Want(now, "search", []*api.Stage{{Build: someBuild}})
+		n.Described(now, someBuild, pieces, 1<<16)
+		n.Opened(now, someBuild, "", nil)
+		hostile := n.Connected(now, host("hostile"))
+		store := n.Connected(now, &api.Node{Name: "store", Role: api.Role_ROLE_STORE})
+		for word, all := range allPieces(pieces) {
+			n.Receive(now, store, Note{Kind: Have, Slot: 1, Span: Span{uint32(word), all}})
+		}
+
+		for ; n.builds[someBuild].lacks > 0; now += 50 * time.Millisecond {
+			if now > 5*time.Minute {
+				t.Fatalf("%d pieces are still missing", n.builds[someBuild].lacks)
+			}
+			// It says the same again and again, and calls again whenever it is hung up on.
+			for rest := said; ; {
+				note, after, err := ParseNote(rest)
+				if rest = after; err != nil {
+					break
+				}
+				if n.Receive(now, hostile, note) != nil {
+					n.Disconnected(now, hostile)
+					hostile = n.Connected(now, hostile.Node)
+				}
+			}
+			n.Step(now)
+			for _, _, ok := hostile.Expected(); ok && outcome%4 != 0; _, _, ok = hostile.Expected() {
+				n.Answered(now, hostile, []Outcome{Refused, Wrong, Undecodable}[outcome%4-1], 1)
+			}
+			for _, piece, ok := store.Expected(); ok; _, piece, ok = store.Expected() {
+				n.Holds(now, someBuild, piece, true)
+				n.Answered(now+time.Millisecond, store, Stored, 1<<16)
+			}
+			if len(n.builds) > 1+maxWatches {
+				t.Fatalf("it remembers %d builds", len(n.builds))
+			}
+		}
+	})
+}

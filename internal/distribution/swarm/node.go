@@ -1,0 +1,266 @@
+package swarm
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// Time is a moment on any clock that never goes back.
+type Time = time.Duration
+
+// Never is later than every other moment.
+const Never = Time(math.MaxInt64)
+
+// A Node is one host's or store's part in the swarm. Tell it what happens, then call Step. It is not safe for
+// concurrent use.
+type Node struct {
+	self   *api.Node
+	random uint64
+
+	stores    []*api.Node
+	services  []*service // by name
+	peers     []*Peer    // in the order in which they connected
+	builds    map[string]*build
+	downloads []*download
+	lastSlot  uint32
+	spent     int64 // the most that a service had spent when it was served
+
+	limits *api.Limits
+	// The cap on a host holds for its requests, and for the answers too, which can come in a bunch.
+	intake, arrivals budget
+	wan              map[string]*budget // by the region at the other end
+
+	pace     pace
+	reviewAt Time // when deadlines are next looked at
+	effects  Effects
+}
+
+type service struct {
+	name  string
+	place *api.Neighbourhood
+	wants []*api.Stage // most urgent first
+	// spent is the bytes asked for on its behalf. The service that has had least goes next.
+	spent int64
+}
+
+// gateway groups is how many gateway groups of gateways share the region's imports with this host's, counting that.
+func (s *service) gatewayGroups() int {
+	return 64 / max(lanes, bits.OnesCount64(^s.place.GetOtherGroupsPieces()))
+}
+
+// A build is known for as long as it is held, wanted or watched.
+type build struct {
+	id   string
+	base string // that it can be decoded against here; until it is opened, that it is hoped to be
+
+	described  bool // its manifest is at hand
+	pieces     int
+	chunkBytes int
+
+	opened  bool // its pieces can be stored and served
+	missing pieceSet
+	lacks   int // how many are missing
+
+	watchers []*watcher
+	download *download // while it is wanted and not whole
+	flow     api.Flow
+}
+
+// Effects are what a Node wants done. They are good until its next call.
+type Effects struct {
+	Sends   []Send
+	Uploads []Upload
+	// Wake is when to call Step again, if nothing happens before.
+	Wake Time
+}
+
+// A Send is notes for a peer's control connection.
+type Send struct {
+	To    *Peer
+	Notes []Note
+}
+
+// An Upload is the next answer that a peer's data connection owes: the piece, or else a refusal.
+type Upload struct {
+	To    *Peer
+	Build string // empty if the answer is a refusal anyway
+	Base  string
+	Piece int // or Manifest
+}
+
+// NewNode returns the part of a host or store that knows nothing yet.
+func NewNode(self *api.Node) *Node {
+	return &Node{self: self, random: hashName(self.Name), builds: map[string]*build{}, wan: map[string]*budget{}, pace: newPace()}
+}
+
+// Step decides what to do about all that has happened since the last one.
+func (n *Node) Step(now Time) *Effects {
+	if now >= n.reviewAt {
+		n.review(now)
+	}
+	n.fetch(now)
+
+	e := &n.effects
+	e.Sends, e.Uploads, e.Wake = e.Sends[:0], e.Uploads[:0], Never
+	if len(n.downloads) > 0 {
+		e.Wake = min(n.reviewAt, n.intake.opensAt(now), n.arrivals.opensAt(now))
+	}
+	for _, p := range n.peers {
+		e.Uploads = append(e.Uploads, p.owed...)
+		p.owed = p.owed[:0]
+		if p.flushAt <= now {
+			e.Sends = append(e.Sends, Send{p, p.outbox})
+			p.outbox, p.flushAt, p.flushedAt = p.outbox[:0], Never, now
+		}
+		e.Wake = min(e.Wake, p.flushAt, p.wan.opensAt(now))
+	}
+	return e
+}
+
+// SetStores names the fleet's stores.
+func (n *Node) SetStores(stores []*api.Node) { n.stores = stores }
+
+// SetNeighbourhood gives a host its place in a service.
+func (n *Node) SetNeighbourhood(now Time, place *api.Neighbourhood) {
+	n.service(place.Service).place = place
+	n.replan(now)
+}
+
+// Want says which builds to fetch for a service, most urgent first.
+func (n *Node) Want(now Time, name string, stages []*api.Stage) {
+	n.service(name).wants = stages
+	n.replan(now)
+}
+
+// Drop forgets a service.
+func (n *Node) Drop(now Time, name string) {
+	n.Want(now, name, nil)
+	n.services = slices.DeleteFunc(n.services, func(s *service) bool { return s.name == name })
+}
+
+// Neighbours lists the nodes that this one is to be connected to, by name.
+func (n *Node) Neighbours() []*api.Node {
+	var all []*api.Node
+	for _, s := range n.services {
+		all = append(all, s.place.GetNeighbours()...)
+	}
+	if n.isStore() || n.Stranded() {
+		all = append(all, n.stores...)
+	}
+	return slices.DeleteFunc(distinct(all), func(o *api.Node) bool { return o.GetName() == n.self.Name })
+}
+
+// Stranded says whether some build has made no progress for so long that the node turns to the stores.
+func (n *Node) Stranded() bool {
+	return slices.ContainsFunc(n.downloads, func(d *download) bool { return d.stranded })
+}
+
+// Described says that a build's manifest is at hand, and can be passed on.
+func (n *Node) Described(now Time, id string, pieces, chunkBytes int) {
+	b := n.build(id)
+	if b.described {
+		return
+	}
+	b.described, b.pieces, b.chunkBytes = true, pieces, chunkBytes
+	for _, w := range b.watchers {
+		w.peer.send(now, Note{Kind: Have, Slot: w.slot})
+	}
+}
+
+// Opened says that a described build is on disk with these pieces, and can take deltas against base. It may be
+// repeated.
+func (n *Node) Opened(now Time, id, base string, have []bool) {
+	b := n.builds[id]
+	if !b.opened {
+		b.opened, b.missing, b.lacks = true, allPieces(b.pieces), b.pieces
+	}
+	b.base = base
+	for piece, held := range have {
+		n.Holds(now, id, piece, held)
+	}
+	n.replan(now)
+}
+
+// Holds says that a piece of an opened build has been gained or lost, by whatever means.
+func (n *Node) Holds(now Time, id string, piece int, held bool) {
+	b := n.builds[id]
+	if b == nil || !b.opened || b.missing.has(piece) != held {
+		return
+	}
+	span := spanOf(piece)
+	if held {
+		b.missing.remove(span)
+		b.lacks--
+		n.announce(now, b, Have, span)
+	} else {
+		b.missing.add(span)
+		b.lacks++
+		n.announce(now, b, Lost, span)
+	}
+	if b.download != nil && b.lacks > 0 {
+		b.download.changed(now, held)
+	} else {
+		n.replan(now)
+	}
+}
+
+// Closed says that a build has left the disk.
+func (n *Node) Closed(now Time, id string) {
+	b := n.builds[id]
+	if b == nil {
+		return
+	}
+	n.announceAll(now, b, b.watchers, Lost)
+	b.described, b.opened = false, false
+	n.replan(now)
+	n.forgetIfIdle(b)
+}
+
+// Watched says whether any peer waits to hear of the build.
+func (n *Node) Watched(id string) bool { return n.builds[id] != nil && len(n.builds[id].watchers) > 0 }
+
+// Flow says from where a build's bytes have come, or is nil if the build is not known.
+func (n *Node) Flow(id string) *api.Flow {
+	b := n.builds[id]
+	if b == nil {
+		return nil
+	}
+	return &api.Flow{
+		Build: id, Region: n.self.Region,
+		RackBytes: b.flow.RackBytes, RegionBytes: b.flow.RegionBytes, WanBytes: b.flow.WanBytes, StoreBytes: b.flow.StoreBytes,
+	}
+}
+
+func (n *Node) isStore() bool { return n.self.Role == api.Role_ROLE_STORE }
+
+func (n *Node) service(name string) *service {
+	i, found := slices.BinarySearchFunc(n.services, name, func(s *service, name string) int { return cmp.Compare(s.name, name) })
+	if !found {
+		n.services = slices.Insert(n.services, i, &service{name: name})
+	}
+	return n.services[i]
+}
+
+func (n *Node) build(id string) *build {
+	if n.builds[id] == nil {
+		n.builds[id] = &build{id: id}
+	}
+	return n.builds[id]
+}
+
+func (n *Node) forgetIfIdle(b *build) {
+	if !b.described && b.download == nil && len(b.watchers) == 0 {
+		delete(n.builds, b.id)
+	}
+}
+
+// roll returns the next of a sequence of numbers that looks random, and depends only on the node's name.
+func (n *Node) roll() uint64 {
+	n.random += 0x9e3779b97f4a7c15
+	return mix(n.random)
+}

@@ -1,0 +1,191 @@
+// Package agent is a host: it fetches and serves builds, follows each service's goal, and reports to a relay. What to
+// do is decided in package reconcile, and programs are run by package supervisor; here they are joined to the relay, the
+// swarm and the disk.
+//
+// Under its data folder, builds/ is the cache and services/NAME/ has a service's memory, its supervisor's socket and its
+// programs' log.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/distribution/cache"
+	"github.com/fleetwave/fleetwave/internal/distribution/transfer"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/support/metrics"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+const (
+	buildsDir   = "builds"
+	servicesDir = "services"
+
+	defaultLogBytes = 64 << 10
+	maxLogBytes     = 2 << 20
+	// stopTimeout is longer than the default drain.
+	stopTimeout = time.Minute
+)
+
+// Config is what an agent needs.
+type Config struct {
+	Identity *identity.Identity
+	DataDir  string
+	Listen   string
+	// Bind replaces an empty host in a service's listen address, so that many hosts can share one loopback.
+	Bind    string
+	Log     *slog.Logger
+	Metrics *metrics.Registry // may be nil
+
+	// beforeStep lets a test fail a step on the disk, or crash there.
+	beforeStep func(step string) error
+}
+
+// Run is the agent, until the context ends. The programs go on serving after that, and the next agent adopts them.
+func Run(ctx context.Context, config Config) error {
+	log := cmp.Or(config.Log, slog.Default())
+	dir, unlock, err := lockData(config.DataDir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	services := filepath.Join(dir, servicesDir)
+
+	lacks := contain.Lacks()
+	for _, lack := range lacks {
+		log.Warn(lack)
+	}
+	options := cache.Options{WriteProtect: !contain.CanViewReadOnly()}
+	if config.beforeStep != nil {
+		options.BeforeStep = func(step cache.Step, _ string) error { return config.beforeStep(string(step) + " build") }
+	}
+	builds, err := cache.Open(filepath.Join(dir, buildsDir), options)
+	if err != nil {
+		return err
+	}
+	server, err := wire.Listen(config.Listen, config.Identity)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	mux := http.NewServeMux()
+	mux.Handle(apiconnect.NewHostHandler(hostAPI{services, lacks}, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes)))
+	server.HTTP(mux)
+
+	payload := newSwarmPayload(transfer.New(transfer.Config{
+		Identity: config.Identity, Cache: builds, Log: log,
+		Listener: server.Stream(wire.Swarm, api.Role_ROLE_HOST, api.Role_ROLE_STORE),
+	}), builds, log)
+	host := Host{
+		Identity: config.Identity,
+		Payload:  payload,
+		Memory:   &diskMemory{dir: services, log: log, beforeStep: config.beforeStep},
+		Supervisor: func(ctx context.Context, service string, tell func(*api.SupervisorState)) Supervisor {
+			return supervisor.Connect(ctx, filepath.Join(services, service), tell)
+		},
+		Bind:    config.Bind,
+		Log:     log,
+		Metrics: config.Metrics,
+	}
+
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return payload.Node.Run(running) })
+	group.Go(func() error { payload.run(running); return nil })
+	group.Go(func() error { return host.Run(running) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// lockData makes sure that this is the only agent in the data folder, and returns its absolute path.
+func lockData(path string) (abs string, unlock func() error, err error) {
+	if abs, err = filepath.Abs(path); err != nil {
+		return "", nil, err
+	}
+	// Programs that run as another user must be able to reach their builds.
+	if err := atomicfile.MkdirAll(abs, 0o755); err != nil {
+		return "", nil, fmt.Errorf("making the data folder: %w", err)
+	}
+	dir, err := os.Open(abs)
+	if err != nil {
+		return "", nil, fmt.Errorf("opening the data folder: %w", err)
+	}
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		dir.Close()
+		return "", nil, fmt.Errorf("another agent is using %s (%w): stop it first", abs, err)
+	}
+	return abs, dir.Close, nil
+}
+
+// StopPrograms drains and stops the programs that an agent has left running in a data folder, and their supervisors. An
+// agent that is started there afterwards starts them again.
+func StopPrograms(dataDir string) error {
+	if _, err := os.Stat(dataDir); os.IsNotExist(err) {
+		return nil
+	}
+	dir, unlock, err := lockData(dataDir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	services, err := os.ReadDir(filepath.Join(dir, servicesDir))
+	if err != nil && !os.IsNotExist(err) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for _, service := range services {
+		group.Go(func() error { return supervisor.Stop(ctx, filepath.Join(dir, servicesDir, service.Name())) })
+	}
+	return group.Wait()
+}
+
+// hostAPI answers operators' questions about this host.
+type hostAPI struct {
+	servicesDir string
+	lacks       []string
+}
+
+func (h hostAPI) GetContainment(ctx context.Context, _ *api.ContainmentRequest) (*api.Containment, error) {
+	if !fleet.IsOperator(wire.Caller(ctx).GetRole()) {
+		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("only an operator may ask what a host lacks"))
+	}
+	return &api.Containment{Lacks: h.lacks}, nil
+}
+
+func (h hostAPI) GetProgramLog(ctx context.Context, r *api.ProgramLogRequest) (*api.ProgramLog, error) {
+	if !fleet.IsOperator(wire.Caller(ctx).GetRole()) {
+		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("only an operator may read a program's log"))
+	}
+	if err := fleet.CheckName("service", r.Service); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	dir := filepath.Join(h.servicesDir, r.Service)
+	if _, err := os.Stat(dir); err != nil {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this host has never been in service %s", r.Service))
+	}
+	text, err := supervisor.ReadLog(dir, min(cmp.Or(max(r.MaxBytes, 0), defaultLogBytes), maxLogBytes))
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInternal, fmt.Errorf("reading the log of %s: %w", r.Service, err))
+	}
+	return &api.ProgramLog{Text: text}, nil
+}

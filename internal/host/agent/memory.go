@@ -1,0 +1,148 @@
+package agent
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+)
+
+// A service's memory is kept twice, and each save overwrites and syncs first one file and then the other. A crash tears
+// at most one, and the other has all that was acted on. Writing in place, to files made with room to spare, is
+// what lets a host with a full disk still take a rollback; a new file and a rename would need space.
+var memoryFiles = [...]string{"memory.a", "memory.b"}
+
+const (
+	// A file is this mark, the length and the CRC-32 of an api.HostMemory, the message, and unused room.
+	memoryMark        = "fleetwave memory 1\n"
+	memoryHeaderBytes = len(memoryMark) + 8
+	memoryRoomBytes   = 64 << 10
+)
+
+// diskMemory is the Memory of a real host. Each service has a folder, which it shares with its supervisor.
+type diskMemory struct {
+	dir string
+	log *slog.Logger
+	// beforeStep lets a test fail a step on the disk, or crash there.
+	beforeStep func(step string) error
+}
+
+func (d *diskMemory) Load() (memories []*api.HostMemory, err error) {
+	services, err := os.ReadDir(d.dir)
+	if err != nil && !os.IsNotExist(err) {
+		return nil, err
+	}
+	for _, service := range services {
+		for _, name := range memoryFiles {
+			path := filepath.Join(d.dir, service.Name(), name)
+			memory, err := readMemory(path)
+			if err == nil {
+				// An agent that was killed may have left the file written but not synced.
+				err = syncFile(path)
+			}
+			if err == nil {
+				memories = append(memories, memory)
+				break
+			}
+			d.log.Warn("cannot use a copy of a service's memory", "file", path, "error", err)
+		}
+	}
+	return memories, nil
+}
+
+func readMemory(path string) (*api.HostMemory, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseMemory(data)
+}
+
+func syncFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}
+
+func parseMemory(data []byte) (*api.HostMemory, error) {
+	if len(data) < memoryHeaderBytes || string(data[:len(memoryMark)]) != memoryMark {
+		return nil, errors.New("it is damaged, or from a newer Fleetwave")
+	}
+	header, body := data[len(memoryMark):], data[memoryHeaderBytes:]
+	size, sum := binary.BigEndian.Uint32(header), binary.BigEndian.Uint32(header[4:])
+	if size == 0 || uint64(size) > uint64(len(body)) || crc32.ChecksumIEEE(body[:size]) != sum {
+		return nil, errors.New("it is damaged")
+	}
+	memory := new(api.HostMemory)
+	return memory, proto.Unmarshal(body[:size], memory)
+}
+
+func encodeMemory(memory *api.HostMemory) ([]byte, error) {
+	body, err := proto.Marshal(memory)
+	data := binary.BigEndian.AppendUint32([]byte(memoryMark), uint32(len(body)))
+	return append(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(body)), body...), err
+}
+
+func (d *diskMemory) Save(service string, memory *api.HostMemory) error {
+	data, err := encodeMemory(memory)
+	if err != nil {
+		return err
+	}
+	dir := filepath.Join(d.dir, service)
+	files := memoryFiles
+	// If a crash has left the second file torn or behind, only the first has what was acted on. It must be touched last.
+	if first, err := readMemory(filepath.Join(dir, files[0])); err == nil {
+		if second, err := readMemory(filepath.Join(dir, files[1])); err != nil || !equal(first, second) {
+			files[0], files[1] = files[1], files[0]
+		}
+	}
+	for _, name := range files {
+		if err := d.overwrite(dir, name, data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *diskMemory) overwrite(dir, name string, data []byte) error {
+	path := filepath.Join(dir, name)
+	if info, err := os.Stat(path); err != nil || info.Size() < int64(len(data)) {
+		if err := errors.Join(d.step("create "+name), atomicfile.MkdirAll(dir, 0o700)); err != nil {
+			return err
+		}
+		return atomicfile.WriteFile(path, append(data, make([]byte, memoryRoomBytes)...), 0o600)
+	}
+	if err := d.step("write " + name); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	if err := d.step("sync " + name); err != nil {
+		return err
+	}
+	return os.NewSyscallError("fdatasync "+path, unix.Fdatasync(int(file.Fd())))
+}
+
+func (d *diskMemory) step(name string) error {
+	if d.beforeStep == nil {
+		return nil
+	}
+	return d.beforeStep(name)
+}

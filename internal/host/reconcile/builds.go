@@ -1,0 +1,152 @@
+package reconcile
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// keptGood is how many good builds stay on disk.
+const keptGood = 2
+
+// good returns the releases known to have succeeded and not to have been withdrawn, newest first.
+func (m *Machine) good() (releases []*api.Release) {
+	if m.goal.Stable == nil || !fleet.Member(m.goal, m.Host) {
+		return nil
+	}
+	// Whatever was remembered as newer than the stable release has been taken back, listed as withdrawn or not.
+	remembered := m.memory.Good
+	remembered = remembered[1+slices.IndexFunc(remembered, sameRelease(m.goal.Stable)):]
+
+	releases = append(releases, m.goal.Stable)
+	for _, r := range append([]*api.Release{m.goal.Fallback}, remembered...) {
+		if r != nil && !slices.Contains(m.goal.Withdrawn, r.Build) && !slices.ContainsFunc(releases, sameRelease(r)) {
+			releases = append(releases, r)
+		}
+	}
+	return releases
+}
+
+func sameRelease(r *api.Release) func(*api.Release) bool {
+	return func(other *api.Release) bool { return other.Id == r.Id }
+}
+
+// lacks reports whether the release's build is known not to be whole here.
+func (m *Machine) lacks(r *api.Release) bool {
+	held := m.Holding(r.Build)
+	return !held.Whole && !held.Counting
+}
+
+// known returns every release that the host could yet be told, or be driven, to run.
+func (m *Machine) known() []*api.Release {
+	if m.goal.Candidate == nil || !fleet.Member(m.goal, m.Host) {
+		return m.good()
+	}
+	return append([]*api.Release{m.goal.Candidate}, m.good()...)
+}
+
+// rememberGood brings the memory up to date with the goal and the disk, and forgets what is of no more use.
+func (m *Machine) rememberGood() {
+	var held []*api.Release
+	for _, r := range m.good() {
+		// One that is remembered stays so while it is counted or repaired.
+		if len(held) < keptGood && (m.Holding(r.Build).Whole || slices.ContainsFunc(m.memory.Good, sameRelease(r))) {
+			held = append(held, r)
+		}
+	}
+	if !slices.EqualFunc(held, m.memory.Good, func(a, b *api.Release) bool { return a.Id == b.Id }) {
+		m.memory.Good, m.disk.dirty = held, true
+	}
+
+	known := append(m.known(), m.assigned.Fallback)
+	past := func(rollout string) bool {
+		return first(func(r *api.Release) bool { return r.Rollout == rollout }, known...) == nil
+	}
+	m.memory.Records = slices.DeleteFunc(m.memory.Records, func(r *api.Record) bool { return past(r.Rollout) })
+	maps.DeleteFunc(m.failedAt, func(rollout string, _ time.Duration) bool { return past(rollout) })
+}
+
+// lastGood is what a host that is cut off may start: the newest good build that it holds, unless it has given up on
+// that one and another has failed less.
+//
+// A host that has never had a permit has none. Its goal may be any that was ever signed, replayed by a relay.
+func (m *Machine) lastGood() (best *api.Release) {
+	if !m.memory.HasStarted {
+		return nil
+	}
+	for _, r := range m.good() {
+		switch held := m.Holding(r.Build); {
+		case held.Counting:
+			return best
+		case !held.Whole:
+		case !m.record(r).GetGaveUp():
+			return r
+		case best == nil || m.record(r).Strikes < m.record(best).Strikes:
+			best = r
+		}
+	}
+	return best
+}
+
+// Wants returns the builds to fetch, most urgent first: what the host is to run, so that a rollback goes first; what
+// the goal stages; and the good builds that it holds, in case they are found damaged.
+func (m *Machine) Wants() (stages []*api.Stage) {
+	if !fleet.Member(m.goal, m.Host) {
+		return nil
+	}
+	add := func(s *api.Stage) {
+		if !slices.ContainsFunc(stages, func(t *api.Stage) bool { return t.Build == s.Build }) {
+			stages = append(stages, s)
+		}
+	}
+	if m.assigned.Fallback != nil && m.record(m.assigned.Release).GetGaveUp() {
+		add(m.stage(m.assigned.Fallback))
+	}
+	if r := m.assigned.Release; r != nil {
+		s := m.stage(r)
+		add(&api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: s.Base, Urgent: r.Id == m.goal.Stable.GetId()})
+	}
+	for _, s := range m.goal.Stage {
+		add(s)
+	}
+	for _, r := range m.memory.Good {
+		add(m.stage(r))
+	}
+	return stages
+}
+
+func (m *Machine) stage(r *api.Release) *api.Stage {
+	for _, s := range m.goal.Stage {
+		if s.Build == r.Build {
+			return s
+		}
+	}
+	base := first(func(other *api.Release) bool { return other.Build != r.Build }, m.memory.Good...)
+	return &api.Stage{Build: r.Build, SizeBytes: r.SizeBytes, Base: base.GetBuild()}
+}
+
+// Keeps returns the builds that must stay on disk, in order. If ok is false it is too early to say, and nothing may be
+// removed.
+func (m *Machine) Keeps() (builds []string, ok bool) {
+	if m.goal == nil || m.supervisor == nil || m.disk.epoch != m.goal.Epoch {
+		return nil, false
+	}
+	for _, s := range m.Wants() {
+		builds = append(builds, s.Build)
+		if s.Base != "" && !m.Holding(s.Build).Whole {
+			builds = append(builds, s.Base)
+		}
+	}
+	if fleet.Member(m.goal, m.Host) {
+		builds = append(builds, m.goal.Candidate.GetBuild(), m.goal.Stable.GetBuild(), m.goal.Fallback.GetBuild())
+		builds = append(builds, m.goal.Drafts...)
+	}
+	for _, p := range m.supervisor.Programs {
+		builds = append(builds, p.GetRelease().GetBuild())
+	}
+	slices.Sort(builds)
+	return slices.DeleteFunc(slices.Compact(builds), func(build string) bool { return build == "" }), true
+}

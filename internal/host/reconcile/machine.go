@@ -1,0 +1,240 @@
+// Package reconcile decides what one host does about one service: which builds to fetch and keep, when to ask for a
+// permit, and what to tell the supervisor. It touches no socket, disk or clock. The driver tells a Machine what has
+// happened, calls Step, and carries out the actions; the agent does so for real and the lab in virtual time.
+//
+// The invariants:
+//
+//  1. A goal is on disk before a program is started or switched for it, and a lower epoch is never taken.
+//  2. A program is started only just after its build was verified, once for each start.
+//  3. A start or a switch carries the end of a permit for this very goal. The one exception is the last good build, on a
+//     host that has had a permit before, has nothing healthy, and can get no permit from any region.
+//  4. Every failure is counted. One counts against a release only if the program ran, and either nothing is wrong with the
+//     host or that excuse has been used up.
+//  5. A program of a stop-first release never runs beside another. The one that serves is stopped for its successor only
+//     when that could be started at once.
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	// supervisorVersion is the newest supervisor protocol that these decisions are right for.
+	supervisorVersion = 1
+	// diskRetry is the pause after the disk has failed a save or a verification.
+	diskRetry = time.Second
+)
+
+// Config is what a Machine knows of its host.
+type Config struct {
+	Host     *api.Node
+	ProofKey []byte
+	// Nonce returns fleet.NonceBytes bytes that nobody can foresee.
+	Nonce func() []byte
+	// Holding says, without blocking, what is on disk of a build. Call Step when its answers change.
+	Holding func(build string) Holding
+}
+
+// Holding is the state of one build on the host's disk.
+type Holding struct {
+	Whole bool
+	// Counting means that an earlier process left the build, and it is not yet known how much of it is sound.
+	Counting bool
+	// Trouble is why it is not arriving.
+	Trouble error
+}
+
+// An Action is one thing for the driver to do. Besides Why, one field is set.
+type Action struct {
+	Why string
+	// Save is to be made durable. Answer with Saved.
+	Save *api.HostMemory
+	// Verify names a build to read back from disk and check. Answer with Verified.
+	Verify string
+	// Recheck names a build. Say with Rechecked whether its files are untouched since its last Verify began.
+	Recheck string
+	// Order is for the supervisor. Answer with Supervisor. A start lacks the host's particulars, which the driver fills in.
+	Order *api.SupervisorOrder
+	// Ask and Proof are for the relay, and may be lost. The answer to an ask goes to Granted.
+	Ask   *api.Ask
+	Proof *api.Proof
+}
+
+// A Machine holds the state of one service on one host. All times are readings of the host's boot clock. Step must
+// follow every event, though several events may share one.
+type Machine struct {
+	Config
+	born time.Duration
+
+	goal     *api.Goal
+	assigned fleet.Assignment
+	memory   *api.HostMemory
+	disk     struct {
+		dirty, saving      bool
+		epoch, savingEpoch uint64
+		err                error
+		retryAt            time.Duration
+	}
+
+	supervisor      *api.SupervisorState // nil until it has spoken
+	orders, awaited uint64               // the number of the last order, and of the last that changes anything
+	lastProgram     uint64
+	supervisorInUse bool
+
+	checks      []*check
+	readTakes   time.Duration // as the last sound verification did
+	forewarning forewarning
+	readsAhead  int // under this goal
+
+	permits    permits
+	failedAt   map[string]time.Duration // by rollout
+	hostError  hostError
+	lost       []*api.Program // ended along with their supervisor, and not yet in the record
+	detour     detour
+	challenges []challenge
+
+	// The outcome of the last step.
+	now, wake  time.Duration
+	actions    []Action
+	want       *api.Release
+	excepted   bool // want is the last good build, and needs no permit
+	standingIn bool // want is the goal's fallback, because no permit comes for the target
+}
+
+// New returns the machine for a service. Memory is what was last saved and goal is the goal in it, opened; for a
+// service that is new to the host both are nil.
+func New(now time.Duration, config Config, memory *api.HostMemory, goal *api.Goal) *Machine {
+	m := &Machine{Config: config, born: now, now: now, memory: &api.HostMemory{}, failedAt: map[string]time.Duration{}}
+	if goal != nil {
+		m.memory = proto.CloneOf(memory)
+		m.goal, m.assigned, m.disk.epoch = goal, fleet.Assign(goal, config.Host), goal.Epoch
+	}
+	return m
+}
+
+// Goal takes a goal whose signature has been checked, and reports whether it was newer than any before.
+func (m *Machine) Goal(signed *api.Signed, goal *api.Goal) bool {
+	if m.goal != nil && goal.Epoch <= m.goal.Epoch {
+		return false
+	}
+	m.goal, m.assigned = goal, fleet.Assign(goal, m.Host)
+	m.memory.Goal, m.disk.dirty, m.readsAhead = signed, true, 0
+	return true
+}
+
+// Supervisor takes the supervisor's state. A supervisor that is not running has no programs, and has done every order.
+func (m *Machine) Supervisor(state *api.SupervisorState) {
+	if m.supervisor == nil && state.Version != 0 {
+		m.supervisorInUse = true
+	}
+	wanted := m.coming(m.want)
+	m.supervisor = state
+	m.noteLoss(wanted)
+	for _, p := range state.Programs {
+		m.lastProgram, m.supervisorInUse = max(m.lastProgram, p.Id), true
+	}
+}
+
+// Saved takes the result of a Save.
+func (m *Machine) Saved(now time.Duration, err error) {
+	m.disk.saving, m.disk.err = false, err
+	if err != nil {
+		m.disk.dirty, m.disk.retryAt = true, now+diskRetry
+		return
+	}
+	m.disk.epoch = m.disk.savingEpoch
+}
+
+// Step returns what is to be done now, and when to step again if nothing happens first. Zero means never.
+func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration) {
+	m.now, m.wake, m.actions = now, 0, nil
+	m.reviewPermits()
+	m.answerChallenges()
+	if m.goal == nil {
+		return m.actions, 0
+	}
+	m.rememberGood()
+	// Until the supervisor has dealt with the last order, its state is not one to decide on.
+	if m.supervisor != nil && !m.supervisor.Unresponsive && m.supervisor.Done >= m.awaited && m.supervisor.Version <= supervisorVersion {
+		m.judge()
+		m.save()
+		m.advance()
+	}
+	m.save()
+	return m.actions, m.wake
+}
+
+func (m *Machine) save() {
+	if !m.disk.dirty || m.disk.saving || !m.reached(m.disk.retryAt) {
+		return
+	}
+	m.disk.dirty, m.disk.saving, m.disk.savingEpoch = false, true, m.goal.Epoch
+	m.act(Action{Save: proto.CloneOf(m.memory), Why: "the goal or the record has changed"})
+}
+
+// settled reports whether what the machine is about to act on would survive a crash. The goal must. A record that the
+// disk refuses is done without, or a full disk would keep a crashed program down.
+func (m *Machine) settled() bool { return m.disk.epoch == m.goal.Epoch && !m.disk.saving }
+
+func (m *Machine) act(a Action) { m.actions = append(m.actions, a) }
+
+func (m *Machine) order(why string, order *api.SupervisorOrder) {
+	m.orders++
+	order.Number = m.orders
+	if order.Order != nil {
+		m.awaited = m.orders
+	}
+	m.act(Action{Order: order, Why: why})
+}
+
+// reached reports whether the moment has come, and if not, has the driver step again then.
+func (m *Machine) reached(moment time.Duration) bool {
+	if m.now >= moment {
+		return true
+	}
+	if m.wake == 0 || moment < m.wake {
+		m.wake = moment
+	}
+	return false
+}
+
+func (m *Machine) program(match func(*api.Program) bool) *api.Program {
+	if i := slices.IndexFunc(m.supervisor.GetPrograms(), match); i >= 0 {
+		return m.supervisor.Programs[i]
+	}
+	return nil
+}
+
+func (m *Machine) serving() *api.Program {
+	return m.program(func(p *api.Program) bool { return p.Phase == api.Program_PHASE_SERVING })
+}
+
+// coming returns the release's sound program, whether it is starting, ready or serving.
+func (m *Machine) coming(r *api.Release) *api.Program {
+	return m.program(func(p *api.Program) bool { return runs(p, r) && !faulty(p) && p.Phase != api.Program_PHASE_DRAINING })
+}
+
+// served reports whether clients are being served by anything healthy.
+func (m *Machine) served() bool { return m.serving().GetHealthy() }
+
+func runs(p *api.Program, r *api.Release) bool {
+	return p != nil && r != nil && p.GetRelease().GetId() == r.Id
+}
+
+func faulty(p *api.Program) bool { return p.GetFault() != api.Program_FAULT_UNSPECIFIED }
+
+func name(r *api.Release) string { return "build " + fleet.Short(r.GetBuild()) }
+
+// doubled is base doubled the given number of times, but no more than limit.
+func doubled(base time.Duration, times int, limit time.Duration) time.Duration {
+	for ; times > 0 && base < limit; times-- {
+		base *= 2
+	}
+	return min(base, limit)
+}

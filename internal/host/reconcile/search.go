@@ -1,0 +1,168 @@
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+const (
+	// relayStepTimeout is how long a relay has for each step: to take the connection, to finish the handshake, to say its
+	// first word, and to bring an answer. It is the longest round trip that a host can work with.
+	relayStepTimeout = 3 * time.Second
+	// Relays are dialled this far apart, so that one or two handshakes are enough if only the host's own region is in
+	// trouble. If there are many they are closer together, so that the last is dialled within searchSpread.
+	searchGap, searchSpread = 200 * time.Millisecond, 3 * time.Second
+	// Once so many of a region's relays have spoken, the rest are left alone: they are unlikely to know better.
+	enoughPerRegion = 2
+	// searchLife is how long the connections are kept. A host that still needs them then begins again.
+	searchLife = 30 * time.Second
+)
+
+// A Need is what a service wants of the Search. A host goes by the greatest of its services' needs.
+type Need int
+
+const (
+	// NeedsNothing is the need of a service that is healthy, or that has no last good build to fall back on.
+	NeedsNothing Need = iota
+	// NeedsItsRelays is that of a service that is not yet healthy. It may need another permit from the relays found so far.
+	NeedsItsRelays
+	// NeedsMoreRelays is that of a service that has nothing healthy, and is not getting a permit.
+	NeedsMoreRelays
+)
+
+// A Search is how a host tries other regions before it takes itself to be cut off. Beside its link to one relay, the host
+// opens spare connections to the others. It sends each ask over all of them, and takes goals and permits from any. So it
+// gets a permit if any relay can bring one, and otherwise at least the newest goal that any of them has.
+//
+// A host has one Search for all its services. The zero value is ready to use, and Step must follow every event.
+type Search struct {
+	running bool
+	began   time.Duration
+	untried []*api.Node
+	gap     time.Duration
+	nextAt  time.Duration // when to dial the next
+	visits  []*visit
+	done    bool
+}
+
+// A visit is the attempt at one relay.
+type visit struct {
+	relay *api.Node
+	spoke bool
+	// waitUntil is when the search stops waiting for the relay's next step. It is zero if there is nothing to wait for.
+	waitUntil time.Duration
+}
+
+// A Situation is what a Search needs to know of its host.
+type Situation struct {
+	Need Need
+	// Region is the host's own, and Linked names the relay that it has its link to, if any.
+	Region, Linked string
+	// Relays returns every relay, in the host's order of preference.
+	Relays func() []*api.Node
+}
+
+// SearchEffects are what a Step asks of the driver, in this order.
+type SearchEffects struct {
+	// HangUp closes every spare connection, and abandons the dials.
+	HangUp bool
+	// Dial opens a spare connection to each. Report on it with Progressed, Spoke and Finished.
+	Dial []*api.Node
+	// Wake is when to step again if nothing happens first. Zero means never.
+	Wake time.Duration
+}
+
+// Step returns what is to be done now.
+func (s *Search) Step(now time.Duration, host Situation) (out SearchEffects) {
+	if s.running && (host.Need == NeedsNothing || now >= s.began+searchLife) {
+		*s, out.HangUp = Search{}, true
+	}
+	if !s.running && host.Need == NeedsMoreRelays {
+		relays := byTurns(host.Relays(), host.Region)
+		gap := min(searchGap, searchSpread/time.Duration(max(len(relays), 1)))
+		*s = Search{running: true, began: now, untried: relays, gap: gap}
+	}
+	if !s.running {
+		return out
+	}
+
+	out.Wake = s.began + searchLife
+	for host.Need == NeedsMoreRelays && len(s.untried) > 0 {
+		if now < s.nextAt {
+			out.Wake = min(out.Wake, s.nextAt)
+			break
+		}
+		relay := s.untried[0]
+		s.untried = s.untried[1:]
+		if relay.Name != host.Linked && s.spokenIn(relay.Region) < enoughPerRegion {
+			s.visits = append(s.visits, &visit{relay: relay, waitUntil: now + relayStepTimeout})
+			s.nextAt = now + s.gap
+			out.Dial = append(out.Dial, relay)
+		}
+	}
+
+	awaited := false
+	for _, v := range s.visits {
+		if now < v.waitUntil {
+			awaited, out.Wake = true, min(out.Wake, v.waitUntil)
+		}
+	}
+	s.done = s.done || len(s.untried) == 0 && !awaited
+	return out
+}
+
+// Done reports whether, as of the last step, every relay has had its chance.
+func (s *Search) Done() bool { return s.done }
+
+// Progressed says that a relay has taken the connection, or has finished the handshake.
+func (s *Search) Progressed(now time.Duration, relay string) {
+	if v := s.visit(relay); v != nil && v.waitUntil != 0 {
+		v.waitUntil = now + relayStepTimeout
+	}
+}
+
+// Spoke says that a message has come from a relay. The first has its goals.
+func (s *Search) Spoke(now time.Duration, relay string) {
+	if v := s.visit(relay); v != nil && !v.spoke {
+		v.spoke = true
+		s.Progressed(now, relay)
+	}
+}
+
+// Finished says that a relay has answered an ask, or that the connection has failed.
+func (s *Search) Finished(relay string) {
+	if v := s.visit(relay); v != nil {
+		v.waitUntil = 0
+	}
+}
+
+func (s *Search) visit(relay string) *visit {
+	if i := slices.IndexFunc(s.visits, func(v *visit) bool { return v.relay.Name == relay }); i >= 0 {
+		return s.visits[i]
+	}
+	return nil
+}
+
+func (s *Search) spokenIn(region string) (n int) {
+	for _, v := range s.visits {
+		if v.spoke && v.relay.Region == region {
+			n++
+		}
+	}
+	return n
+}
+
+// byTurns orders relays so that the regions take turns, and the host's own region goes last in each round.
+func byTurns(relays []*api.Node, home string) []*api.Node {
+	turn, taken := map[*api.Node]int{}, map[string]int{}
+	for _, relay := range relays {
+		turn[relay] = 2 * taken[relay.Region]
+		if relay.Region == home {
+			turn[relay]++
+		}
+		taken[relay.Region]++
+	}
+	return slices.SortedStableFunc(slices.Values(relays), func(a, b *api.Node) int { return turn[a] - turn[b] })
+}

@@ -1,0 +1,427 @@
+package reconcile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A world is a host's disk, supervisor and controllers, all of which answer at once unless they are told otherwise.
+type world struct {
+	t         *testing.T
+	m         *Machine
+	now, wake time.Duration
+	readTakes time.Duration
+	set       map[string]string // disk, controllers, supervisor
+
+	holdings   map[string]Holding
+	damaged    map[string]bool
+	touched    map[string]bool
+	saved      *api.HostMemory
+	saving     *api.HostMemory
+	supervisor *api.SupervisorState
+	habits     map[string]string // by build
+	lastAsk    *api.Ask
+	nonces     int
+
+	roundTrip time.Duration
+	slowAsks  []slowAsk
+
+	lines  []string
+	report string
+}
+
+type slowAsk struct {
+	*api.Ask
+	due time.Duration
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{
+		t: t, now: time.Hour, set: map[string]string{}, supervisor: &api.SupervisorState{},
+		holdings: map[string]Holding{}, damaged: map[string]bool{}, touched: map[string]bool{}, habits: map[string]string{},
+	}
+	w.restart()
+	return w
+}
+
+func (w *world) restart() {
+	var goal *api.Goal
+	if w.saved != nil {
+		goal = new(api.Goal)
+		_ = proto.Unmarshal(w.saved.Goal.Body, goal)
+	}
+	w.m = New(w.now, Config{
+		Host: &api.Node{Name: "h", Number: 1}, ProofKey: []byte("key"),
+		Nonce:   func() []byte { w.nonces++; return fmt.Append(nil, w.nonces) },
+		Holding: func(build string) Holding { return w.holdings[build] },
+	}, w.saved, goal)
+	w.m.Searched(true)
+	w.supervisor.Done, w.saving = 0, nil
+	w.tell()
+}
+
+// play does events separated by semicolons, and returns what came of them. After "quietly", it returns only the report.
+func (w *world) play(events string) string {
+	w.lines = nil
+	events, quiet := strings.CutPrefix(strings.TrimSpace(events), "quietly ")
+	for event := range strings.SplitSeq(events, ";") {
+		w.do(strings.Fields(event))
+		w.settle()
+	}
+	if quiet {
+		w.lines = nil
+	}
+	if report := describe(w.m.Report()); report != w.report {
+		w.report = report
+		w.say("= %s", report)
+	}
+	var text strings.Builder
+	for i := 0; i < len(w.lines); {
+		n := 1
+		for i+n < len(w.lines) && w.lines[i+n] == w.lines[i] {
+			n++
+		}
+		if text.WriteString("    " + w.lines[i]); n > 1 {
+			fmt.Fprintf(&text, " (%d times)", n)
+		}
+		text.WriteString("\n")
+		i += n
+	}
+	return text.String()
+}
+
+func (w *world) say(format string, args ...any) {
+	w.lines = append(w.lines, fmt.Sprintf(format, args...))
+}
+
+func (w *world) do(words []string) {
+	verb, args := words[0], append(words[1:], "", "")
+	switch verb {
+	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [drafts=A,B] [withdrawn=A] [deleted]
+		goal := parseGoal(words[1:])
+		if body, _ := proto.Marshal(goal); !w.m.Goal(&api.Signed{Body: body}, goal) {
+			w.say("(ignored)")
+		}
+	case "holds", "counts", "lacks": // BUILD...
+		for _, build := range words[1:] {
+			w.holdings[build], w.damaged[build] = Holding{Whole: verb == "holds", Counting: verb == "counts"}, false
+		}
+	case "cannot-fetch":
+		w.holdings[args[0]] = Holding{Trouble: errors.New("no space")}
+	case "damage":
+		w.damaged[args[0]] = true
+	case "touch":
+		w.touched[args[0]] = true
+	case "forewarn": // BUILD DURATION
+		w.m.Forewarned(w.now, &api.Forewarning{Build: args[0], OpensInMs: w.duration(args[1]).Milliseconds()})
+	case "reads-take": // DURATION, all of which passes in the event that sets one off
+		w.readTakes = w.duration(args[0])
+	case "habit": // BUILD is slow | crashes | never-ready | port-in-use | loses-port | fine, when it is started
+		w.habits[args[0]] = args[1]
+	case "disk", "controllers", "supervisor": // disk slow | full | fine; controllers down | holding | empty | up; supervisor frozen | unresponsive | fine
+		w.set[verb] = args[0]
+	case "drains": // slowly | quickly. A program that drains slowly is listed until it exits.
+		w.set[verb] = args[0]
+	case "exit":
+		gone := w.program(args[0])
+		w.supervisor.Programs = slices.DeleteFunc(w.supervisor.Programs, func(p *api.Program) bool { return p == gone })
+	case "ready":
+		w.ready(w.program(args[0]))
+	case "crash":
+		w.end(w.program(args[0]), api.Program_FAULT_CRASHED, "crashed")
+	case "kill-supervisor":
+		w.supervisor.Programs = nil
+	case "stop-supervisor":
+		for _, p := range w.supervisor.Programs {
+			p.Phase, p.Healthy = api.Program_PHASE_DRAINING, false
+		}
+	case "sicken":
+		p := w.program(args[0])
+		p.Healthy, p.HealthySinceNs = false, 0
+		p.Fault, p.Why, p.FaultNs = api.Program_FAULT_UNHEALTHY, "failed its checks", int64(w.now)
+	case "grant": // the last ask is answered: grant [replayed | other-epoch]
+		w.grant(w.lastAsk, args[0])
+	case "round-trip": // DURATION, for asks from now on
+		w.roundTrip = w.duration(args[0])
+	case "search": // unfinished | done
+		w.m.Searched(args[0] == "done")
+	case "among": // HOSTS at its relay
+		fanIn, _ := strconv.Atoi(args[0])
+		w.m.Among(uint32(fanIn))
+	case "grant-after": // the last ask is answered, but the host is frozen for a while first
+		w.now += w.duration(args[0])
+		w.grant(w.lastAsk, "")
+	case "challenge": // RELEASE DURATION
+		w.m.Challenge(&api.Challenge{Release: args[0], Nonce: []byte("n"), HealthyForMs: w.duration(args[1]).Milliseconds()})
+		return
+	case "wait":
+		for end := w.now + w.duration(args[0]); w.now < end; w.settle() {
+			w.now = min(end, cmp.Or(w.wake, end))
+			if len(w.slowAsks) > 0 {
+				w.now = min(w.now, w.slowAsks[0].due)
+			}
+			w.answerSlowAsks()
+		}
+	case "freeze":
+		w.now += w.duration(args[0])
+	case "reboot":
+		w.now, w.supervisor.Programs = time.Second, nil
+		w.restart()
+	case "restart":
+		w.restart()
+	case "builds":
+		keeps, _ := w.m.Keeps()
+		var wants []string
+		for _, s := range w.m.Wants() {
+			wants = append(wants, strings.TrimSuffix(s.Build+"<"+s.Base, "<"))
+		}
+		w.say("wants %v, keeps %v", wants, keeps)
+	default:
+		w.t.Fatalf("unknown event %q", verb)
+	}
+	w.tell()
+}
+
+func (w *world) duration(text string) time.Duration {
+	d, err := time.ParseDuration(text)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return d
+}
+
+// A release is written as its build, "A", or "A/2" for the same release under another rollout. A build whose name ends
+// in "!" is run stop-first.
+func parseGoal(words []string) *api.Goal {
+	epoch, _ := strconv.ParseUint(words[0], 10, 64)
+	goal := &api.Goal{Service: "s", Epoch: epoch}
+	for _, word := range words[1:] {
+		key, value, _ := strings.Cut(word, "=")
+		build, _, _ := strings.Cut(value, "/")
+		release := &api.Release{
+			Id: build, Build: build, Rollout: value, Run: &api.Run{Health: &api.Health{StartTimeoutMs: 60_000}},
+		}
+		if strings.HasSuffix(build, "!") {
+			release.Run.Replace = api.Run_REPLACE_STOP_FIRST
+		}
+		switch key {
+		case "stable":
+			goal.Stable = release
+		case "fallback":
+			goal.Fallback = release
+		case "candidate":
+			goal.Candidate = release
+		case "wave":
+			goal.LastWave = true
+		case "deleted":
+			goal.Deleted = true
+		case "withdrawn":
+			goal.Withdrawn = strings.Split(value, ",")
+		case "drafts":
+			goal.Drafts = strings.Split(value, ",")
+		case "stage":
+			for build := range strings.SplitSeq(value, ",") {
+				goal.Stage = append(goal.Stage, &api.Stage{Build: build})
+			}
+		}
+	}
+	return goal
+}
+
+// settle steps the machine until it has nothing more to do at this moment.
+func (w *world) settle() {
+	for range 100 {
+		if w.saving != nil && w.set["disk"] != "slow" {
+			w.saved, w.saving = w.saving, nil
+			w.m.Saved(w.now, nil)
+		}
+		var actions []Action
+		if actions, w.wake = w.m.Step(w.now); len(actions) == 0 {
+			return
+		}
+		for _, a := range actions {
+			w.carryOut(a)
+		}
+	}
+	w.t.Fatalf("the machine does not settle:\n%s", strings.Join(w.lines, "\n"))
+}
+
+func (w *world) carryOut(a Action) {
+	if a.Save == nil && (a.Order == nil || a.Order.Order != nil) {
+		w.say("%s", a.Why)
+	}
+	switch {
+	case a.Save != nil && w.set["disk"] == "full":
+		w.m.Saved(w.now, errors.New("no space"))
+	case a.Save != nil:
+		w.saving = a.Save
+	case a.Verify != "":
+		var err error
+		if w.damaged[a.Verify] {
+			w.holdings[a.Verify], err = Holding{}, errors.New("a chunk is damaged")
+		}
+		w.now, w.touched[a.Verify] = w.now+w.readTakes, false
+		w.m.Verified(w.now, a.Verify, err)
+	case a.Recheck != "":
+		w.m.Rechecked(a.Recheck, !w.touched[a.Recheck])
+	case a.Ask != nil:
+		w.lastAsk = a.Ask
+		switch {
+		case w.set["controllers"] == "down":
+		case w.roundTrip > 0:
+			w.slowAsks = append(w.slowAsks, slowAsk{a.Ask, w.now + w.roundTrip})
+		default:
+			w.grant(a.Ask, w.set["controllers"])
+		}
+	case a.Proof != nil:
+		if strings.HasPrefix(a.Why, "prove") == (a.Proof.Mac == nil) {
+			w.t.Errorf("%q comes with the MAC %x", a.Why, a.Proof.Mac)
+		}
+	case a.Order != nil:
+		w.obey(a.Order)
+	}
+}
+
+func (w *world) grant(ask *api.Ask, how string) {
+	nonce := ask.Nonce
+	if how == "replayed" {
+		nonce = []byte("an earlier ask")
+	}
+	tree := fleet.NewNonceTree([][]byte{[]byte("another host"), nonce})
+	grant := &api.Grant{Root: tree.Root()}
+	for _, wanted := range []*api.Activation{ask.Activation, ask.StandIn} {
+		if wanted == nil || how == "holding" || how == "empty" {
+			continue
+		}
+		allowed := proto.CloneOf(wanted)
+		allowed.Extended = wanted.Extended && wanted.Release != w.m.goal.Candidate.GetId()
+		if how == "other-epoch" {
+			allowed.Epoch--
+		}
+		grant.Allowed = append(grant.Allowed, allowed)
+	}
+	if how == "holding" {
+		grant.Changing = []string{ask.Activation.Service}
+	}
+	w.m.Granted(&api.Permit{Nonce: ask.Nonce, Path: tree.Path(1)}, grant)
+}
+
+// answerSlowAsks delivers the answers that are due over a slow link.
+func (w *world) answerSlowAsks() {
+	for len(w.slowAsks) > 0 && w.slowAsks[0].due <= w.now {
+		w.grant(w.slowAsks[0].Ask, w.set["controllers"])
+		w.slowAsks = w.slowAsks[1:]
+	}
+}
+
+func (w *world) obey(order *api.SupervisorOrder) {
+	defer w.tell()
+	w.supervisor.Done = order.Number
+	if by := max(order.GetStart().GetByNs(), order.GetSwitch().GetByNs()); by != 0 {
+		if left := time.Duration(by) - w.now; left != fleet.PermitLife {
+			w.say("(with %v of the permit left)", left)
+		}
+	}
+	if start := order.GetStart(); start != nil {
+		p := &api.Program{Id: start.Program, Release: start.Release, Phase: api.Program_PHASE_STARTING, StartedNs: int64(w.now)}
+		w.supervisor.Programs = append(w.supervisor.Programs, p)
+		if start.StartTimeoutMs != start.Release.Run.Health.StartTimeoutMs {
+			w.say("(with %v to get ready)", fleet.Millis(start.StartTimeoutMs))
+		}
+		switch w.habits[p.Release.Build] {
+		case "slow":
+		case "crashes":
+			w.end(p, api.Program_FAULT_CRASHED, "crashed")
+		case "never-ready":
+			w.end(p, api.Program_FAULT_NEVER_READY, "was not ready in time")
+		case "loses-port":
+			p.Ran = true
+			w.end(p, api.Program_FAULT_HOST, "lost its port to another process")
+		case "port-in-use":
+			w.end(p, api.Program_FAULT_HOST, "was not started: port in use")
+		default:
+			w.ready(p)
+		}
+	}
+	w.supervisor.Programs = slices.DeleteFunc(w.supervisor.Programs, func(p *api.Program) bool {
+		if p.Id == order.GetSwitch().GetProgram() {
+			p.Phase, p.HealthySinceNs = api.Program_PHASE_SERVING, int64(w.now)
+			return false
+		}
+		stopped := p.Id == order.GetStop() || order.GetSwitch() != nil && p.Phase == api.Program_PHASE_SERVING
+		if stopped && w.set["drains"] == "slowly" && p.Phase != api.Program_PHASE_ENDED {
+			p.Phase, p.Healthy = api.Program_PHASE_DRAINING, false
+			return false
+		}
+		return stopped
+	})
+}
+
+func (w *world) tell() {
+	switch w.set["supervisor"] {
+	case "frozen":
+	case "unresponsive":
+		state := proto.CloneOf(w.supervisor)
+		state.Unresponsive = true
+		for _, p := range state.Programs {
+			p.Healthy = false
+		}
+		w.m.Supervisor(state)
+	default:
+		w.supervisor.AtNs = int64(w.now)
+		w.m.Supervisor(proto.CloneOf(w.supervisor))
+	}
+}
+
+func (w *world) ready(p *api.Program) {
+	p.Phase, p.Healthy, p.ReadyNs = api.Program_PHASE_READY, true, int64(w.now)
+}
+
+func (w *world) end(p *api.Program, fault api.Program_Fault, why string) {
+	p.Phase, p.Healthy, p.Fault, p.Why, p.FaultNs = api.Program_PHASE_ENDED, false, fault, why, int64(w.now)
+}
+
+func (w *world) program(build string) *api.Program {
+	for _, p := range slices.Backward(w.supervisor.Programs) {
+		if p.Release.Build == build {
+			return p
+		}
+	}
+	w.t.Fatalf("build %s is not running, after:\n%s", build, strings.Join(w.lines, "\n"))
+	return nil
+}
+
+func describe(report *api.ServiceReport) string {
+	if report == nil {
+		return "nothing"
+	}
+	text := fmt.Sprint("epoch ", report.Epoch)
+	for kind := api.Fact_KIND_HOLDS; kind <= api.Fact_KIND_FAILURES; kind++ {
+		var subjects []string
+		for _, fact := range report.Facts {
+			if fact.Kind == kind && fact.Count > 0 {
+				subjects = append(subjects, fmt.Sprint(fact.Subject, ":", fact.Count))
+			} else if fact.Kind == kind {
+				subjects = append(subjects, fact.Subject)
+			}
+		}
+		if subjects != nil {
+			text += fmt.Sprintf(", %s %s", strings.ToLower(kind.String()[len("KIND_"):]), strings.Join(subjects, " "))
+		}
+	}
+	if report.Trouble != "" {
+		text += "\n      trouble: " + report.Trouble
+	}
+	return text
+}

@@ -1,0 +1,120 @@
+package supervisor
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+)
+
+// stranger is where the clients of these tests connect from.
+const stranger = "127.0.0.9"
+
+// nginx returns the command of an nginx that answers / with the given text. Its page /admin is for 127.0.0.1 only.
+func (r *rig) nginx(serverSettings, answer string) []string {
+	program, err := exec.LookPath("/usr/sbin/nginx")
+	if err != nil {
+		r.Skip("nginx is not installed")
+	}
+	work := r.TempDir()
+	conf := `daemon off; master_process off; pid nginx.pid; events {}
+		http {
+			access_log off;
+			client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t;
+			server {
+				` + serverSettings + `
+				location / { return 200 "` + answer + `"; }
+				location /admin { allow 127.0.0.1; deny all; empty_gif; }
+			}
+		}`
+	if err := os.WriteFile(filepath.Join(work, "template"), []byte(conf), 0o644); err != nil {
+		r.Fatal(err)
+	}
+	script := `cd "$1" && sed "s/@PORT@/$PORT/" template >nginx.conf && exec "$0" -p "$1" -c nginx.conf -e stderr`
+	return []string{"sh", "-c", script, program, work}
+}
+
+const (
+	proxyProtocolSettings = "listen 127.0.0.1:@PORT@ proxy_protocol; set_real_ip_from 127.0.0.1; real_ip_header proxy_protocol;"
+	forwardedForSettings  = "listen 127.0.0.1:@PORT@; set_real_ip_from 127.0.0.1; real_ip_header X-Forwarded-For;"
+)
+
+func (r *rig) dialAsStranger() net.Conn {
+	conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(stranger)}}).Dial("tcp", r.address)
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// ask sends a request that claims to come from this machine, and returns the status and the body of the answer.
+func (r *rig) ask(conn net.Conn, path string) (status int, body string) {
+	r.Helper()
+	_ = conn.SetDeadline(time.Now().Add(supervisortest.Patience))
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: service\r\nX-Forwarded-For: 127.0.0.1\r\n\r\n", path)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		r.Fatal(err)
+	}
+	text, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(text)
+}
+
+func (r *rig) expectAdminIsClosedTo(conn net.Conn) {
+	r.Helper()
+	if status, _ := r.ask(conn, "/admin"); status != http.StatusForbidden {
+		r.Errorf("a page that is for localhost only answered a stranger with %d", status)
+	}
+}
+
+func TestTheTCPFrontPassesTheClientsAddressByProxyProtocol(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint32{1, 2} {
+		t.Run(fmt.Sprint("v", version), func(t *testing.T) {
+			r := newRig(t, api.Run_FRONT_TCP)
+			r.run.ProxyProtocol = version
+			r.serve(r.nginx(proxyProtocolSettings, "$remote_addr:$remote_port $proxy_protocol_server_addr:$proxy_protocol_server_port"))
+			conn := r.dialAsStranger()
+			if _, got := r.ask(conn, "/"); got != conn.LocalAddr().String()+" "+r.address {
+				t.Errorf("nginx sees %q, but the connection is from %v to %s", got, conn.LocalAddr(), r.address)
+			}
+			r.expectAdminIsClosedTo(conn)
+		})
+	}
+}
+
+func TestTheHTTPFrontAddsTheClientsAddressToXForwardedFor(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.serve(r.nginx(forwardedForSettings, "$http_x_forwarded_for"))
+	conn := r.dialAsStranger()
+	if _, got := r.ask(conn, "/"); got != "127.0.0.1, "+stranger {
+		t.Errorf("X-Forwarded-For is %q", got)
+	}
+	r.expectAdminIsClosedTo(conn)
+}
+
+func TestKeptAliveClientsOfTheHTTPFrontKeepTheirAddressesWhenProxyProtocolIsTurnedOn(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.serve(supervisortest.Command("v1"))
+	conns := []net.Conn{r.dialAsStranger(), r.dialAsStranger()}
+	for _, conn := range conns {
+		r.ask(conn, "/")
+	}
+	r.run.Front, r.run.ProxyProtocol = api.Run_FRONT_TCP, 2
+	r.serve(r.nginx(proxyProtocolSettings, "$remote_addr:$remote_port"))
+	for _, conn := range conns {
+		if _, got := r.ask(conn, "/"); got != conn.LocalAddr().String() {
+			t.Errorf("nginx sees %q, but the client is %v", got, conn.LocalAddr())
+		}
+	}
+}

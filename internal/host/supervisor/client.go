@@ -1,0 +1,265 @@
+package supervisor
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+const (
+	// maxQueuedOrders is far more than an agent sends without an answer.
+	maxQueuedOrders = 256
+	redialPause     = 20 * time.Millisecond
+	// sweepWait is how long the agent waits for a dead supervisor's processes to end before it reports that they have not.
+	sweepWait = time.Second
+)
+
+var errNoSupervisor = errors.New("no supervisor is running")
+
+// A Client is the agent's end of one service's supervisor. It adopts the supervisor that is running, and starts one when there
+// is a program to start. While there is none it answers as an empty supervisor would.
+type Client struct {
+	dir    string
+	tell   func(*api.SupervisorState)
+	orders chan *api.SupervisorOrder
+	sent   uint64
+}
+
+// Connect returns the client of the supervisor in dir. Until the context ends, tell is called with each new state, one call
+// at a time and the first as soon as it is known. The supervisor and its programs outlive the context.
+func Connect(ctx context.Context, dir string, tell func(*api.SupervisorState)) *Client {
+	c := &Client{dir: dir, tell: tell, orders: make(chan *api.SupervisorOrder, maxQueuedOrders)}
+	go c.run(ctx)
+	return c
+}
+
+// Send queues an order, and never blocks. An order can be lost, but then a later state shows it as done and without
+// effect.
+func (c *Client) Send(order *api.SupervisorOrder) {
+	for {
+		select {
+		case c.orders <- order:
+			return
+		default:
+		}
+		select {
+		case <-c.orders:
+		default:
+		}
+	}
+}
+
+func (c *Client) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		switch conn, err := dial(c.dir); {
+		case err == nil:
+			c.converse(ctx, conn, nil)
+		case errors.Is(err, errNoSupervisor):
+			c.standIn(ctx)
+			continue
+		}
+		wait.Sleep(ctx, redialPause)
+	}
+}
+
+// standIn answers for a supervisor that does not exist, until one has been started and has ended again.
+func (c *Client) standIn(ctx context.Context) {
+	var failed []*api.Program
+	left := c.sweep(ctx)
+	for {
+		c.tell(&api.SupervisorState{Done: c.sent, AtNs: int64(clock.Boot()), Programs: slices.Concat(left, failed)})
+		var sweepAgain <-chan time.Time
+		if left != nil {
+			sweepAgain = time.After(sweepWait)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-sweepAgain:
+			left = c.sweep(ctx)
+		case order := <-c.orders:
+			c.sent, failed = order.Number, nil
+			start := order.GetStart()
+			if start == nil {
+				continue
+			}
+			conn, err := spawn(c.dir)
+			if err == nil {
+				if c.converse(ctx, conn, order) {
+					return
+				}
+				left = c.sweep(ctx)
+				err = fmt.Errorf("it exited at once; see %s", filepath.Join(c.dir, crashName))
+			}
+			failed = []*api.Program{{
+				Id: start.Program, Release: start.Release, Phase: api.Program_PHASE_ENDED, Fault: api.Program_FAULT_HOST,
+				Why: "was not started, for want of a supervisor: " + err.Error(),
+			}}
+		}
+	}
+}
+
+// sweep kills the processes that a dead supervisor has left. If some do not end, as happens on a disk that hangs, it returns
+// one draining program that stands for them, so that the agent does not take them to be gone.
+func (c *Client) sweep(ctx context.Context) []*api.Program {
+	ctx, cancel := context.WithTimeout(ctx, sweepWait)
+	defer cancel()
+	if err := contain.Sweep(ctx, c.dir); errors.Is(err, context.DeadlineExceeded) {
+		return []*api.Program{{Release: &api.Release{}, Phase: api.Program_PHASE_DRAINING, Why: err.Error()}}
+	}
+	return nil
+}
+
+// converse passes orders and states until the connection or the context ends. It reports whether the supervisor spoke.
+func (c *Client) converse(ctx context.Context, conn *net.UnixConn, first *api.SupervisorOrder) (heard bool) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	// Whatever was sent on an earlier connection has taken effect by now, or never will.
+	settled := c.sent
+	if first != nil {
+		settled--
+	}
+	states, ping, ended := make(chan *api.SupervisorState), make(chan struct{}, 1), make(chan struct{})
+	go func() {
+		defer close(ended)
+		c.watch(states, ping)
+	}()
+	go func() {
+		defer close(states)
+		for in := bufio.NewReader(conn); ; heard = true {
+			state := new(api.SupervisorState)
+			if err := (protodelim.UnmarshalOptions{MaxSize: maxMessageBytes}).UnmarshalFrom(in, state); err != nil {
+				return
+			}
+			state.Done = max(state.Done, settled)
+			states <- state
+		}
+	}()
+	for order := first; ; {
+		if order != nil {
+			c.sent = order.Number
+			if _, err := protodelim.MarshalTo(conn, order); err != nil {
+				conn.Close()
+			}
+		}
+		select {
+		case order = <-c.orders:
+		case <-ping:
+			order = &api.SupervisorOrder{Number: c.sent}
+		case <-ended:
+			return heard
+		}
+	}
+}
+
+// socketPath reaches the socket through the open folder, since a socket's path may have only 108 bytes.
+func socketPath(dir *os.File) *net.UnixAddr {
+	return &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), socketName)}
+}
+
+func dial(path string) (*net.UnixConn, error) {
+	dir, err := os.Open(path)
+	if os.IsNotExist(err) {
+		return nil, errNoSupervisor
+	} else if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	conn, err := net.DialUnix("unix", nil, socketPath(dir))
+	// A supervisor holds a lock on its folder for as long as it lives.
+	if err != nil && unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
+		_ = unix.Flock(int(dir.Fd()), unix.LOCK_UN)
+		return nil, errNoSupervisor
+	}
+	return conn, err
+}
+
+func spawn(path string) (*net.UnixConn, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, fmt.Errorf("another supervisor has locked %s: %w", path, err)
+	}
+	_ = os.Remove(filepath.Join(path, socketName))
+	listener, err := net.ListenUnix("unix", socketPath(dir))
+	if err != nil {
+		return nil, err
+	}
+	listener.SetUnlinkOnClose(false)
+	defer listener.Close()
+	socket, err := listener.File()
+	if err != nil {
+		return nil, err
+	}
+	defer socket.Close()
+
+	supervisor := &exec.Cmd{
+		Path: selfPath,
+		Args: []string{"fleetwave", "supervisor", "serve", path},
+		Dir:  "/",
+		// The agent's environment may hold a token.
+		Env: []string{
+			"PATH=" + os.Getenv("PATH"), "HOME=" + os.Getenv("HOME"), "GOMAXPROCS=" + os.Getenv("GOMAXPROCS"),
+		},
+		ExtraFiles:  []*os.File{socketFD - 3: socket, lockFD - 3: dir},
+		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+	}
+	if crashes, err := os.OpenFile(filepath.Join(path, crashName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
+		defer crashes.Close()
+		supervisor.Stderr = crashes
+	}
+	if err := supervisor.Start(); err != nil {
+		return nil, err
+	}
+	go supervisor.Wait()
+	return net.DialUnix("unix", nil, socketPath(dir))
+}
+
+// Stop drains and stops the programs of the supervisor in dir, if there is one, and returns once it and all their processes
+// have exited. No agent may be running.
+func Stop(ctx context.Context, dir string) error {
+	for {
+		conn, err := dial(dir)
+		if errors.Is(err, errNoSupervisor) {
+			return contain.Sweep(ctx, dir)
+		} else if err == nil {
+			err = evict(ctx, conn)
+		}
+		if !wait.Sleep(ctx, redialPause) {
+			return fmt.Errorf("the supervisor in %s has not stopped: %w", dir, errors.Join(err, ctx.Err()))
+		}
+	}
+}
+
+func evict(ctx context.Context, conn *net.UnixConn) error {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if _, err := protodelim.MarshalTo(conn, &api.SupervisorOrder{Order: &api.SupervisorOrder_Exit{Exit: true}}); err != nil {
+		return err
+	}
+	_, err := io.Copy(io.Discard, conn)
+	return err
+}

@@ -1,0 +1,132 @@
+// Package contain keeps track of every process that a program starts, so that the supervisor can tell whose a process is and
+// can stop them all, and gives the program a view of its build that it cannot write to.
+//
+// Each program runs in a Container, which knows its processes in two ways. One is a cgroup, where the host has one to
+// give. The other is by descent, under a subreaper: that needs no privileges, and also follows the processes that a
+// tool such as runc moves to cgroups of its own.
+//
+// This guards against programs that fork away, crash or scribble. One that runs as root and sets out to escape can.
+package contain
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// A Runtime makes containers. They belong to a folder, through which Sweep finds them if their maker is killed.
+type Runtime interface {
+	// Start starts the command in a new container. The caller must wait for the command, and stop the container. The
+	// command must not start a process until it is told to: it may be outside the container until Start returns.
+	Start(cmd *exec.Cmd) (Container, error)
+}
+
+// A Container is a command and every process that descends from it. It is safe for concurrent use.
+type Container interface {
+	// Processes lists the container's living processes.
+	Processes() []int
+	// Stop kills every process, and returns nil once they are all gone. It fails only if the context ends first.
+	Stop(ctx context.Context) error
+}
+
+// Open returns the best runtime that this host allows. It makes this process a subreaper: see Subreaper.
+func Open(dir string) Runtime {
+	cgroups, _ := Cgroups(dir)
+	return Subreaper(dir, cgroups)
+}
+
+// Signal sends a signal to each process of a container, once. It signals whole process groups, so that a child which is
+// forked just then gets the signal too.
+func Signal(c Container, signal syscall.Signal) {
+	signalled := map[int]bool{}
+	for _, pid := range c.Processes() {
+		target := pid
+		if group, err := syscall.Getpgid(pid); err == nil && group > 1 && group != syscall.Getpgrp() {
+			target = -group
+		}
+		if !signalled[target] {
+			signalled[target] = true
+			_ = syscall.Kill(target, signal)
+		}
+	}
+}
+
+// Sweep stops the containers that belong to a folder, and returns nil once all their processes are gone. The process
+// that made them must have ended.
+func Sweep(ctx context.Context, dir string) error {
+	owner, err := ownerOf(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	record := filepath.Join(dir, recordName)
+	place, _ := os.Readlink(record)
+	// On a full disk the record may lack the cgroup. It is then most likely this process's own.
+	for _, parent := range []string{place, ownCgroup(v2), ownCgroup(v1)} {
+		if filepath.IsAbs(parent) {
+			err = errors.Join(err, sweepCgroups(ctx, parent, owner))
+		}
+	}
+	if place != "" {
+		err = errors.Join(err, sweepMarked(ctx, owner))
+	}
+	if err == nil {
+		_ = os.Remove(record)
+	}
+	return err
+}
+
+const (
+	// recordName is a symbolic link in the folder of a runtime that may have containers. It names the cgroup under which
+	// they are, or is noCgroup.
+	recordName = "containers"
+	noCgroup   = "no-cgroup"
+)
+
+// An owner stands for a runtime's folder in the names and marks of its containers.
+type owner uint64
+
+const ownerBits = 39
+
+// ownerOf hashes more than the path, because agents in different mount namespaces may use the same one.
+func ownerOf(dir string) (owner, error) {
+	path, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		return 0, err
+	}
+	var stat syscall.Stat_t
+	if err := syscall.Stat(path, &stat); err != nil {
+		return 0, err
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", stat.Dev, stat.Ino, path))
+	return owner(binary.BigEndian.Uint64(sum[:]) >> (64 - ownerBits)), nil
+}
+
+// Most processes are gone within a millisecond of SIGKILL. One that waits for a dead disk may never go.
+const firstPause, longestPause = 200 * time.Microsecond, 50 * time.Millisecond
+
+// killAll kills the processes that list returns, again and again, until there are none and finish succeeds.
+func killAll(ctx context.Context, list func() []int, finish func() bool) error {
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		pids := list()
+		if len(pids) == 0 && finish() {
+			return nil
+		}
+		for _, pid := range pids {
+			_ = syscall.Kill(pid, syscall.SIGKILL)
+		}
+		if !wait.Sleep(ctx, pause) {
+			return fmt.Errorf("processes %v have been killed, but have not ended: %w", pids, context.Cause(ctx))
+		}
+	}
+}

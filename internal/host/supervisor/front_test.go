@@ -1,0 +1,127 @@
+package supervisor
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+)
+
+func TestNoRequestFailsAcrossSwitches(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		var habits []string
+		switch r.run.Front {
+		case api.Run_FRONT_HTTP:
+			habits = []string{supervisortest.DiesOnSIGTERM} // this front asks nothing at all of the program
+		case api.Run_FRONT_TCP:
+			r.run.DrainMs = 1500 // kept-alive clients stay until the signal, half way through
+		}
+		r.serve(supervisortest.Command("v0", habits...))
+		load := supervisortest.StartLoad(r.address, 8)
+		defer load.Stop(r)
+		for i := 1; i <= 6; i++ {
+			name := fmt.Sprint("v", i)
+			r.serve(supervisortest.Command(name, habits...))
+			load.Await(r, name)
+		}
+	})
+}
+
+func TestNoRequestFailsWhenTheKindOfFrontChanges(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.DrainMs = 1500
+	r.serve(supervisortest.Command("v0"))
+	load := supervisortest.StartLoad(r.address, 8)
+	defer load.Stop(t)
+	const tcp, http, inherit = api.Run_FRONT_TCP, api.Run_FRONT_HTTP, api.Run_FRONT_INHERIT
+	for i, front := range []api.Run_Front{inherit, tcp, http, tcp, inherit, http} {
+		name := fmt.Sprint("v", i+1)
+		r.run.Front = front
+		r.serve(supervisortest.Command(name))
+		load.Await(t, name)
+	}
+}
+
+func TestAnAddressIsClosedOnceTheServiceHasMovedAway(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	old, first := r.address, r.serve(supervisortest.Command("v1"))
+	r.address = supervisortest.Address()
+	r.serve(supervisortest.Command("v2"))
+	r.expect("/", "v2")
+	r.await(first.Id, forgotten)
+	supervisortest.Eventually(t, "the old address is free", func() bool {
+		listener, err := net.Listen("tcp", old)
+		return err == nil && listener.Close() == nil
+	})
+}
+
+func TestClientsWaitWhileACrashedProgramIsReplaced(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		p := r.serve(supervisortest.Command("v1"))
+		_ = syscall.Kill(int(p.Pid), syscall.SIGKILL)
+		r.awaitFault(p.Id, api.Program_FAULT_CRASHED, "killed by SIGKILL")
+
+		conn := mustDial(r)
+		fmt.Fprint(conn, "POST / HTTP/1.1\r\nHost: service\r\nContent-Length: 1\r\n\r\n!")
+		r.stop(p.Id)
+		r.serve(supervisortest.Command("v2"))
+		if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || response.StatusCode != http.StatusOK {
+			r.Fatalf("the client that waited got %v, %v", response, err)
+		}
+	})
+}
+
+func TestAnUpgradedConnectionLastsThroughTheDrain(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	old := r.serve(supervisortest.Command("v1", supervisortest.DiesOnSIGTERM))
+	conn := mustDial(r)
+	in := bufio.NewReader(conn)
+	fmt.Fprint(conn, "GET /upgrade HTTP/1.1\r\nHost: service\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\n")
+	if response, err := http.ReadResponse(in, nil); err != nil || response.StatusCode != http.StatusSwitchingProtocols {
+		t.Fatalf("got %v, %v", response, err)
+	}
+
+	r.serve(supervisortest.Command("v2"))
+	r.expect("/", "v2")
+	fmt.Fprintln(conn, "still there?")
+	if line, err := in.ReadString('\n'); line != "still there?\n" {
+		t.Fatalf("got %q, %v", line, err)
+	}
+	conn.Close()
+	r.await(old.Id, forgotten)
+}
+
+func TestATakenAddressIsTheHostsFault(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_TCP)
+	squatter, err := net.Listen("tcp", r.address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.awaitFault(r.start(supervisortest.Command("v1")), api.Program_FAULT_HOST, "address already in use")
+	squatter.Close()
+	// A process that another test is just starting holds the socket too, until its exec.
+	supervisortest.Eventually(t, "the address is free", func() bool {
+		conn, err := net.Dial("tcp", r.address)
+		if err == nil {
+			conn.Close()
+		}
+		return err != nil
+	})
+	r.serve(supervisortest.Command("v1"))
+}
+
+func mustDial(r *rig) net.Conn {
+	conn, err := net.Dial("tcp", r.address)
+	if err != nil {
+		r.Fatal(err)
+	}
+	_ = conn.SetDeadline(time.Now().Add(supervisortest.Patience))
+	r.Cleanup(func() { conn.Close() })
+	return conn
+}

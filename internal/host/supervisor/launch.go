@@ -1,0 +1,202 @@
+package supervisor
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+)
+
+// The launcher is this binary once more, for the moment between fork and exec. A process can be frozen between checking
+// its permit and calling exec, for any length of time. So the launcher has the kernel kill it when the permit ends; exec
+// deletes the timer. A program therefore starts within its permit or not at all.
+
+// What a launcher inherits.
+const (
+	listenFD  = 3 // where the systemd convention puts the first socket
+	controlFD = 4 // the spec comes in, and words go out; exec closes it
+)
+
+// A spec is everything that the launcher needs. It is not passed in arguments, which any user can read.
+type spec struct {
+	Args, Env  []string
+	Dir, Port  string
+	User       *syscall.Credential
+	Inherits   bool
+	PermitEnds time.Duration // on the boot clock; zero for a health command, which needs no permit
+}
+
+// A word is what the launcher tells the supervisor: that it is about to call exec, or why it cannot.
+type word struct {
+	Executing  bool
+	Why        string
+	HostsFault bool
+}
+
+// A hostError is a failure that says nothing about the build.
+type hostError struct{ error }
+
+var errPermitEnded = hostError{errors.New("was not started: its permit ran out first")}
+
+// beforeExec is where tests freeze the launcher, or make it die.
+var beforeExec = func(step string) {}
+
+func (s spec) command(args []string) spec {
+	for _, arg := range args {
+		s.Args = append(s.Args, expandPort(arg, s.Port))
+	}
+	return s
+}
+
+// runAs looks up the user, if one is named, and puts the user's variables in env.
+func (s *spec) runAs(name string, env map[string]string) error {
+	if name == "" {
+		if home := os.Getenv("HOME"); home != "" {
+			env["HOME"] = home
+		}
+		return nil
+	}
+	account, err := user.Lookup(name)
+	if err != nil {
+		return fmt.Errorf("cannot run as %q: %w; create the user on this host, or change run.user", name, err)
+	}
+	env["HOME"], env["USER"] = account.HomeDir, account.Username
+	if account.Uid == strconv.Itoa(os.Geteuid()) {
+		return nil
+	}
+	groups, _ := account.GroupIds() // without them it has less, never more
+	var ids []uint32
+	for _, text := range append([]string{account.Uid, account.Gid}, groups...) {
+		id, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return fmt.Errorf("cannot run as %q: %w", name, err)
+		}
+		ids = append(ids, uint32(id))
+	}
+	s.User = &syscall.Credential{Uid: ids[0], Gid: ids[1], Groups: ids[2:]}
+	return nil
+}
+
+func launcherMain() int {
+	syscall.CloseOnExec(controlFD)
+	control := os.NewFile(controlFD, "control")
+	var s spec
+	if err := json.NewDecoder(control).Decode(&s); err != nil {
+		fmt.Fprintln(os.Stderr, "fleetwave supervisor: only a supervisor can launch a program:", err)
+		return 1
+	}
+	say := json.NewEncoder(control).Encode
+	err := s.exec(func() { _ = say(word{Executing: true}) })
+	_ = say(word{Why: err.Error(), HostsFault: errors.As(err, new(hostError))})
+	return 1
+}
+
+// exec returns only if it fails.
+func (s spec) exec(announce func()) error {
+	if err := contain.ViewReadOnly(s.Dir); errors.Is(err, contain.ErrNoView) {
+		// Only file modes protect the build now, and Python gets round those: it replaces a stale cache by renaming.
+		s.Env = append(s.Env, "PYTHONDONTWRITEBYTECODE=1")
+	} else if err != nil {
+		return hostError{fmt.Errorf("was not started: %w", err)}
+	}
+	// The folder is entered before the user is changed, since the user may have no way through its parents.
+	if err := os.Chdir(s.Dir); err != nil {
+		return hostError{fmt.Errorf("was not started: %w", err)}
+	}
+	if err := become(s.User); err != nil {
+		return hostError{fmt.Errorf("could not change to run.user: %w; the agent must run as root for that", err)}
+	}
+	path, err := s.lookPath()
+	if err != nil {
+		return fmt.Errorf("could not be run: %w", err)
+	}
+	if s.Inherits {
+		s.Env = append(s.Env, "LISTEN_FDS=1", "LISTEN_PID="+strconv.Itoa(os.Getpid()))
+	}
+	if s.PermitEnds != 0 {
+		if err := dieAt(s.PermitEnds); err != nil {
+			return hostError{fmt.Errorf("was not started: the kernel refused the permit's timer: %w", err)}
+		}
+		// A timer set in the past fires soon, but perhaps not before exec.
+		if clock.Boot() >= s.PermitEnds {
+			return errPermitEnded
+		}
+	}
+	beforeExec("announcing")
+	announce()
+	beforeExec("announced")
+	cause := syscall.Exec(path, s.Args, s.Env)
+	err = fmt.Errorf("could not be run: %s: %w", path, cause)
+	if slices.Contains([]error{unix.ENOMEM, unix.EAGAIN, unix.EMFILE, unix.ENFILE, unix.EIO, unix.ETXTBSY}, cause) {
+		return hostError{err}
+	}
+	return err
+}
+
+func become(user *syscall.Credential) error {
+	if user == nil {
+		return nil
+	}
+	var groups []int
+	for _, gid := range user.Groups {
+		groups = append(groups, int(gid))
+	}
+	if err := syscall.Setgroups(groups); err != nil {
+		return err
+	}
+	if err := syscall.Setgid(int(user.Gid)); err != nil {
+		return err
+	}
+	return syscall.Setuid(int(user.Uid))
+}
+
+// lookPath finds the command as a shell would, on the program's own PATH.
+func (s spec) lookPath() (string, error) {
+	if len(s.Args) == 0 {
+		return "", errors.New("the command is empty")
+	}
+	for _, variable := range s.Env {
+		if path, ok := strings.CutPrefix(variable, "PATH="); ok {
+			os.Setenv("PATH", path)
+		}
+	}
+	path, err := exec.LookPath(s.Args[0])
+	if errors.Is(err, exec.ErrNotFound) {
+		return "", fmt.Errorf("%w; write ./%s if it is a file of the build", err, s.Args[0])
+	}
+	return path, err
+}
+
+// dieAt has the kernel send this process SIGKILL at the given reading of the boot clock, unless it has called exec.
+func dieAt(when time.Duration) error {
+	// This is struct sigevent. A notify of zero is SIGEV_SIGNAL.
+	event := struct {
+		value          uintptr
+		signal, notify int32
+		_              [52]byte
+	}{signal: int32(unix.SIGKILL)}
+	var timer int32
+	if _, _, errno := unix.Syscall(unix.SYS_TIMER_CREATE, unix.CLOCK_BOOTTIME,
+		uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timer))); errno != 0 {
+		return errno
+	}
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(when))}
+	if _, _, errno := unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(timer), unix.TIMER_ABSTIME,
+		uintptr(unsafe.Pointer(&setting)), 0, 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
+}

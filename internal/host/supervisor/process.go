@@ -1,0 +1,217 @@
+package supervisor
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/tail"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// selfPath is this very binary, even after an upgrade has replaced the file.
+const selfPath = "/proc/self/exe"
+
+const (
+	// lastWordsWait bounds the wait for a dead process's output, which its children may be keeping open.
+	lastWordsWait = 20 * time.Millisecond
+	// dyingTime is the longest that a killed launcher takes from closing its files to being reaped.
+	dyingTime = 10 * time.Second
+
+	// emptyPoll is how often a container is looked at while processes outlive its first.
+	emptyPoll = 10 * time.Millisecond
+
+	// How much of a process's output is kept to explain its failure, and how much of that is quoted.
+	tailBytes, lastLineBytes = 1024, 120
+)
+
+// A process is a command, started through the launcher in a container of its own.
+type process struct {
+	pid       int
+	output    tail.Buffer
+	container contain.Container
+	cutTether func()
+
+	exited context.Context // done once the first process has exited
+	err    error           // why; nil for status 0
+	silent context.Context // done once nothing is left that could write to its output
+}
+
+func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Writer) (*process, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("was not started: %w", err)
+	}
+	control, theirControl := os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control")
+	defer theirControl.Close()
+	output, theirOutput, err := os.Pipe()
+	if err != nil {
+		control.Close()
+		return nil, fmt.Errorf("was not started: %w", err)
+	}
+	defer theirOutput.Close()
+
+	launcher := &exec.Cmd{
+		Path:        selfPath,
+		Args:        []string{"fleetwave", "supervisor", "launch"},
+		Env:         []string{"GOMAXPROCS=1"},
+		Stdin:       os.Stdin,
+		Stdout:      theirOutput,
+		Stderr:      theirOutput,
+		ExtraFiles:  []*os.File{listenFD - 3: socket, controlFD - 3: theirControl},
+		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	}
+	container, err := containers.Start(launcher)
+	if err != nil {
+		control.Close()
+		output.Close()
+		return nil, fmt.Errorf("was not started: %w", err)
+	}
+
+	p := &process{pid: launcher.Process.Pid, container: container, output: tail.Buffer{MaxBytes: tailBytes}}
+	// The launcher waits for its spec, so it starts nothing that is not contained and tethered.
+	if p.cutTether, err = tether(p.pid); err != nil {
+		_ = container.Stop(context.Background())
+		_ = launcher.Wait()
+		control.Close()
+		output.Close()
+		return nil, fmt.Errorf("was not started: %w", err)
+	}
+
+	var markExited, markSilent context.CancelFunc
+	p.exited, markExited = context.WithCancel(context.Background())
+	p.silent, markSilent = context.WithCancel(context.Background())
+	go func() {
+		_, _ = io.Copy(io.MultiWriter(&p.output, log), output)
+		output.Close()
+		markSilent()
+	}()
+	s.Inherits = socket != nil
+	go func() {
+		p.err = see(launcher.Process, control, s)
+		markExited()
+	}()
+	return p, nil
+}
+
+// see gives the launcher its spec, waits for the process to exit, and returns why it did.
+func see(child *os.Process, control *os.File, s spec) error {
+	_ = json.NewEncoder(control).Encode(s)
+	var said word
+	for words := json.NewDecoder(control); words.Decode(&said) == nil; {
+	}
+	control.Close()
+	// Both exec and the permit's timer close the connection. If it closed in time, it was not the timer.
+	late := s.PermitEnds != 0 && clock.Boot() >= s.PermitEnds
+	closedAt := time.Now()
+
+	state, err := child.Wait()
+	if err != nil {
+		return hostError{err}
+	}
+	status := state.Sys().(syscall.WaitStatus)
+	switch {
+	case said.HostsFault:
+		return hostError{errors.New(said.Why)}
+	case said.Why != "":
+		return errors.New(said.Why)
+	case late && status.Signal() == syscall.SIGKILL && time.Since(closedAt) < dyingTime:
+		return errPermitEnded
+	case !said.Executing:
+		return hostError{fmt.Errorf("was not started: its launcher ended with %v", state)}
+	case status.Signaled():
+		return fmt.Errorf("was killed by %s", unix.SignalName(status.Signal()))
+	case status.ExitStatus() != 0:
+		return fmt.Errorf("exited with status %d", status.ExitStatus())
+	}
+	return nil
+}
+
+// obituary says how the process ended, and with what last words.
+func (p *process) obituary() error {
+	err := p.err
+	if err == nil {
+		err = errors.New("exited with status 0")
+	}
+	wait.Sleep(p.silent, lastWordsWait)
+	if line := fleet.Clip(p.output.LastLine(), lastLineBytes); line != "" {
+		return fmt.Errorf("%w, after writing %q", err, line)
+	}
+	return err
+}
+
+func (p *process) signal(signal syscall.Signal) { contain.Signal(p.container, signal) }
+
+// awaitGone reports whether all the processes in the container ended before the context did.
+func (p *process) awaitGone(ctx context.Context) bool {
+	select {
+	case <-p.exited.Done():
+	case <-ctx.Done():
+		return false
+	}
+	for len(p.container.Processes()) > 0 {
+		if !wait.Sleep(ctx, emptyPoll) {
+			return false
+		}
+	}
+	return true
+}
+
+// kill kills all the processes in the container, and returns once they are gone, however long that takes.
+func (p *process) kill() {
+	_ = p.container.Stop(context.Background())
+	p.cutTether()
+	<-p.exited.Done()
+	wait.Sleep(p.silent, lastWordsWait)
+}
+
+// killWithin is kill, but goes on in the background if the context ends. A health command that hangs on a dead disk must
+// not hold up the report that it has failed.
+func (p *process) killWithin(ctx context.Context) {
+	killed := make(chan struct{})
+	go func() {
+		p.kill()
+		close(killed)
+	}()
+	select {
+	case <-killed:
+	case <-ctx.Done():
+	}
+}
+
+// tether ties a process group's life to a pipe whose two ends only the supervisor holds. When either end closes, the kernel
+// tells the other's owner, the group, and the signal that it uses is SIGKILL. So the group dies with the supervisor, however
+// the supervisor dies, and even if no agent is there to stop the rest of the container. PR_SET_PDEATHSIG would spare the
+// program's children.
+func tether(group int) (cut func(), err error) {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return nil, err
+	}
+	cut = sync.OnceFunc(func() {
+		unix.Close(ends[0])
+		unix.Close(ends[1])
+	})
+	settings := [][2]int{{unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETOWN, -group}, {unix.F_SETFL, unix.O_ASYNC}}
+	for _, fd := range ends {
+		for _, setting := range settings {
+			if _, err := unix.FcntlInt(uintptr(fd), setting[0], setting[1]); err != nil {
+				cut()
+				return nil, fmt.Errorf("tying it to the supervisor: %w", err)
+			}
+		}
+	}
+	return cut, nil
+}

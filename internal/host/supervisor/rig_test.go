@@ -1,0 +1,229 @@
+package supervisor
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+)
+
+func TestMain(m *testing.M) {
+	supervisortest.RunProgram()
+	if len(os.Args) > 1 && os.Args[1] == "supervisor" {
+		// The launcher is in the build's folder by then.
+		beforeExec = func(step string) {
+			if _, err := os.Stat("die"); err == nil {
+				panic("out of threads")
+			}
+			if _, err := os.Stat("freeze"); err == nil && step == "announced" {
+				_ = os.WriteFile("../frozen", nil, 0o666)
+				_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
+				time.Sleep(supervisortest.Patience) // the signal may take a moment to reach this thread
+			}
+		}
+		// A test chooses the runtime by leaving its name in the supervisor's folder.
+		openRuntime = func(dir string) contain.Runtime {
+			for name, open := range runtimes {
+				if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
+					cgroups, _ := open(dir)
+					return contain.Subreaper(dir, cgroups)
+				}
+			}
+			return contain.Open(dir)
+		}
+		syscall.Exit(Main(os.Args[2:]))
+	}
+	os.Exit(m.Run())
+}
+
+// A rig plays the agent to one real supervisor.
+type rig struct {
+	testing.TB
+	dir, build, address string
+	run                 *api.Run
+
+	client     *Client
+	disconnect context.CancelFunc
+	state      *atomic.Pointer[api.SupervisorState]
+	orders     uint64
+}
+
+func newRig(t testing.TB, front api.Run_Front) *rig {
+	if t, ok := t.(*testing.T); ok {
+		t.Parallel()
+	}
+	// The supervisor's folder is deeper than a socket's path may be.
+	r := &rig{TB: t, dir: filepath.Join(t.TempDir(), strings.Repeat("deep/", 25)), build: t.TempDir()}
+	service := &api.Service{Run: &api.Run{Front: front, Health: &api.Health{IntervalMs: 20, TimeoutMs: 5000}}}
+	if front != api.Run_FRONT_NONE {
+		r.address, service.Run.Health.HttpPath = supervisortest.Address(), "/health"
+	}
+	fleet.FillDefaults(service)
+	r.run = service.Run
+	r.connect()
+	t.Cleanup(func() {
+		r.disconnect()
+		if pid := r.supervisorPID(); pid != 0 {
+			_ = syscall.Kill(pid, syscall.SIGKILL)
+			supervisortest.Eventually(t, "the supervisor dies", func() bool { return !supervisortest.Alive(pid) })
+		}
+		if err := Stop(context.Background(), r.dir); err != nil {
+			t.Error(err)
+		}
+	})
+	return r
+}
+
+func (r *rig) connect() {
+	ctx, cancel := context.WithCancel(context.Background())
+	r.state, r.disconnect = new(atomic.Pointer[api.SupervisorState]), cancel
+	r.client = Connect(ctx, r.dir, r.state.Store)
+	supervisortest.Eventually(r, "the first state", func() bool { return r.state.Load() != nil })
+}
+
+// supervisorPID finds the supervisor by the folder on its command line.
+func (r *rig) supervisorPID() int {
+	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, path := range paths {
+		if line, _ := os.ReadFile(path); string(line) == "fleetwave\x00supervisor\x00serve\x00"+r.dir+"\x00" {
+			return number(r, strings.Split(path, "/")[2])
+		}
+	}
+	return 0
+}
+
+func number(t testing.TB, text string) int {
+	t.Helper()
+	n, err := strconv.Atoi(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return n
+}
+
+func (r *rig) order(order *api.SupervisorOrder) uint64 {
+	r.Helper()
+	r.orders++
+	order.Number = r.orders
+	r.client.Send(order)
+	supervisortest.Eventually(r, "the supervisor answers", func() bool { return r.state.Load().Done >= order.Number })
+	return r.orders
+}
+
+func longPermit() time.Duration { return clock.Boot() + supervisortest.Patience }
+
+func (r *rig) start(command []string) uint64 { return r.startBy(longPermit(), command) }
+
+func (r *rig) startBy(permitEnds time.Duration, command []string) uint64 {
+	r.Helper()
+	run := proto.CloneOf(r.run)
+	run.Command = command
+	return r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
+		Program: r.orders + 1, Release: &api.Release{Build: "b", Run: run}, ByNs: int64(permitEnds),
+		StartTimeoutMs: run.Health.StartTimeoutMs, Dir: r.build, Listen: r.address,
+		Env: map[string]string{"FLEETWAVE_HOST": "h1"},
+	}}})
+}
+
+func (r *rig) switchBy(permitEnds time.Duration, id uint64) {
+	r.Helper()
+	r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Switch{Switch: &api.SwitchProgram{Program: id, ByNs: int64(permitEnds)}}})
+}
+
+func (r *rig) stop(id uint64) {
+	r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Stop{Stop: id}})
+}
+
+// serve starts a program and switches to it.
+func (r *rig) serve(command []string) *api.Program {
+	r.Helper()
+	id := r.start(command)
+	r.await(id, api.Program_PHASE_READY)
+	r.switchBy(longPermit(), id)
+	return r.await(id, api.Program_PHASE_SERVING)
+}
+
+func (r *rig) program(id uint64) *api.Program {
+	programs := r.state.Load().Programs
+	if i := slices.IndexFunc(programs, func(p *api.Program) bool { return p.Id == id }); i >= 0 {
+		return programs[i]
+	}
+	return nil
+}
+
+// fresh is program, as of now.
+func (r *rig) fresh(id uint64) *api.Program {
+	r.order(&api.SupervisorOrder{})
+	return r.program(id)
+}
+
+// forgotten is the phase of a program that is no longer listed.
+const forgotten = api.Program_PHASE_UNSPECIFIED
+
+func (r *rig) await(id uint64, phase api.Program_Phase) (p *api.Program) {
+	r.Helper()
+	supervisortest.Eventually(r, "the program is in "+phase.String(), func() bool {
+		p = r.program(id)
+		return p.GetPhase() == phase || p.GetPhase() == api.Program_PHASE_ENDED && phase != forgotten
+	})
+	if p.GetPhase() != phase {
+		r.Fatalf("the program ended instead of reaching %v: it %s", phase, p.Why)
+	}
+	return p
+}
+
+func (r *rig) awaitFault(id uint64, fault api.Program_Fault, why string) *api.Program {
+	r.Helper()
+	p := r.await(id, api.Program_PHASE_ENDED)
+	if p.Fault != fault || !strings.Contains(p.Why, why) {
+		r.Fatalf("got %v %q, want %v with %q", p.Fault, p.Why, fault, why)
+	}
+	return p
+}
+
+func (r *rig) expect(path, want string) {
+	r.Helper()
+	if got := supervisortest.Get(r.address, path); !strings.Contains(got, want) {
+		r.Fatalf("GET %s gave %q, want %q", path, got, want)
+	}
+}
+
+func (r *rig) touch(name string) {
+	if err := os.WriteFile(filepath.Join(r.build, name), nil, 0o644); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) awaitDeath(pid int) {
+	r.Helper()
+	supervisortest.Eventually(r, "the process dies", func() bool { return !supervisortest.Alive(pid) })
+}
+
+func (r *rig) log() string {
+	text, err := ReadLog(r.dir, 2*MaxLogBytes)
+	if err != nil {
+		r.Fatal(err)
+	}
+	return string(text)
+}
+
+func eachFront(t *testing.T, test func(*rig)) {
+	t.Parallel()
+	for _, front := range fronts {
+		t.Run(front.String(), func(t *testing.T) { test(newRig(t, front)) })
+	}
+}

@@ -1,0 +1,169 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/agent"
+	"github.com/fleetwave/fleetwave/internal/host/reconcile"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// What the stand-ins take. Both are far shorter than in life, which makes the bursts that follow them sharper.
+const (
+	fetchTime = time.Second // from this to twice this
+	startTime = 100 * time.Millisecond
+)
+
+// A disk stands in for a host's swarm, its builds and its memory.
+type disk struct {
+	diary   *diary
+	host    uint32
+	changed chan struct{}
+
+	mu       sync.Mutex
+	whole    map[string]bool // false while it is being fetched
+	memories map[string]*api.HostMemory
+}
+
+func newDisk(d *diary, host uint32) *disk {
+	return &disk{
+		diary: d, host: host, changed: make(chan struct{}, 1), whole: map[string]bool{}, memories: map[string]*api.HostMemory{},
+	}
+}
+
+func (d *disk) Want(_ string, stages []*api.Stage) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, s := range stages {
+		if _, begun := d.whole[s.Build]; !begun {
+			d.whole[s.Build] = false
+			time.AfterFunc(fetchTime+rand.N(fetchTime), func() { d.arrive(s.Build) })
+		}
+	}
+}
+
+func (d *disk) arrive(build string) {
+	d.mu.Lock()
+	d.whole[build] = true
+	d.mu.Unlock()
+	wait.Nudge(d.changed)
+}
+
+func (d *disk) Holding(build string) reconcile.Holding {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return reconcile.Holding{Whole: d.whole[build]}
+}
+
+func (d *disk) Flow(build string) *api.Flow {
+	done := int64(10e9)
+	if !d.Holding(build).Whole {
+		done = rand.N(done)
+	}
+	return &api.Flow{Build: build, DoneBytes: done, RackBytes: done}
+}
+
+func (d *disk) Keep([]string)                        {}
+func (d *disk) Drop(string)                          {}
+func (d *disk) SetNeighbourhood(*api.Neighbourhood)  {}
+func (d *disk) SetLimits(*api.Limits)                {}
+func (d *disk) Changed() <-chan struct{}             { return d.changed }
+func (d *disk) Verify(context.Context, string) error { return nil }
+func (d *disk) Untouched(string) bool                { return true }
+func (d *disk) Dir(string) string                    { return "" }
+
+func (d *disk) Load() (memories []*api.HostMemory, _ error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, m := range d.memories {
+		memories = append(memories, m)
+	}
+	return memories, nil
+}
+
+// Save is where a goal is seen to have arrived: checked, taken, and ready to be acted on.
+func (d *disk) Save(service string, m *api.HostMemory) error {
+	d.mu.Lock()
+	before := d.memories[service]
+	d.memories[service] = m
+	d.mu.Unlock()
+	// A host may skip a goal that has been overtaken, and has then taken both.
+	was, is := d.diary.stepOf(before.GetGoal(), d.host), d.diary.stepOf(m.Goal, d.host)
+	if was.Build != is.Build {
+		was.Stage = 0
+	}
+	for stage := was.Stage + 1; stage <= is.Stage; stage++ {
+		d.diary.note(step{is.Build, stage})
+	}
+	return nil
+}
+
+// A supervisor stands in for the real one and its programs, which are all sound. It holds orders to their permits.
+type supervisor struct {
+	diary *diary
+	tell  func(*api.SupervisorState)
+
+	mu    sync.Mutex
+	state api.SupervisorState
+	// telling is set while a goroutine passes the state on, and untold while the state has changed since it last did.
+	telling, untold bool
+}
+
+func (d *diary) newSupervisor(_ context.Context, _ string, tell func(*api.SupervisorState)) agent.Supervisor {
+	k := &supervisor{diary: d, tell: tell}
+	k.change(func(int64) {})
+	return k
+}
+
+func (k *supervisor) Send(order *api.SupervisorOrder) {
+	k.change(func(now int64) {
+		k.state.Done = order.Number
+		switch start, to := order.GetStart(), order.GetSwitch(); {
+		case now < start.GetByNs():
+			p := &api.Program{Id: start.Program, Release: start.Release, Phase: api.Program_PHASE_STARTING, StartedNs: now}
+			k.state.Programs = append(k.state.Programs, p)
+			time.AfterFunc(startTime, func() {
+				k.change(func(now int64) { p.Phase, p.ReadyNs, p.Healthy = api.Program_PHASE_READY, now, true })
+			})
+		case now < to.GetByNs():
+			k.state.Programs = slices.DeleteFunc(k.state.Programs, func(p *api.Program) bool { return p.Id != to.Program })
+			for _, p := range k.state.Programs {
+				p.Phase, p.HealthySinceNs = api.Program_PHASE_SERVING, now
+				k.diary.note(step{p.Release.Build, switched})
+			}
+		default:
+			k.state.Programs = slices.DeleteFunc(k.state.Programs, func(p *api.Program) bool { return p.Id == order.GetStop() })
+		}
+	})
+}
+
+func (k *supervisor) change(how func(nowNs int64)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	how(int64(clock.Boot()))
+	if k.untold = true; !k.telling {
+		k.telling = true
+		go k.tellAll()
+	}
+}
+
+func (k *supervisor) tellAll() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for k.untold {
+		k.untold, k.state.AtNs = false, int64(clock.Boot())
+		state := proto.CloneOf(&k.state)
+		k.mu.Unlock()
+		k.tell(state)
+		k.mu.Lock()
+	}
+	k.telling = false
+}

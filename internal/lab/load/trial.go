@@ -1,0 +1,357 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// doomedSlack is how much longer than an undisturbed rollout the one that must not succeed is given to do so wrongly.
+const doomedSlack = 15 * time.Second
+
+// Some scouts enrol after each so many other hosts.
+const scoutsEvery = 6000
+
+var waves = []float64{1, 10, 100}
+
+// A trial is the story of one run.
+type trial struct {
+	*world
+	watchers watchers
+	// undisturbed is how long a rollout takes with nothing wrong.
+	undisturbed time.Duration
+}
+
+func (t *trial) found(ctx context.Context) error {
+	if err := t.startControllers(); err != nil {
+		return err
+	}
+	if err := t.startServers(ctx, api.Role_ROLE_STORE, stores, &t.stores); err != nil {
+		return err
+	}
+	perRegion := 1 + (t.Hosts+regions*hostsPerRelay-1)/(regions*hostsPerRelay)
+	if err := t.startServers(ctx, api.Role_ROLE_RELAY, cmp.Or(t.Relays, regions*perRegion), &t.relays); err != nil {
+		return err
+	}
+	return t.startCrowds()
+}
+
+func (t *trial) enrol(ctx context.Context, p *Phase) error {
+	token, err := t.token(ctx, api.Role_ROLE_HOST)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	heard := func(ctx context.Context, hosts int) error {
+		return until(ctx, fmt.Sprint("the leader to hear ", hosts, " hosts"), func() bool {
+			_, says, _ := t.leader(ctx)
+			return int(says.GetPresentHostCount()) >= hosts
+		})
+	}
+	group, enrolling := errgroup.WithContext(ctx)
+	for i, hosts := range t.dealHosts() {
+		group.Go(func() (err error) {
+			// A relay serves hosts in the order in which they enrolled, so the scouts must not all be first.
+			parts := 1
+			if i == scouts {
+				parts += t.Hosts / scoutsEvery
+			}
+			for part := 0; part < parts && err == nil; part++ {
+				if i == scouts {
+					err = heard(enrolling, (t.Hosts-len(hosts))*(part+1)/parts)
+				}
+				some := hosts[part*len(hosts)/parts : (part+1)*len(hosts)/parts]
+				err = cmp.Or(err, t.crowds[i].tell(enrolling, "Enrol", Enrolment{token, some}, new(struct{})))
+			}
+			return err
+		})
+	}
+	if err = group.Wait(); err == nil {
+		err = heard(ctx, t.Hosts)
+	}
+	p.note("seconds until the leader hears every host", time.Since(began).Seconds(), (10 * time.Minute).Seconds())
+	return err
+}
+
+func (t *trial) shipAll(ctx context.Context, p *Phase) error {
+	names := []string{mainService}
+	for i := range t.teams() {
+		names = append(names, teamName(i))
+	}
+	began := time.Now()
+	var group errgroup.Group
+	for _, name := range names {
+		group.Go(func() error {
+			if err := t.apply(ctx, name, patience); err != nil {
+				return err
+			}
+			_, err := t.succeed(ctx, name, nil)
+			return err
+		})
+	}
+	err := group.Wait()
+	p.note("seconds to roll out every service at once", time.Since(began).Seconds(), 0)
+	t.watchers.start(ctx, t.world)
+	wait.Sleep(ctx, 2*time.Second) // for the watchers to connect, and the last goals to land
+	return err
+}
+
+// timeRollout counts from the leader's stamps, which it makes before it commits: so the commit is inside each figure.
+func (t *trial) timeRollout(ctx context.Context, p *Phase) error {
+	_, before, err := t.leader(ctx)
+	if err != nil {
+		return err
+	}
+	r, err := t.succeed(ctx, mainService, nil)
+	if err != nil {
+		return err
+	}
+	_, after, err := t.leader(ctx)
+	if err != nil {
+		return err
+	}
+	t.undisturbed = duration(r)
+	p.note("seconds from accepted to succeeded", t.undisturbed.Seconds(), 0)
+	p.note("log entries", float64(after.AppliedIndex-before.AppliedIndex), 0)
+
+	tookAmong := func(crowds []*process, stage, hosts int) (at int64) {
+		if err == nil {
+			err = until(ctx, fmt.Sprint("hosts to take stage ", stage), func() (ok bool) {
+				at, ok = tookBy(ctx, crowds, step{r.Release.Build, stage}, hosts)
+				return ok
+			})
+		}
+		return at
+	}
+	took := func(stage, hosts int) int64 { return tookAmong(t.crowds, stage, hosts) }
+	all, last, earlier := most(t.Hosts), r.Waves[len(r.Waves)-1], 0
+	toAll := func(goal string, stage int, decided *api.Stamp) {
+		p.note("seconds for the goal of "+goal+" to reach 99.5% of all hosts", seconds(decided.WallUnixMs, took(stage, all)), 1)
+		p.note("  half of them", seconds(decided.WallUnixMs, took(stage, (t.Hosts+1)/2)), 0)
+		p.note("  99.5% of the scouts", seconds(decided.WallUnixMs, tookAmong(t.crowds[scouts:][:1], stage, most(t.scouts()))), 1)
+	}
+	toAll("the start", staged, r.Accepted)
+	for i, wave := range r.Waves[:len(r.Waves)-1] {
+		added := int(wave.Size) - earlier
+		p.note(fmt.Sprintf("seconds for the goal of wave %d to reach 99.5%% of the %d hosts that it adds", i+1, added),
+			seconds(wave.Opened.WallUnixMs, took(assigned, earlier+most(added))), 1)
+		earlier += added
+	}
+	toAll("the last wave", lastWave, last.Opened)
+	toAll("the success", ended, r.Ending.Ended)
+	switchedAt := took(switched, all)
+	p.note("seconds from opening the last wave until 99.5% have switched", seconds(last.Opened.WallUnixMs, switchedAt), 0)
+	p.note("seconds more for their reports to reach the leader", seconds(switchedAt, last.Reached.WallUnixMs), 1)
+	p.note("seconds to gather the proofs", seconds(last.Reached.WallUnixMs+t.Bake.Milliseconds(), r.Ending.Decided.WallUnixMs), 0)
+	return err
+}
+
+func (t *trial) idle(ctx context.Context, _ *Phase) error {
+	wait.Sleep(ctx, 2*fleet.ReportGap(hostsPerRelay))
+	return ctx.Err()
+}
+
+// missing switches off as many hosts as a success can do without, and then one more.
+func (t *trial) missing(ctx context.Context, p *Phase) error {
+	spare := fleet.MayBeMissing(t.Hosts)
+	var off []int
+	var names []string
+	for i := range spare + 1 {
+		off = append(off, i*t.Hosts/(spare+1))
+		names = append(names, hostNode(off[i]).Name)
+	}
+
+	if err := t.tellCrowds(ctx, "Stop", off[:spare]); err != nil {
+		return err
+	}
+	r, err := t.succeed(ctx, mainService, nil)
+	if err != nil {
+		return err
+	}
+	var named []string
+	for _, host := range r.Ending.Missing {
+		named = append(named, host.Name)
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(named)), slices.Sorted(slices.Values(names[:spare]))) {
+		return fmt.Errorf("%d hosts were off, and the success names %d, or others", spare, len(named))
+	}
+	p.note("hosts off, all named by a success", float64(spare), 0)
+
+	if err := t.tellCrowds(ctx, "Stop", off[spare:]); err != nil {
+		return err
+	}
+	if err := t.apply(ctx, mainService, t.undisturbed+doomedSlack); err != nil {
+		return err
+	}
+	r, err = t.rollOut(ctx, mainService, func(r *api.Rollout) error {
+		// Otherwise the rollback could be for slowness, and would show nothing.
+		ctx, cancel := context.WithTimeout(ctx, fleet.TimeAllowed(r.Policy)-2*t.Bake)
+		defer cancel()
+		return t.awaitStatus(ctx, "all the other hosts to be healthy in time", func(s *api.ServiceStatus) bool {
+			return s.Build == r.Release.Build && int(s.Counts.GetHealthy()) == t.Hosts-len(off)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	if r.Ending.Cause != api.Cause_CAUSE_DEADLINE {
+		return fmt.Errorf("with %d hosts off the rollout ended as %v: %s", len(off), r.Ending.Outcome, r.Ending.Reason)
+	}
+	p.note("hosts off and all others healthy: rolled back at the deadline", float64(len(off)), 0)
+
+	if err := t.tellCrowds(ctx, "Start", off); err != nil {
+		return err
+	}
+	if err := t.awaitHealth(ctx); err != nil {
+		return err
+	}
+	p.note("seconds from that verdict until every host, those too, is back",
+		seconds(r.Ending.Decided.WallUnixMs, clock.Wall().UnixMilli()), 0)
+	return t.apply(ctx, mainService, patience)
+}
+
+// killLeader strikes just before the last wave is due, so that no bake hides any of the failover.
+func (t *trial) killLeader(ctx context.Context, p *Phase) error {
+	leader, _, err := t.leader(ctx)
+	if err != nil {
+		return err
+	}
+	if err := t.disturb(ctx, p, 5, 2, t.Bake-100*time.Millisecond, func() error { kill(leader); return nil }); err != nil {
+		return err
+	}
+	return start(leader)
+}
+
+func (t *trial) killRelay(ctx context.Context, p *Phase) error {
+	if err := t.disturb(ctx, p, 0, 3, t.Bake-100*time.Millisecond, func() error { kill(t.relays[0]); return nil }); err != nil {
+		return err
+	}
+	return start(t.relays[0])
+}
+
+// killAllRelays makes every host reconnect at once, to relays that know nothing, when all have just switched.
+func (t *trial) killAllRelays(ctx context.Context, p *Phase) error {
+	return t.disturb(ctx, p, 0, 3, t.Bake/2, func() error { kill(t.relays...); return start(t.relays...) })
+}
+
+// disturb brings a fault about some way into a wave's bake. The rollout must still succeed, and every host follow.
+func (t *trial) disturb(ctx context.Context, p *Phase, target float64, wave int, into time.Duration, fault func() error) error {
+	r, err := t.succeed(ctx, mainService, func(r *api.Rollout) error {
+		var reached *api.Stamp
+		err := t.awaitStatus(ctx, "the bake to begin", func(s *api.ServiceStatus) bool {
+			if s.Rollout.GetId() == r.Id && len(s.Rollout.Waves) >= wave {
+				reached = s.Rollout.Waves[wave-1].Reached
+			}
+			return reached != nil
+		})
+		if err != nil {
+			return err
+		}
+		wait.Sleep(ctx, time.UnixMilli(reached.WallUnixMs).Add(into).Sub(clock.Wall()))
+		return fault()
+	})
+	if err != nil {
+		return err
+	}
+	p.note("seconds longer than an undisturbed rollout, and a success", (duration(r) - t.undisturbed).Seconds(), target)
+	if wave < len(r.Waves) {
+		p.note("seconds by which the next wave was late",
+			seconds(r.Waves[wave-1].Reached.WallUnixMs+t.Bake.Milliseconds(), r.Waves[wave].Opened.WallUnixMs), target)
+	}
+	p.note("hosts that it lists as missing", float64(len(r.Ending.Missing)), 0)
+	return t.awaitHealth(ctx)
+}
+
+func (t *trial) apply(ctx context.Context, name string, deadline time.Duration) error {
+	s := &api.Service{
+		Name: name, Run: &api.Run{Command: []string{"./server"}, Listen: ":8080"},
+		Policy: &api.Policy{WavesPercent: waves, BakeMs: t.Bake.Milliseconds(), DeadlineMs: deadline.Milliseconds()},
+	}
+	if name != mainService {
+		s.Hosts = &api.Selector{Labels: map[string]*api.Values{"team": {AnyOf: []string{name}}}}
+	}
+	_, err := t.ApplyService(ctx, &api.ApplyServiceRequest{Service: s})
+	return err
+}
+
+// rollOut ships a few fresh bytes, runs meanwhile if that is not nil, and returns the rollout once it has ended.
+func (t *trial) rollOut(ctx context.Context, service string, meanwhile func(*api.Rollout) error) (*api.Rollout, error) {
+	path := filepath.Join(t.Dir, "data", service)
+	if err := os.WriteFile(path, []byte(rand.Text()), 0o755); err != nil {
+		return nil, err
+	}
+	source, err := artifact.Cut(path)
+	if err != nil {
+		return nil, err
+	}
+	build, err := publish.Register(ctx, t.Client, t.admin, service, source)
+	if err == nil {
+		err = build.Upload(ctx, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r, err := t.StartRollout(ctx, &api.StartRolloutRequest{Service: service, Build: build.Build})
+	if err == nil && meanwhile != nil {
+		err = meanwhile(r)
+	}
+	for err == nil && r.Ending == nil {
+		r, err = t.GetRollout(ctx, &api.GetRolloutRequest{Rollout: r.Id, WaitMs: 10_000})
+	}
+	return r, err
+}
+
+func (t *trial) succeed(ctx context.Context, service string, meanwhile func(*api.Rollout) error) (*api.Rollout, error) {
+	r, err := t.rollOut(ctx, service, meanwhile)
+	if err == nil && r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
+		err = fmt.Errorf("a sound build of %s was rolled back: %s", service, r.Ending.Reason)
+	}
+	if err == nil && service == mainService {
+		at, ok := tookBy(ctx, t.crowds, step{r.Release.Build, switched}, int(r.Ending.HealthyCount))
+		if !ok || at > r.Ending.Decided.WallUnixMs {
+			err = fmt.Errorf("rollout %s counted %d healthy hosts, but fewer had switched by then", r.Id, r.Ending.HealthyCount)
+		}
+	}
+	return r, err
+}
+
+func (t *trial) awaitStatus(ctx context.Context, what string, done func(*api.ServiceStatus) bool) error {
+	var last *api.ServiceStatus
+	err := until(ctx, what, func() bool {
+		status, err := t.GetStatus(ctx, &api.StatusRequest{Service: mainService})
+		if err == nil {
+			last = status.Services[0]
+		}
+		return err == nil && done(last)
+	})
+	if err != nil {
+		return fmt.Errorf("%w; the last word was %v, waiting for %q", err, last.GetCounts(), last.GetWaitingFor())
+	}
+	return nil
+}
+
+func (t *trial) awaitHealth(ctx context.Context) error {
+	return t.awaitStatus(ctx, "every host to be healthy on the stable build", func(s *api.ServiceStatus) bool {
+		return s.Build == s.StableBuild && int(s.Counts.GetHealthy()) == t.Hosts
+	})
+}
+
+func duration(r *api.Rollout) time.Duration {
+	return fleet.Millis(r.Ending.Ended.WallUnixMs - r.Accepted.WallUnixMs)
+}
+
+func seconds(fromUnixMs, toUnixMs int64) float64 { return float64(toUnixMs-fromUnixMs) / 1000 }

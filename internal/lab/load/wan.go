@@ -1,0 +1,88 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+// maxInFlight is the TLS records that one direction of one connection can have on their way.
+const maxInFlight = 256
+
+// A wan puts a server in another region than everyone who calls it: it passes connections on, late. That is harsher
+// than life, where some callers are near. On the way it counts what relays and stores say to the leader and hear back.
+type wan struct {
+	roundTrip time.Duration
+	up, down  traffic
+}
+
+// Traffic is in TLS records, which are all that can be seen from outside. A message is one for each 16 KiB begun.
+type traffic struct{ records, bytes atomic.Int64 }
+
+func (w *wan) serve(front net.Listener, back string) {
+	for {
+		caller, err := front.Accept()
+		if err != nil {
+			return
+		}
+		go w.connect(caller, back)
+	}
+}
+
+func (w *wan) connect(caller net.Conn, back string) {
+	defer caller.Close()
+	time.Sleep(w.roundTrip) // TCP's own handshake
+	server, err := net.Dial("tcp", back)
+	if err != nil {
+		return
+	}
+	defer server.Close()
+
+	// The first record is the TLS hello, which names the protocol in the clear.
+	fromCaller := bufio.NewReader(caller)
+	_, _ = fromCaller.Peek(1)
+	up, down := new(traffic), new(traffic)
+	if hello, _ := fromCaller.Peek(fromCaller.Buffered()); bytes.Contains(hello, []byte(wire.LeaderLink)) {
+		up, down = &w.up, &w.down
+	}
+	go w.carry(server, fromCaller, up)
+	w.carry(caller, bufio.NewReader(server), down)
+}
+
+func (w *wan) carry(to net.Conn, from *bufio.Reader, count *traffic) {
+	type record struct {
+		due  time.Time
+		data []byte
+	}
+	inFlight := make(chan record, maxInFlight)
+	go func() {
+		defer close(inFlight)
+		for {
+			const headerBytes = 5
+			header, err := from.Peek(headerBytes)
+			if err != nil {
+				return
+			}
+			data := make([]byte, headerBytes+int(binary.BigEndian.Uint16(header[3:])))
+			if _, err := io.ReadFull(from, data); err != nil {
+				return
+			}
+			count.records.Add(1)
+			count.bytes.Add(int64(len(data)))
+			inFlight <- record{time.Now().Add(w.roundTrip / 2), data}
+		}
+	}()
+	for r := range inFlight {
+		time.Sleep(time.Until(r.due))
+		if _, err := to.Write(r.data); err != nil {
+			to.Close() // which ends the other direction, and so this one's source
+		}
+	}
+	to.Close()
+}

@@ -1,0 +1,348 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/rpc"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+// The cores that each process may use, as if it had a machine of that size.
+const (
+	controllerCores = 8
+	serverCores     = 4
+)
+
+// takeTurns starts a relay or a crowd. They fill the machine, so they give way to the controllers, and to the process that
+// is the WAN. Nor do they interrupt each other, or every message between them would cost two switches of a core.
+var takeTurns = []string{"nice", "-n", "10", "chrt", "--batch", "0"}
+
+// A world is the processes of one run.
+type world struct {
+	Config
+	wan    wan
+	fronts []net.Listener
+	// Each node has a loopback address of its own in 127.subnet, so its port cannot be taken while it is down.
+	subnet    string
+	addresses int
+
+	controllers, relays, stores, crowds []*process
+	admin                               *identity.Identity
+	*client.Client
+}
+
+const port, debugPort = "7411", "7412"
+
+type process struct {
+	name    string
+	argv    []string
+	env     []string
+	logFile string
+
+	cmd   *exec.Cmd
+	pid   atomic.Int64 // zero while it is down
+	crowd *rpc.Client
+}
+
+func (p *process) start(attach ...func(*exec.Cmd)) error {
+	log, err := os.OpenFile(p.logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(p.argv[0], p.argv[1:]...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), p.env...), log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	for _, f := range attach {
+		f(cmd)
+	}
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("starting %s: %w", p.name, err)
+	}
+	p.cmd = cmd
+	p.pid.Store(int64(cmd.Process.Pid))
+	return nil
+}
+
+func kill(processes ...*process) {
+	var dying sync.WaitGroup
+	for _, p := range processes {
+		if p.pid.Swap(0) != 0 {
+			_ = p.cmd.Process.Kill()
+			dying.Go(func() { _ = p.cmd.Wait() })
+		}
+	}
+	dying.Wait()
+}
+
+func start(processes ...*process) (err error) {
+	for _, p := range processes {
+		err = errors.Join(err, p.start())
+	}
+	return err
+}
+
+func (w *world) close() {
+	kill(slices.Concat(w.crowds, w.relays, w.stores, w.controllers)...)
+	for _, front := range w.fronts {
+		front.Close()
+	}
+}
+
+func (w *world) newLog(name string) string {
+	path := filepath.Join(w.Logs, name+".log")
+	_ = os.Remove(path) // an earlier run's
+	return path
+}
+
+// raiseLoopback is for a new network namespace. Anywhere else it is up already, and failing does not matter.
+func raiseLoopback() {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(socket)
+	if lo, err := unix.NewIfreq("lo"); err == nil && unix.IoctlIfreq(socket, unix.SIOCGIFFLAGS, lo) == nil &&
+		lo.Uint16()&unix.IFF_UP == 0 {
+		lo.SetUint16(lo.Uint16() | unix.IFF_UP)
+		_ = unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, lo)
+	}
+}
+
+func (w *world) newAddress() string {
+	w.addresses++
+	return fmt.Sprintf("127.%s.%d", w.subnet, w.addresses)
+}
+
+// server describes a process of Fleetwave's own, and returns the address at which others reach it.
+func (w *world) server(role, name string, cores int, far bool) (*process, string, error) {
+	ip := w.newAddress()
+	listen := net.JoinHostPort(ip, port)
+	p := &process{
+		name: name, logFile: w.newLog(name), env: []string{fmt.Sprint("GOMAXPROCS=", cores)},
+		argv: []string{
+			w.Fleetwave, role, "--identity", filepath.Join(w.Dir, "identity", name), "--data", filepath.Join(w.Dir, "data", name),
+			"--listen", listen, "--debug-listen", net.JoinHostPort(ip, debugPort),
+		},
+	}
+	if !far {
+		return p, listen, nil
+	}
+	front, err := net.Listen("tcp", net.JoinHostPort(w.newAddress(), port))
+	if err != nil {
+		return nil, "", err
+	}
+	w.fronts = append(w.fronts, front)
+	go w.wan.serve(front, listen)
+	return p, front.Addr().String(), nil
+}
+
+func (w *world) startControllers() (err error) {
+	raiseLoopback()
+	w.subnet = fmt.Sprintf("%d.%d", 128+rand.N(100), rand.N(256))
+	var nodes []*api.Node
+	for i := range controllers {
+		p, address, err := w.server("controller", fmt.Sprint("controller", i), controllerCores, true)
+		if err != nil {
+			return err
+		}
+		w.controllers = append(w.controllers, p)
+		nodes = append(nodes, &api.Node{Name: p.name, Role: api.Role_ROLE_CONTROLLER, Region: regionName(i), Address: address})
+	}
+	dir := filepath.Join(w.Dir, "identity")
+	if err := identity.CreateFleet(dir, nodes); err != nil {
+		return err
+	}
+	if w.admin, err = identity.Load(filepath.Join(dir, identity.FirstAdmin)); err != nil {
+		return err
+	}
+	w.Client = client.New(w.admin)
+	w.Patience = patience
+	return start(w.controllers...)
+}
+
+func (w *world) token(ctx context.Context, role api.Role) (string, error) {
+	made, err := w.CreateToken(ctx, &api.CreateTokenRequest{Role: role, TtlMs: time.Hour.Milliseconds()})
+	return made.GetToken(), err
+}
+
+// startServers starts relays or stores, dealing them to the regions in turn.
+func (w *world) startServers(ctx context.Context, role api.Role, n int, list *[]*process) error {
+	token, err := w.token(ctx, role)
+	if err != nil {
+		return err
+	}
+	for i := range n {
+		kind := fleet.RoleName(role)
+		cores := serverCores
+		if !w.Plain {
+			cores = min(cores, max(2, runtime.NumCPU()/n))
+		}
+		p, address, err := w.server(kind, fmt.Sprint(kind, i), cores, role == api.Role_ROLE_STORE)
+		if err != nil {
+			return err
+		}
+		p.argv = append(p.argv, "--name", p.name, "--region", regionName(i%regions), "--advertise", address, "--token", token)
+		if role == api.Role_ROLE_RELAY && !w.Plain {
+			p.argv = slices.Concat(takeTurns, p.argv)
+		}
+		*list = append(*list, p)
+	}
+	if err := start(*list...); err != nil {
+		return err
+	}
+	return until(ctx, "the servers to enrol", func() bool {
+		return w.RefreshMemberList(ctx) == nil && len(w.admin.Servers(role)) == n
+	})
+}
+
+// One host in scoutOneIn is in a small crowd that never waits for the others' turns. It is sent the same things by the same
+// busy relays, and so shows when a host with a processor of its own would have them.
+const scouts, scoutOneIn = 0, 100
+
+func (w *world) scouts() int { return (w.Hosts + scoutOneIn - 1) / scoutOneIn }
+
+// dealHosts returns the hosts of each crowd.
+func (w *world) dealHosts() [][]int {
+	hosts, dealt := make([][]int, len(w.crowds)), 0
+	for i := range w.Hosts {
+		crowd := scouts
+		if i%scoutOneIn != 0 {
+			crowd, dealt = 1+dealt%(len(w.crowds)-1), dealt+1
+		}
+		hosts[crowd] = append(hosts[crowd], i)
+	}
+	return hosts
+}
+
+func (w *world) startCrowds() error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	crowds := (w.Hosts + maxCrowd - 1) / maxCrowd
+	for i := range 1 + crowds {
+		p, hosts := &process{name: fmt.Sprint("crowd", i), argv: append(slices.Clone(takeTurns), self)}, w.Hosts/crowds
+		if i == scouts {
+			p.argv, hosts = []string{self}, w.scouts()
+		}
+		p.logFile = w.newLog(p.name)
+		// The hosts are short of cores and not of memory.
+		p.env = []string{
+			crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), "GOGC=off", "GODEBUG=madvdontneed=0",
+			fmt.Sprint("GOMEMLIMIT=", crowdBaseBytes+bytesPerHost*hosts), fmt.Sprint("GOMAXPROCS=", max(3, runtime.NumCPU()/crowds)),
+		}
+		if w.Plain {
+			p.argv, p.env = []string{self}, append(p.env,
+				"GOGC=400", "GOMEMLIMIT=3500MiB", fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/crowds)))
+		}
+		var ends pipes
+		err := p.start(func(cmd *exec.Cmd) {
+			ends.WriteCloser, _ = cmd.StdinPipe()
+			ends.Reader, _ = cmd.StdoutPipe()
+		})
+		if err != nil {
+			return err
+		}
+		p.crowd, w.crowds = rpc.NewClient(ends), append(w.crowds, p)
+	}
+	return nil
+}
+
+// serveProfiles gives a crowd what --debug-listen gives the servers.
+func serveProfiles() {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	go (&http.Server{Addr: os.Getenv(crowdEnv), Handler: mux, ReadHeaderTimeout: time.Minute}).ListenAndServe()
+}
+
+// tell calls a method of a Crowd.
+func (p *process) tell(ctx context.Context, method string, in, out any) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case call := <-p.crowd.Go("Crowd."+method, in, out, nil).Done:
+		if call.Error != nil {
+			return fmt.Errorf("%s: %w (see %s)", p.name, call.Error, p.logFile)
+		}
+		return nil
+	}
+}
+
+// tellCrowds tells them all the same thing at once.
+func (w *world) tellCrowds(ctx context.Context, method string, in any) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range w.crowds {
+		group.Go(func() error { return p.tell(ctx, method, in, new(struct{})) })
+	}
+	return group.Wait()
+}
+
+// tookBy returns the wall time by which n hosts of these crowds had taken a step, or false if they have not.
+func tookBy(ctx context.Context, crowds []*process, s step, n int) (unixMs int64, ok bool) {
+	var times []int64
+	for _, p := range crowds {
+		var part []int64
+		if p.tell(ctx, "Times", s, &part) != nil {
+			return 0, false
+		}
+		times = append(times, part...)
+	}
+	if len(times) < n {
+		return 0, false
+	}
+	slices.Sort(times)
+	return times[n-1], true
+}
+
+// leader returns the controller that leads, and what it says of the fleet.
+func (w *world) leader(ctx context.Context) (leader *process, says *api.DescribeResponse, err error) {
+	err = until(ctx, "a leader", func() bool {
+		for _, node := range w.admin.Servers(api.Role_ROLE_CONTROLLER) {
+			c := client.Pinned(w.admin, node)
+			says, _ = c.Describe(ctx, &api.DescribeRequest{})
+			if c.Close(); says.GetIsLeader() {
+				leader = w.controllers[slices.IndexFunc(w.controllers, func(p *process) bool { return p.name == node.Name })]
+				return true
+			}
+		}
+		return false
+	})
+	return leader, says, err
+}
+
+// until waits for a condition, for as long as anything here should ever take.
+func until(ctx context.Context, what string, done func() bool) error {
+	for deadline := time.Now().Add(patience); !done(); {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("waited %v for %s", patience, what)
+		}
+		if !wait.Sleep(ctx, 100*time.Millisecond) {
+			return fmt.Errorf("waiting for %s: %w", what, ctx.Err())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,295 @@
+package multihost
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/network"
+	"github.com/fleetwave/fleetwave/internal/lab/result"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+// headroom is added to every time, so that none is negative or zero if a share began before the driver's machine did.
+const headroom = 1000 * time.Hour
+
+// A life is the record of one start of one share, on the merged clock.
+type life struct {
+	offset
+	events  []history.Event
+	samples []sample
+}
+
+func (l *life) began() time.Duration { return l.events[0].At }
+func (l *life) last() sample         { return l.samples[len(l.samples)-1] }
+
+// A merger holds a whole run.
+type merger struct {
+	begin  history.Event
+	plan   *network.Plan
+	result *result.Result
+	events []history.Event
+	lives  [][]*life // by machine, in order
+	faults int
+}
+
+// Merge writes one history in out, from the driver's folder and those of the shares, which it finds anywhere under
+// another. It completes the driver's result from that history, and judges it. The operator's faults may be empty.
+func Merge(driver, shares, faults, out string) (*result.Result, error) {
+	m := new(merger)
+	if err := m.readDriver(driver); err != nil {
+		return nil, err
+	}
+	if err := m.readShares(driver, shares); err != nil {
+		return nil, err
+	}
+	for index := range m.lives {
+		m.addMachine(index)
+	}
+	if err := m.addOperatorsFaults(faults); err != nil {
+		return nil, err
+	}
+	if err := m.write(out); err != nil {
+		return nil, err
+	}
+	events, err := history.Read(out)
+	if err != nil {
+		return nil, err
+	}
+	m.measure(events)
+	return m.result, nil
+}
+
+func (m *merger) readDriver(dir string) (err error) {
+	events, err := history.Read(dir)
+	if err != nil {
+		return err
+	}
+	for _, e := range events {
+		// The run is finished when the last share has said what its hosts ended on.
+		if shift(&e, headroom); e.Begin != nil {
+			m.begin = e
+		} else if e.Phase != history.Finished {
+			m.events = append(m.events, e)
+		}
+	}
+	if m.plan, err = network.NewPlan(&m.begin.Begin.Scenario.Fleet); err != nil {
+		return err
+	}
+	m.lives = make([][]*life, len(m.plan.Machines))
+	m.result, err = result.Read(dir)
+	return err
+}
+
+func (m *merger) readShares(driver, shares string) error {
+	var offsets map[lifeID]offset
+	text, err := os.ReadFile(filepath.Join(driver, clocksFile))
+	if err = cmp.Or(err, json.Unmarshal(text, &offsets)); err != nil {
+		return fmt.Errorf("reading the driver's clocks: %w", err)
+	}
+	return filepath.WalkDir(shares, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.Name() != samplesFile {
+			return err
+		}
+		l := new(life)
+		var err1, err2 error
+		l.samples, err1 = readLines[sample](path)
+		l.events, err2 = readLines[history.Event](filepath.Join(filepath.Dir(path), history.FileName))
+		if err := errors.Join(err1, err2); err != nil || len(l.samples) == 0 || len(l.events) == 0 {
+			return err
+		}
+		var heard bool
+		if l.offset, heard = offsets[l.last().Life]; !heard || uint(l.last().Machine) >= uint(len(m.lives)) {
+			m.violation("the driver never heard the share of %s, so its record cannot be placed in time", filepath.Dir(path))
+			return nil
+		}
+		m.addLife(l)
+		return nil
+	})
+}
+
+// addLife keeps the longest copy of each, since an operator may copy a record more than once.
+func (m *merger) addLife(l *life) {
+	by := l.value() + headroom
+	for i := range l.events {
+		shift(&l.events[i], by)
+	}
+	for i := range l.samples {
+		l.samples[i].At += by
+	}
+	l.LastAnswer += by
+	lives := &m.lives[l.last().Machine]
+	if i := slices.IndexFunc(*lives, func(old *life) bool { return old.last().Life == l.last().Life }); i < 0 {
+		*lives = append(*lives, l)
+	} else if len(l.samples) > len((*lives)[i].samples) {
+		(*lives)[i] = l
+	}
+	slices.SortFunc(*lives, func(a, b *life) int { return cmp.Compare(a.began(), b.began()) })
+}
+
+// readLines leaves out a last line that a power cut tore.
+func readLines[T any](path string) (all []T, err error) {
+	text, err := os.ReadFile(path)
+	text, _, _ = bytes.Cut(text, []byte{0})
+	for line := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
+		var item T
+		if err := json.Unmarshal(line, &item); err != nil {
+			return nil, fmt.Errorf("%s: line %d: %w", path, len(all)+1, err)
+		}
+		all = append(all, item)
+	}
+	return all, err
+}
+
+// shift moves every time in an event. Zero means that there is none.
+func shift(e *history.Event, by time.Duration) {
+	times := []*time.Duration{&e.At}
+	switch probe := cmp.Or(e.Probe, e.Last); {
+	case probe != nil:
+		times = append(times, &probe.Sent, &probe.PreviousSent)
+	case e.Process != nil:
+		times = append(times, &e.Process.Forked)
+	case e.Call != nil:
+		times = append(times, &e.Call.Invoked)
+	case e.Reading != nil:
+		times = append(times, &e.Reading.Invoked)
+	case e.Chore != nil:
+		times = append(times, &e.Chore.Began)
+	case e.Fault != nil:
+		times = append(times, &e.Fault.Began)
+	case e.Merge != nil:
+		times = append(times, &e.Merge.Began)
+	}
+	for _, t := range times {
+		if *t != 0 {
+			*t += by
+		}
+	}
+}
+
+// addMachine adds a machine's events, and a fault for each time that it stopped.
+func (m *merger) addMachine(index int) {
+	lives, booted := m.lives[index], map[string]bool{}
+	if len(lives) == 0 || !lives[len(lives)-1].last().Final {
+		m.violation("the record of machine %d has no end: stop its share with SIGTERM, and then copy its folder", index)
+	}
+	for i, l := range lives {
+		for _, e := range l.events {
+			if e.Begin == nil && (e.Node == nil || !booted[e.Node.Name]) {
+				m.events = append(m.events, e)
+			}
+			if e.Node != nil {
+				booted[e.Node.Name] = true
+			}
+		}
+		if i+1 < len(lives) {
+			m.addOutage(index, l, lives[i+1])
+		}
+	}
+}
+
+// addOutage records what came between two lives. The machine stopped after its last sample, and surely had once it left
+// a few questions unanswered. It was surely down until its next share began, and each node until it was started.
+func (m *merger) addOutage(index int, before, after *life) {
+	const unanswered = 3
+	spec := scenario.Fault{Do: scenario.PowerLoss}
+	if !after.last().Resumed {
+		spec.Do = scenario.Wipe
+	}
+	began, lifting := before.last().At, after.began()
+	placed, gone := min(max(began, before.LastAnswer)+unanswered*askPeriod, lifting), lifting
+	for _, e := range after.events {
+		if e.Node != nil {
+			gone = e.At
+		}
+	}
+	m.addFault(spec, []int{index}, [4]time.Duration{began, placed, lifting, gone})
+}
+
+// addFault takes when a fault began to be put in place, was in place, began to be undone, and was undone. A fault of
+// the lab's strikes one role, so a machine's is one for each that it has.
+func (m *merger) addFault(spec scenario.Fault, machines []int, at [4]time.Duration) {
+	struck := map[scenario.Role][]string{}
+	var roles []scenario.Role
+	for _, index := range machines {
+		for _, n := range m.plan.Machines[index].Nodes {
+			if struck[n.Role] = append(struck[n.Role], n.Name); !slices.Contains(roles, n.Role) {
+				roles = append(roles, n.Role)
+			}
+		}
+	}
+	if roles == nil {
+		roles = []scenario.Role{""}
+	}
+	m.result.FaultsApplied++
+	for _, spec.Target.Role = range roles {
+		m.faults++
+		f := history.Fault{ID: m.faults, Began: at[0], Spec: spec, Nodes: struck[spec.Target.Role]}
+		undone := f
+		undone.Began, undone.Undone = at[2], true
+		m.events = append(m.events, history.Event{At: at[1], Fault: &f}, history.Event{At: at[3], Fault: &undone})
+	}
+}
+
+// An operatorsFault is one that no share can see for itself: a scenario's do, with its parameters.
+type operatorsFault struct {
+	scenario.Fault
+	Machines []int `json:"machines"`
+	// From and Until are Unix times, by the driver's wall clock. Each may be off by Within.
+	From   float64          `json:"from"`
+	Until  float64          `json:"until"`
+	Within scenario.Seconds `json:"within_s"`
+}
+
+func (m *merger) addOperatorsFaults(path string) error {
+	if path == "" {
+		return nil
+	}
+	faults, err := readLines[operatorsFault](path)
+	at := func(unix float64) time.Duration {
+		return m.begin.At + scenario.Seconds(unix-float64(m.begin.Begin.WallUnixMs)/1000).Duration()
+	}
+	for i, f := range faults {
+		from, until, within := at(f.From), at(f.Until), f.Within.Duration()
+		if f.Do == "" || from < m.begin.At || until < from+2*within ||
+			slices.ContainsFunc(f.Machines, func(index int) bool { return uint(index) >= uint(len(m.lives)) }) {
+			return fmt.Errorf(
+				"%s: line %d: give a do, a from and a later until within the run, and machines that there are", path, i+1)
+		}
+		m.addFault(f.Fault, f.Machines, [4]time.Duration{from - within, from + within, until - within, until + within})
+	}
+	return err
+}
+
+func (m *merger) write(dir string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	recorder, err := history.Create(dir)
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(m.events, func(a, b history.Event) int { return cmp.Compare(a.At, b.At) })
+	// Shares start before the driver does.
+	begin := *m.begin.Begin
+	early := max(m.begin.At-m.events[0].At, 0).Truncate(time.Millisecond) + time.Millisecond
+	begin.Shaped, begin.WallUnixMs = true, begin.WallUnixMs-early.Milliseconds()
+	recorder.Record(history.Event{At: m.begin.At - early, Begin: &begin})
+	for _, e := range m.events {
+		recorder.Record(e)
+	}
+	recorder.Record(history.Event{At: m.events[len(m.events)-1].At + 1, Phase: history.Finished})
+	return recorder.Close()
+}
+
+func (m *merger) violation(format string, args ...any) {
+	m.result.Violations = append(m.result.Violations, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,115 @@
+package mutation
+
+// Bugs has at least one bug for each of P1 to P10.
+var Bugs = []Bug{
+	{
+		Name: "deadline-restarts", Promise: "P1", What: "each new leader starts the deadline afresh",
+		Edits: []Edit{{
+			"internal/control/rollout/waves.go", "if l.time() >= state.GiveUpAt(r) &&",
+			"if l.time() >= max(state.GiveUpAt(r), l.began+fleet.TimeAllowed(r.Policy)) &&",
+		}},
+		Check: scenario("wrong-clocks"),
+	},
+	{
+		Name: "skip-the-hash", Promise: "P2", What: "a build that is on disk is started without being read back",
+		Edits: []Edit{{
+			"internal/host/reconcile/advance.go", "if c == nil || c.err != nil || c.running || m.now-c.ended > verifiedFor {",
+			"if false {",
+		}},
+		Check: scenario("liars"),
+	},
+	{
+		Name: "break-before-make", Promise: "P3", What: "the old program is stopped before the new one is ready",
+		Edits: []Edit{{
+			"internal/host/reconcile/advance.go", "case p.Phase == api.Program_PHASE_SERVING || p.Phase",
+			"case p.Phase",
+		}},
+		Check: []string{"run", "scenarios/host-faults.yaml"},
+	},
+	{
+		Name: "two-at-once", Promise: "P3", What: "a stop-first program starts while the old one is still draining",
+		Edits: []Edit{{"internal/host/reconcile/advance.go", "if m.awaitsExit(r) {", "if false {"}},
+		Check: []string{"explore", "--first", "1000000000", "--seeds", "20"},
+	},
+	{
+		Name: "ignore-the-waves", Promise: "P4", What: "every host takes itself to be in the first wave",
+		Edits: []Edit{{"internal/fleet/goal.go", "wave.Contains(number)", "!wave.IsEmpty()"}},
+		Check: scenario("dead-relays"),
+	},
+	{
+		Name: "candidate-when-cut-off", Promise: "P5", What: "a cut-off host that reboots starts its candidate",
+		Edits: []Edit{{
+			"internal/host/reconcile/advance.go", "m.want, m.excepted = good, true",
+			"m.want, m.excepted = target, true",
+		}},
+		Check: scenario("reboot-cut-off"),
+	},
+	{
+		Name: "skip-the-permit", Promise: "P5", What: "a host acts on the last goal that it heard",
+		Edits: []Edit{{"internal/host/reconcile/advance.go", "if m.excepted {", "if true {"}},
+		Check: scenario("late-starters"),
+	},
+	{
+		Name: "skip-the-permit-wait", Promise: "P5", What: "a rollback commits while permits are still good",
+		Edits: []Edit{{"internal/control/rollout/leader.go", "l.time() < drained {", "false {"}},
+		Check: []string{"explore", "--seeds", "200"},
+	},
+	{
+		Name: "forget-extended-permits", Promise: "P5", What: "a change of goal waits only as long as ordinary permits last",
+		Edits: []Edit{{"internal/control/rollout/lane.go", "return fleet.ExtendedPermitDrain", "return fleet.PermitDrain"}},
+		Check: []string{"explore", "--seeds", "200"},
+	},
+	{
+		Name: "stay-in-the-region", Promise: "P5", What: "a host takes itself to be cut off without trying other relays",
+		Edits: []Edit{{"internal/host/reconcile/search.go", "relay.Name != host.Linked &&", "false &&"}},
+		Check: []string{"explore", "--seeds", "200"},
+	},
+	{
+		Name: "one-more-missing", Promise: "P6", What: "a success may lack one host too many",
+		Edits: []Edit{{"internal/fleet/hosts.go", "return counted / 200", "return counted/200 + 1"}},
+		Check: scenario("dead-host"),
+	},
+	{
+		Name: "count-a-host-twice", Promise: "P6", What: "a healthy host's proof also counts for a dead one",
+		Edits: []Edit{
+			{"internal/control/rollout/waves.go", "; healthy < need {", "; healthy+1 < need || healthy == 0 {"},
+			{"internal/control/rollout/proof.go", "\tenough, allAnswered :=",
+				"\tif rest := roaring.AndNot(v.counted, v.present); count(rest) == 1 {\nproven.Or(rest)\n}\nenough, allAnswered :="},
+		},
+		Check: scenario("dead-host"),
+	},
+	{
+		Name: "ready-in-one-region", Promise: "P7", What: "one store makes a build ready",
+		Edits: []Edit{{"internal/control/state/builds.go", "ReadyRegions = 2", "ReadyRegions = 1"}},
+		Check: scenario("store-repair"),
+	},
+	{
+		Name: "refuse-in-doubt", Promise: "P8", What: "an order that may be in the log is reported as refused",
+		Edits: []Edit{
+			{"internal/control/controller/requests.go", "if errors.Is(out.err, consensus.ErrNotProposed) {", "if out.err != nil {"},
+			{"internal/control/controller/forward.go", "if connected.Load() {", "if false {"},
+		},
+		Check: scenario("orders-in-flight"),
+	},
+	{
+		Name: "an-answer-is-contact", Promise: "P8", What: "a host that is answered, and permitted nothing, stays down",
+		Edits: []Edit{{"internal/host/reconcile/permit.go", "\tif usable {\n", "\tif true {\n"}},
+		Check: []string{"explore", "--seeds", "200"},
+	},
+	{
+		Name: "fix-never-ships", Promise: "P9", What: "after a bad commit the train takes no later one",
+		Edits: []Edit{{"internal/control/rollout/search.go", "\tgaps, beyond := divide(svc, waiting)\n", "\tgaps, beyond := divide(svc, waiting)\n" +
+			"\tif len(gaps) > 0 {\n\t\tgaps, beyond = gaps[:1], nil\n\t}\n"}},
+		Check: scenario("commits-through-faults"),
+	},
+	{
+		Name: "drop-the-boot-guard", Promise: "P10", What: "a controller trusts its own disk",
+		Edits: []Edit{{
+			"internal/control/consensus/verdict.go", "\tif v.floor.below(markOf(mark)) {",
+			"\tif genesis.below(v.floor) {\nreturn verdict{by: byEveryPeer, term: term}\n}\nif v.floor.below(markOf(mark)) {",
+		}},
+		Check: scenario("bare-majority"),
+	},
+}
+
+func scenario(name string) []string { return []string{"run", "scenarios/faults/" + name + ".yaml"} }

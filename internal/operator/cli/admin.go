@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func (a *app) limitsCommand() *cobra.Command {
+	c := command("limits", "Show or set the caps on the swarm's traffic",
+		a.connected(func(ctx context.Context, _ []string) error {
+			limits, err := a.currentLimits(ctx)
+			if err != nil {
+				return err
+			}
+			return a.showLimits(limits)
+		}))
+
+	var (
+		host, wan float64
+		links     []string
+		set       *cobra.Command
+	)
+	set = a.order("set", "Change the caps that are named, in Mbit/s; 0 lifts one",
+		func(ctx context.Context, key string, _ []string) error {
+			limits, err := a.currentLimits(ctx)
+			if err != nil {
+				return notOrdered(err)
+			}
+			if set.Flags().Changed("host") {
+				limits.HostMbit = host
+			}
+			if set.Flags().Changed("wan") {
+				limits.WanMbit = wan
+			}
+			for _, link := range links {
+				if err := setLink(limits, link); err != nil {
+					return err
+				}
+			}
+			if _, err := a.client.SetLimits(ctx, &api.SetLimitsRequest{Key: key, Limits: limits}); err != nil {
+				return fateOf(err, key)
+			}
+			return a.showLimits(limits)
+		})
+	set.Flags().Float64Var(&host, "host", 0, "each host's `Mbit/s`")
+	set.Flags().Float64Var(&wan, "wan", 0, "the `Mbit/s` between each pair of regions")
+	set.Flags().StringArrayVar(&links, "link",
+		nil, "one pair's cap, as `REGION,REGION=MBIT`; with nothing after the = it follows --wan again")
+	set.MarkFlagsOneRequired("host", "wan", "link")
+	c.AddCommand(set)
+	return c
+}
+
+func (a *app) currentLimits(ctx context.Context) (*api.Limits, error) {
+	err := a.client.RefreshMemberList(ctx)
+	limits := &api.Limits{}
+	proto.Merge(limits, a.id.MemberList().Limits)
+	return limits, err
+}
+
+func setLink(limits *api.Limits, spec string) error {
+	pair, value, hasValue := strings.Cut(spec, "=")
+	a, b, isPair := strings.Cut(pair, ",")
+	mbit, err := strconv.ParseFloat(value, 64)
+	if !hasValue || !isPair || value != "" && err != nil {
+		return usageError("--link %s must be REGION,REGION=MBIT", spec)
+	}
+	limits.WanOverrides = slices.DeleteFunc(limits.WanOverrides, func(l *api.WanLimit) bool {
+		return l.RegionA == a && l.RegionB == b || l.RegionA == b && l.RegionB == a
+	})
+	if value != "" {
+		limits.WanOverrides = append(limits.WanOverrides, &api.WanLimit{RegionA: a, RegionB: b, Mbit: mbit})
+	}
+	return nil
+}
+
+func (a *app) showLimits(limits *api.Limits) error {
+	t := newTable()
+	add := func(what string, mbit float64) {
+		if mbit == 0 {
+			t.add(what, "no cap")
+		} else {
+			t.addf(what, "%g Mbit/s", mbit)
+		}
+	}
+	add("Each host", limits.HostMbit)
+	add("Between regions", limits.WanMbit)
+	for _, l := range limits.WanOverrides {
+		add(fmt.Sprintf("Between %s and %s", l.RegionA, l.RegionB), l.Mbit)
+	}
+	return a.tell(limits, "%s", t)
+}
+
+func (a *app) auditCommand() *cobra.Command {
+	var limit uint32
+	c := command("audit", "List who ordered what, newest first", a.connected(func(ctx context.Context, _ []string) error {
+		list, err := a.client.ListAudit(ctx, &api.ListAuditRequest{Limit: limit})
+		if err != nil {
+			return err
+		}
+		t := newTable("WHEN", "WHO", "WHAT")
+		for _, record := range list.Records {
+			t.add(when(record.At), record.By, record.What)
+		}
+		return a.tell(list, "%s", t)
+	}))
+	c.Flags().Uint32VarP(&limit, "limit", "n", 50, "how many to list")
+	return c
+}

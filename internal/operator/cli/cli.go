@@ -1,0 +1,211 @@
+// Package cli is the fleetwave command: the operator's orders and questions, and the way that each role is started.
+// docs/CLI.md is the reference.
+//
+// Answers go to stdout, and progress and errors to stderr. With --json, stdout has one JSON object on each line.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+// Exit codes. Scripts rely on them.
+const (
+	ExitSucceeded  = 0
+	ExitFailed     = 1
+	ExitUsage      = 2
+	ExitRolledBack = 3
+	ExitRefused    = 4
+	ExitUnknown    = 5
+)
+
+// An app is one run of the command.
+type app struct {
+	stdout, stderr io.Writer
+
+	identityDir, contextName string
+	json                     bool
+
+	// Set by connect.
+	id     *identity.Identity
+	client *client.Client
+}
+
+// Main runs the command line in os.Args, and returns the exit code.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	a := &app{stdout: os.Stdout, stderr: os.Stderr}
+	cmd, err := a.root().ExecuteContextC(ctx)
+	if err == nil {
+		return ExitSucceeded
+	}
+
+	exit, ran := errors.AsType[*exitError](err)
+	if !ran {
+		exit = &exitError{ExitUsage, fmt.Errorf("%w\nSee `%s --help`", err, cmd.CommandPath())}
+	}
+	if exit.err != nil {
+		fmt.Fprintln(a.stderr, "fleetwave:", printable(client.Message(exit.err)))
+		if a.json {
+			a.printJSON(map[string]any{"error": client.Message(exit.err), "exit_code": exit.code})
+		}
+	}
+	return exit.code
+}
+
+// An exitError chooses the exit code. It has no err if the command has said all that there is to say.
+type exitError struct {
+	code int
+	err  error
+}
+
+func (e *exitError) Error() string { return fmt.Sprintf("exit code %d: %v", e.code, e.err) }
+
+func usageError(format string, args ...any) error {
+	return &exitError{ExitUsage, fmt.Errorf(format, args...)}
+}
+
+func (a *app) root() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:           "fleetwave",
+		Short:         "Take a merged commit to a whole fleet",
+		Long:          "Fleetwave takes a merged commit to a whole fleet. To try it on this machine, run `fleetwave dev`.",
+		Version:       version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.identityDir, "identity", "", "the `folder` with the credentials (or $"+identityEnv+")")
+	flags.StringVar(&a.contextName, "context", "", "the `name` of saved credentials to use instead of the current ones")
+	flags.BoolVar(&a.json, "json", false, "print one JSON object on each line")
+	root.MarkPersistentFlagDirname("identity")
+	root.RegisterFlagCompletionFunc("context", completeContexts)
+
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, c := range commands {
+			c.GroupID = title
+			root.AddCommand(c)
+		}
+	}
+	group("Ship:", a.initCommand(), a.planCommand(), a.applyCommand(), a.shipCommand(), a.watchCommand())
+	group("Look:", a.statusCommand(), a.dashboardCommand(), a.whereCommand(), a.historyCommand(), a.showCommand(),
+		a.commitsCommand(), a.hostsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
+	group("Step in:", slices.Concat([]*cobra.Command{a.rollbackCommand()}, a.steerCommands(),
+		[]*cobra.Command{a.rebuildCommand(), a.freezeCommand(), a.thawCommand(), a.unbarCommand(), a.deleteCommand()})...)
+	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.loginCommand(), a.contextCommand(),
+		a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand())
+	group("Be a node:", a.roleCommands()...)
+	root.AddCommand(a.versionCommand())
+	return root
+}
+
+// An action is what a command does.
+type action func(ctx context.Context, args []string) error
+
+// command makes a command whose use line names its arguments: "watch [SERVICE]" takes none or one.
+func command(use, short string, run action) *cobra.Command {
+	return &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args:  argumentsOf(use),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			err := run(cmd.Context(), args)
+			if _, chosen := errors.AsType[*exitError](err); err == nil || chosen {
+				return err
+			}
+			return &exitError{ExitFailed, err}
+		},
+	}
+}
+
+// parent makes a command that only holds others. Unlike cobra's own, it fails on a word that names none of them.
+func parent(name, short string, children ...*cobra.Command) *cobra.Command {
+	c := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs,
+		RunE: func(c *cobra.Command, _ []string) error { return c.Help() }}
+	c.AddCommand(children...)
+	return c
+}
+
+// connected wraps an action that calls the fleet.
+func (a *app) connected(run action) action {
+	return func(ctx context.Context, args []string) error {
+		if err := a.connect(); err != nil {
+			return err
+		}
+		defer a.client.Close()
+		var upkeep sync.WaitGroup
+		defer upkeep.Wait()
+		upkeep.Go(func() { a.briefly(ctx, a.keepCurrent) })
+		return run(ctx, args)
+	}
+}
+
+// keepCurrent does, beside each command, what a node does in the background. If it fails, a later command will do it.
+func (a *app) keepCurrent(ctx context.Context) error {
+	if err := a.client.RefreshMemberList(ctx); err != nil || !client.RenewalDue(a.id) {
+		return err
+	}
+	return a.client.RenewNow(ctx, "")
+}
+
+func (a *app) connect() error {
+	dir, err := a.findIdentity()
+	if err != nil {
+		return err
+	}
+	if a.id, err = identity.Load(dir); errors.Is(err, identity.ErrNotEnrolled) {
+		return fmt.Errorf("%w: name the folder that has your cert.pem, or run `fleetwave login` with a token", err)
+	} else if err != nil {
+		return err
+	}
+	a.client = client.New(a.id)
+	return nil
+}
+
+// fateOf turns an order's error into an exit code, and into advice if its fate is unknown.
+func fateOf(err error, key string) error {
+	switch {
+	case err == nil:
+		return nil
+	case client.Refused(err):
+		return &exitError{ExitRefused, fmt.Errorf("refused: %s", client.Message(err))}
+	default:
+		return &exitError{ExitUnknown, fmt.Errorf(
+			"it is unknown whether the order was carried out: %s\nTo find out, repeat it with --key %s: it will not run twice",
+			client.Message(err), key)}
+	}
+}
+
+// order makes a command that gives the fleet one order, under a key that the operator can repeat.
+func (a *app) order(use, short string, give func(ctx context.Context, key string, args []string) error) *cobra.Command {
+	var key string
+	c := command(use, short, a.connected(func(ctx context.Context, args []string) error {
+		repeated := key != ""
+		if !repeated {
+			key = client.NewKey()
+		}
+		err := give(ctx, key, args)
+		if exit, ok := errors.AsType[*exitError](err); ok && exit.code == ExitRefused && repeated {
+			exit.err = fmt.Errorf(
+				"%w\nUnless that is the key's first answer, an earlier attempt with it may have been carried out", exit.err)
+		}
+		return err
+	}))
+	c.Flags().StringVar(&key, "key", "", "an order with the same `key` as an earlier one is not carried out again")
+	return c
+}

@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+)
+
+// commitPoll is how often `where --wait` asks.
+const commitPoll = 250 * time.Millisecond
+
+func (a *app) whereCommand() *cobra.Command {
+	var (
+		request  api.GetCommitRequest
+		patience time.Duration
+	)
+	c := command("where COMMIT", "Say where a commit is on its way to the fleet",
+		a.connected(func(ctx context.Context, args []string) error {
+			request.Commit = args[0]
+			if patience > 0 {
+				return a.awaitCommit(ctx, &request, patience)
+			}
+			found, err := a.client.GetCommit(ctx, &request)
+			if connect.CodeOf(err) == connect.CodeNotFound {
+				return fmt.Errorf("%s: if it was pushed just now add --wait 1m, and otherwise see `fleetwave status`",
+					client.Message(err))
+			} else if err != nil {
+				return err
+			}
+			return a.show(found, func() { a.sayCommit(found) })
+		}))
+	a.serviceFlag(c, &request.Service, "look in this `service` only")
+	c.Flags().DurationVar(&patience, "wait",
+		0, "follow it for up to this long, until it is live in every service (exit code 0) or has failed in one (3)")
+	return c
+}
+
+func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	began, lastStage := time.Now(), "not seen yet"
+	for ctx.Err() == nil {
+		found, err := a.client.GetCommit(ctx, request)
+		if code := connect.CodeOf(err); err != nil && code != connect.CodeNotFound && code != connect.CodeUnavailable {
+			return err
+		}
+		switch stage := found.GetStage(); {
+		case stage == "live":
+			return a.show(found, func() { a.sayCommit(found) })
+		case stage == "failed" || stage == "dropped" || found.GetCommit().GetCulpritBecause() != "":
+			a.show(found, func() { a.sayCommit(found) })
+			return &exitError{code: ExitRolledBack}
+		case err == nil && stage != lastStage:
+			if lastStage = stage; !a.json {
+				gist, _, _ := strings.Cut(found.Explanation, "\n")
+				if len(found.Others) > 0 {
+					gist += " (" + found.Service + ")"
+				}
+				a.say("%6.1fs  %s: %s", time.Since(began).Seconds(), stageName(stage), gist)
+			}
+		}
+		wait.Sleep(ctx, commitPoll)
+	}
+	return &exitError{ExitUnknown,
+		fmt.Errorf("stopped waiting for commit %s, which was %s", short(request.Commit), stageName(lastStage))}
+}
+
+func stageName(stage string) string { return strings.ReplaceAll(stage, "_", " ") }
+
+// sayCommit prints where a commit is in each service that has it.
+func (a *app) sayCommit(found *api.GetCommitResponse) {
+	a.sayCommitIn(found, len(found.Others) > 0)
+	for _, other := range found.Others {
+		a.say("")
+		a.sayCommitIn(other, true)
+	}
+}
+
+func (a *app) sayCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
+	commit := found.Commit
+	t := newTable()
+	t.addf("Commit", "%s of %s: %s (%s)", short(commit.GetId()), found.Service, commit.GetSubject(), commit.GetAuthor())
+	label := "Stage"
+	for line := range strings.Lines(stageName(found.Stage) + ": " + found.Explanation) {
+		t.add(label, line)
+		label = ""
+	}
+	if found.Rollout != "" {
+		t.add("Rollout", found.Rollout)
+	}
+	t.addf("Live on", "%d of %s", found.LiveHosts, count(found.HostCount, "host"))
+	t.addf("Time", "%s queued, %s building, %s spreading, %s starting, %s baking",
+		millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
+	a.say("%s", t)
+	if commit.GetBuildFailure() != "" && found.Stage != "live" {
+		which := short(commit.Id)
+		if oneOfSeveral {
+			which += " --service " + found.Service
+		}
+		a.say("\nSee `fleetwave logs build %[1]s`. If the commit is not at fault, run `fleetwave rebuild %[1]s`.", which)
+	}
+}
+
+func (a *app) rebuildCommand() *cobra.Command {
+	var service string
+	c := a.order("rebuild COMMIT", "Build a commit again whose build failed",
+		func(ctx context.Context, key string, args []string) error {
+			found, err := a.client.GetCommit(ctx, &api.GetCommitRequest{Service: service, Commit: args[0]})
+			if err != nil {
+				return err
+			}
+			if service == "" && len(found.Others) > 0 {
+				return usageError("several services have that commit: choose one with --service")
+			}
+			done, err := a.client.Rebuild(ctx, &api.RebuildRequest{Key: key, Service: found.Service, Commit: found.Commit.GetId()})
+			if err != nil {
+				return fateOf(err, key)
+			}
+			return a.tell(done, "Commit %[1]s of %[2]s will be built again. Follow it with `fleetwave where %[1]s --wait 30m`.",
+				short(found.Commit.GetId()), found.Service)
+		})
+	a.serviceFlag(c, &service, "the `service`, if several have the commit")
+	return c
+}
+
+func (a *app) commitsCommand() *cobra.Command {
+	var limit uint32
+	c := command("commits SERVICE", "List a service's newest commits",
+		a.connected(func(ctx context.Context, args []string) error {
+			list, err := a.client.ListCommits(ctx, &api.ListCommitsRequest{Service: args[0], Limit: limit, Newest: true})
+			if err != nil {
+				return err
+			}
+			t := newTable("COMMIT", "SEEN", "BUILD", "SUBJECT", "STATE")
+			for _, c := range list.Commits {
+				t.add(short(c.Id), when(c.Seen), short(c.Build), fmt.Sprintf("%.50s", c.Subject), commitState(c))
+			}
+			return a.tell(list, "%s", t)
+		}))
+	c.Flags().Uint32VarP(&limit, "limit", "n", 20, "how many to list")
+	return a.onService(c)
+}
+
+func commitState(c *api.Commit) string {
+	switch {
+	case c.Dropped:
+		return "dropped by a force push"
+	case c.CulpritBecause != "":
+		return "culprit: " + c.CulpritBecause
+	case c.ShippedIn != "":
+		return fmt.Sprintf("shipped in %s, after %s", c.ShippedIn, between(c.Seen, c.Shipped))
+	case c.BuildFailure != "":
+		return "did not build"
+	case c.Build != "":
+		return "built"
+	case len(c.FailedOn) > 0:
+		return "failed once on " + c.FailedOn[0] + ", and is being built again"
+	default:
+		return "not built yet"
+	}
+}

@@ -1,0 +1,207 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+const (
+	identityEnv = "FLEETWAVE_IDENTITY"
+	tokenEnv    = "FLEETWAVE_TOKEN"
+)
+
+// contexts are names for folders of credentials, one of which is current.
+type contexts struct {
+	Current string            `json:"current"`
+	Folders map[string]string `json:"folders"`
+	path    string
+}
+
+func loadContexts() (*contexts, error) {
+	config, err := os.UserConfigDir()
+	if err != nil {
+		return nil, fmt.Errorf("finding the saved contexts: %w: use --identity", err)
+	}
+	c := &contexts{path: filepath.Join(config, "fleetwave", "contexts.json")}
+	text, err := os.ReadFile(c.path)
+	if err == nil {
+		err = json.Unmarshal(text, c)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("reading %s: %w", c.path, err)
+	}
+	if c.Folders == nil {
+		c.Folders = map[string]string{}
+	}
+	return c, nil
+}
+
+func (c *contexts) save() error {
+	text, err := json.MarshalIndent(c, "", "  ")
+	if err == nil {
+		err = atomicfile.MkdirAll(filepath.Dir(c.path), 0o700)
+	}
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteFile(c.path, append(text, '\n'), 0o600)
+}
+
+func (c *contexts) folder(name string) (string, error) {
+	if dir, ok := c.Folders[name]; ok {
+		return dir, nil
+	}
+	return "", fmt.Errorf("there is no context %q: `fleetwave context list` shows those that there are", name)
+}
+
+// findIdentity prefers a flag to the environment, and that to what is saved.
+func (a *app) findIdentity() (string, error) {
+	if a.identityDir != "" {
+		return a.identityDir, nil
+	}
+	if dir := os.Getenv(identityEnv); dir != "" && a.contextName == "" {
+		return dir, nil
+	}
+	saved, err := loadContexts()
+	if err != nil {
+		return "", err
+	}
+	if name := cmp.Or(a.contextName, saved.Current); name != "" {
+		return saved.folder(name)
+	}
+	return "", errors.New(
+		"no credentials: give --identity FOLDER, set $" + identityEnv + ", or run `fleetwave login` with a token")
+}
+
+func completeContexts(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
+	saved, err := loadContexts()
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	return slices.Sorted(maps.Keys(saved.Folders)), cobra.ShellCompDirectiveNoFileComp
+}
+
+func (a *app) contextCommand() *cobra.Command {
+	change := func(use, short string, edit func(saved *contexts, args []string) error) *cobra.Command {
+		return command(use, short, func(_ context.Context, args []string) error {
+			saved, err := loadContexts()
+			if err != nil {
+				return err
+			}
+			if err := edit(saved, args); err != nil {
+				return err
+			}
+			if err := saved.save(); err != nil {
+				return err
+			}
+			return a.showContexts(saved)
+		})
+	}
+	add := change("add NAME FOLDER", "Name a folder of credentials, and make it current",
+		func(saved *contexts, args []string) error {
+			dir, err := filepath.Abs(args[1])
+			if err == nil {
+				_, err = identity.Load(dir)
+			}
+			saved.Current, saved.Folders[args[0]] = args[0], dir
+			return err
+		})
+	use := change("use NAME", "Make a context current", func(saved *contexts, args []string) error {
+		_, err := saved.folder(args[0])
+		saved.Current = args[0]
+		return err
+	})
+	remove := change("remove NAME", "Forget a context, and leave its folder", func(saved *contexts, args []string) error {
+		_, err := saved.folder(args[0])
+		if delete(saved.Folders, args[0]); saved.Current == args[0] {
+			saved.Current = ""
+		}
+		return err
+	})
+	use.ValidArgsFunction, remove.ValidArgsFunction = completeContexts, completeContexts
+	list := command("list", "List the contexts", func(context.Context, []string) error {
+		saved, err := loadContexts()
+		if err != nil {
+			return err
+		}
+		return a.showContexts(saved)
+	})
+	return parent("context", "Save credentials under names, and choose among them", list, add, use, remove)
+}
+
+func (a *app) showContexts(saved *contexts) error {
+	t := newTable("CURRENT", "NAME", "FOLDER")
+	for _, name := range slices.Sorted(maps.Keys(saved.Folders)) {
+		mark := ""
+		if name == saved.Current {
+			mark = "*"
+		}
+		t.add(mark, name, saved.Folders[name])
+	}
+	return a.tell(saved, "%s", t)
+}
+
+func (a *app) loginCommand() *cobra.Command {
+	var token, region string
+	c := command("login NAME", "Join a fleet as an operator, with a token from an admin",
+		func(ctx context.Context, args []string) error {
+			if token = cmp.Or(hideArgument(token), os.Getenv(tokenEnv)); token == "" {
+				return usageError(
+					"give --token, or set $%s. An admin makes one with `fleetwave token create --role deploy`", tokenEnv)
+			}
+			enrol := func(dir string) (*api.Node, error) {
+				if _, err := identity.Load(dir); err == nil {
+					return nil, fmt.Errorf(
+						"%s already holds credentials: remove it, or choose another --context or --identity", dir)
+				}
+				id, err := client.Enrol(ctx, dir, token, &api.Node{Name: args[0], Region: region})
+				if err != nil {
+					return nil, err
+				}
+				return id.Node(), nil
+			}
+			if a.identityDir != "" {
+				node, err := enrol(a.identityDir)
+				if err != nil {
+					return err
+				}
+				return a.tell(node, "%s has the role %s. The credentials are in %s.",
+					node.Name, fleet.RoleName(node.Role), a.identityDir)
+			}
+
+			name := cmp.Or(a.contextName, "default")
+			saved, err := loadContexts()
+			if err = errors.Join(err, fleet.CheckName("context", name)); err != nil {
+				return err
+			}
+			saved.Current, saved.Folders[name] = name, filepath.Join(filepath.Dir(saved.path), "identities", name)
+			node, err := enrol(saved.Folders[name])
+			if err == nil {
+				err = saved.save()
+			}
+			if err != nil {
+				return err
+			}
+			return a.tell(node, "%s has the role %s. The current context is %s.",
+				node.Name, fleet.RoleName(node.Role), name)
+		})
+	c.Flags().StringVar(&token, "token", "", "the `token` (or $"+tokenEnv+")")
+	c.Flags().StringVar(&region, "region", "", "the `region` whose servers to ask first")
+	return c
+}

@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+func (a *app) controllersCommand() *cobra.Command {
+	c := command("controllers", "List, add, remove and replace controllers", a.connected(a.listControllers))
+
+	var from, dir string
+	add := a.order("add NAME=REGION=HOST:PORT", "Make credentials for another controller, and put it in the member list",
+		func(ctx context.Context, key string, args []string) error {
+			id, err := a.controllerCredentials(args[0], from, dir)
+			if err != nil {
+				return err
+			}
+			if err := a.changeController(ctx, key, api.ChangeControllerRequest_ACTION_ADD, id.Node()); err != nil {
+				return err
+			}
+			if err := id.AdoptMemberList(a.id.SignedMemberList()); err != nil {
+				return err
+			}
+			return a.tell(id.Node(), "Added %[1]s. Move %[2]s to its machine, start it there, and then give it a vote:\n"+
+				"  fleetwave controller --identity %[2]s --data DATA\n  fleetwave controllers promote %[1]s", id.Node().Name, dir)
+		})
+	add.Flags().StringVar(&from, "from", "", "any controller's `folder` of credentials, which has the fleet's key")
+	add.Flags().StringVar(&dir, "dir", "", "the `folder` to write the new credentials to")
+
+	var replacing string
+	promote := a.order("promote NAME", "Give a controller a vote, once it has caught up",
+		func(ctx context.Context, key string, args []string) error {
+			err := a.changeController(ctx, key, api.ChangeControllerRequest_ACTION_PROMOTE, &api.Node{Name: args[0]})
+			if err == nil && replacing != "" {
+				old := &api.Node{Name: replacing}
+				err = a.changeController(ctx, key+"-replacing", api.ChangeControllerRequest_ACTION_REMOVE, old)
+			}
+			if err != nil {
+				return err
+			}
+			return a.listControllers(ctx, nil)
+		})
+	promote.Flags().StringVar(&replacing, "replacing", "", "then remove the controller of this `name`")
+
+	remove := a.order("remove NAME", "Take a controller out of the fleet for good",
+		func(ctx context.Context, key string, args []string) error {
+			old := &api.Node{Name: args[0]}
+			if err := a.changeController(ctx, key, api.ChangeControllerRequest_ACTION_REMOVE, old); err != nil {
+				return err
+			}
+			a.note("Stop %s and erase its identity folder, which still has the fleet's key.", args[0])
+			return a.listControllers(ctx, nil)
+		})
+	c.AddCommand(required(add, "from", "dir"), promote, remove)
+	return c
+}
+
+func parseController(spec string) (*api.Node, error) {
+	parts := strings.Split(spec, "=")
+	if len(parts) != 3 {
+		return nil, usageError("the controller %s must be NAME=REGION=HOST:PORT", spec)
+	}
+	return &api.Node{Name: parts[0], Role: api.Role_ROLE_CONTROLLER, Region: parts[1], Address: parts[2]}, nil
+}
+
+// controllerCredentials writes them before the order is given, and finds them again if it is repeated.
+func (a *app) controllerCredentials(spec, from, dir string) (*identity.Identity, error) {
+	n, err := parseController(spec)
+	if err != nil {
+		return nil, err
+	}
+	source, err := identity.Load(from)
+	if err != nil {
+		return nil, err
+	}
+	if source.Authority() == nil || a.id.Open(source.SignedMemberList(), &api.MemberList{}) != nil {
+		return nil, fmt.Errorf("%s does not have the credentials of one of this fleet's controllers", from)
+	}
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		id, err := identity.Load(dir)
+		if err != nil || id.Node().Name != n.Name || id.Node().Region != n.Region || id.Node().Address != n.Address {
+			return nil, fmt.Errorf("%s is not empty: choose a new folder", dir)
+		}
+		return id, nil
+	}
+	id, err := source.Authority().NewIdentity(n, a.id.SignedMemberList())
+	if err != nil {
+		return nil, err
+	}
+	return id, id.SaveTo(dir)
+}
+
+// changeController also fetches the member list, without which this operator would lose track of the controllers.
+func (a *app) changeController(ctx context.Context, key string, action api.ChangeControllerRequest_Action, n *api.Node) error {
+	request := &api.ChangeControllerRequest{Key: key, Action: action, Controller: n}
+	if _, err := a.client.ChangeController(ctx, request); err != nil {
+		return fateOf(err, key)
+	}
+	if err := a.client.RefreshMemberList(ctx); err != nil {
+		return fateOf(fmt.Errorf("fetching the new member list: %s", client.Message(err)), key)
+	}
+	return nil
+}
+
+func (a *app) listControllers(ctx context.Context, _ []string) error {
+	a.briefly(ctx, a.client.RefreshMemberList)
+	nodes := a.id.Servers(api.Role_ROLE_CONTROLLER)
+	slices.SortFunc(nodes, func(x, y *api.Node) int { return cmp.Compare(x.Name, y.Name) })
+	answers := make([]*api.DescribeResponse, len(nodes))
+	var asking sync.WaitGroup
+	for i, n := range nodes {
+		asking.Go(func() {
+			a.briefly(ctx, func(ctx context.Context) (err error) {
+				answers[i], err = client.Pinned(a.id, n).Describe(ctx, &api.DescribeRequest{})
+				return err
+			})
+		})
+	}
+	asking.Wait()
+	newest := slices.MaxFunc(answers, func(x, y *api.DescribeResponse) int {
+		return cmp.Or(cmp.Compare(x.GetTerm(), y.GetTerm()), cmp.Compare(x.GetAppliedIndex(), y.GetAppliedIndex()))
+	})
+
+	t, rows := newTable("NAME", "REGION", "ADDRESS", "VOTES", "STATE"), []map[string]any{}
+	for i, n := range nodes {
+		state, votes := "follows", slices.Contains(newest.GetVoters(), n.Name)
+		switch d := answers[i]; {
+		case d == nil:
+			state = "does not answer"
+		case d.WaitingBecause != "" || d.UnsecuredBecause != "":
+			state = "waits: " + d.WaitingBecause + d.UnsecuredBecause
+		case d.IsLeader:
+			state = "leads"
+		case d.Leader == "":
+			state = "hears no leader"
+		}
+		t.add(n.Name, n.Region, n.Address, map[bool]string{true: "yes", false: "no"}[votes], state)
+		rows = append(rows, map[string]any{
+			"name": n.Name, "region": n.Region, "address": n.Address, "votes": votes, "state": state,
+		})
+	}
+	return a.tell(map[string]any{"controllers": rows}, "%s", t)
+}

@@ -1,0 +1,194 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"strings"
+	"unsafe"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/metrics"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+// A node is what every role is started with.
+type node struct {
+	id              *identity.Identity
+	dataDir, listen string
+	log             *slog.Logger
+	metrics         *metrics.Registry
+}
+
+// nodeCommand makes the command that plays a role: it enrols if it must, keeps the certificate renewed, and runs.
+func (a *app) nodeCommand(name string, role api.Role, short string, run func(context.Context, node) error) *cobra.Command {
+	var (
+		n                            node
+		asked                        = &api.Node{Role: role}
+		token                        string
+		metricsAddress, debugAddress string
+		verbose, enrolOnly           bool
+	)
+	c := command(name, short, func(ctx context.Context, _ []string) (err error) {
+		slog.SetDefault(a.newLogger(verbose))
+		token = cmp.Or(hideArgument(token), os.Getenv(tokenEnv))
+		os.Unsetenv(tokenEnv) // Programs and build commands must not inherit it.
+
+		if err := checkFormat(n.dataDir); err != nil {
+			return err
+		}
+		n.metrics = new(metrics.Registry)
+		if metricsAddress != "" {
+			if err := servePlain("--metrics-listen", metricsAddress, n.metrics); err != nil {
+				return err
+			}
+		}
+		if debugAddress != "" {
+			if err := serveDebug(debugAddress, n.metrics); err != nil {
+				return err
+			}
+		}
+		if n.id, err = a.loadOrEnrol(ctx, asked, token, n.listen); err != nil {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return err
+		}
+		if enrolOnly {
+			return nil
+		}
+		n.log = slog.Default().With("node", n.id.Node().Name)
+		n.metrics.Add(measureNode(n.id))
+		go client.KeepRenewed(ctx, n.id)
+		if err = run(ctx, n); ctx.Err() != nil && errors.Is(err, context.Canceled) {
+			return nil
+		}
+		return err
+	})
+
+	flags := c.Flags()
+	flags.StringVar(&n.dataDir, "data", "", "the `folder` for everything but the credentials")
+	flags.StringVar(&n.listen, "listen", "",
+		"the `address` to listen on (default: the advertised port, on every interface)")
+	flags.StringVar(&metricsAddress, "metrics-listen", "",
+		"an `address` at which to serve /metrics and /healthz, to anybody, without TLS")
+	flags.StringVar(&debugAddress, "debug-listen", "", "a loopback `address` at which to serve those and /debug/pprof/")
+	flags.BoolVar(&enrolOnly, "enrol-only", false, "exit once --identity has this node's credentials")
+	flags.BoolVarP(&verbose, "verbose", "v", false, "log more")
+	if role != api.Role_ROLE_CONTROLLER {
+		flags.StringVar(&token, "token", "", "the `token` to enrol with, if --identity is empty (or $"+tokenEnv+")")
+		flags.StringVar(&asked.Name, "name", "", "the node's `name` (default: the machine's, and for a server its role)")
+		flags.StringVar(&asked.Region, "region", "", "its `region`")
+		flags.StringVar(&asked.Rack, "rack", "", "its `rack`")
+		flags.StringToStringVar(&asked.Labels, "label", nil, "a label, as `KEY=VALUE`; may be repeated")
+		flags.StringVar(&asked.Address, "advertise", "", "the `HOST:PORT` at which other nodes reach it")
+	}
+	if role == api.Role_ROLE_RELAY {
+		return c // It keeps nothing.
+	}
+	return required(c, "data")
+}
+
+// hideArgument blots a secret out of this process's arguments, which every user can read for as long as it runs. The
+// strings in os.Args are the very memory that the kernel shows, so the secret is returned as a copy.
+func hideArgument(secret string) string {
+	secret = strings.Clone(secret)
+	for _, arg := range os.Args[1:] {
+		if secret != "" && (arg == secret || arg == "--token="+secret) {
+			memory := unsafe.Slice(unsafe.StringData(arg), len(arg))
+			copy(memory[len(arg)-len(secret):], strings.Repeat("x", len(secret)))
+		}
+	}
+	return secret
+}
+
+func (a *app) newLogger(verbose bool) *slog.Logger {
+	options := &slog.HandlerOptions{}
+	if verbose {
+		options.Level = slog.LevelDebug
+	}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(a.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, options))
+}
+
+func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token, listen string) (*identity.Identity, error) {
+	dir := cmp.Or(a.identityDir, os.Getenv(identityEnv))
+	if dir == "" {
+		return nil, usageError("give --identity FOLDER, for this node's credentials")
+	}
+	id, err := identity.Load(dir)
+	if errors.Is(err, identity.ErrNotEnrolled) {
+		id, err = enrol(ctx, dir, asked, token, listen)
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	is := id.Node()
+	if is.Role != asked.Role || asked.Name != "" && asked.Name != is.Name {
+		return nil, fmt.Errorf(
+			"%s holds the credentials of the %s %s: give each node a folder of its own, and a token for its role",
+			dir, fleet.RoleName(is.Role), is.Name)
+	}
+	if cmp.Or(asked.Region, is.Region) != is.Region || cmp.Or(asked.Rack, is.Rack) != is.Rack ||
+		len(asked.Labels) > 0 && !maps.Equal(asked.Labels, is.Labels) {
+		slog.Warn("region, rack and labels are fixed at enrolment, so the flags are ignored: to change them, enrol again",
+			"region", is.Region, "rack", is.Rack, "labels", is.Labels)
+	}
+	if asked.Address != "" && asked.Address != is.Address {
+		if err := fleet.CheckNode(&api.Node{Name: is.Name, Address: asked.Address}); err != nil {
+			return nil, usageError("--advertise: %w", err)
+		}
+		// A node must start without a majority, so this failure is not fatal.
+		c := client.New(id)
+		defer c.Close()
+		if err := c.RenewNow(ctx, asked.Address); err != nil {
+			slog.Warn("could not announce the new address: restart to try again", "known as", is.Address, "error", err)
+		}
+	}
+	return id, nil
+}
+
+func enrol(ctx context.Context, dir string, asked *api.Node, token, listen string) (*identity.Identity, error) {
+	role := fleet.RoleName(asked.Role)
+	switch {
+	case asked.Role == api.Role_ROLE_CONTROLLER:
+		return nil, fmt.Errorf(
+			"%s has no credentials: copy this controller's folder there from where `fleetwave fleet create` ran", dir)
+	case token == "":
+		return nil, usageError("%s has no credentials yet: give --token, from `fleetwave token create --role %s`",
+			dir, role)
+	case asked.Region == "":
+		return nil, usageError("give --region: it decides which nodes this one talks to")
+	case asked.Address == "" && asked.Role != api.Role_ROLE_BUILDER:
+		return nil, usageError("give --advertise HOST:PORT, at which other nodes can reach this one")
+	}
+	// A host that enrolled and then could not start would be a silent one, for which every rollout waits.
+	if asked.Role != api.Role_ROLE_BUILDER {
+		if err := wire.CheckPort(listen, asked); err != nil {
+			return nil, err
+		}
+	}
+	if asked.Name == "" {
+		machine, err := os.Hostname()
+		if err != nil {
+			return nil, fmt.Errorf("%w: give --name", err)
+		}
+		// One machine may be a host and a server too.
+		if asked.Name = machine; asked.Role != api.Role_ROLE_HOST {
+			asked.Name = role + "-" + machine
+		}
+	}
+	return client.Enrol(ctx, dir, token, asked)
+}

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/operator/servicefile"
+)
+
+// planHistory is how many past rollouts the expected time rests on.
+const planHistory = 20
+
+// A plan is what applying a file, and then rolling out, would do.
+type plan struct {
+	Service       string         `json:"service"`
+	New           bool           `json:"new"`
+	Changes       []string       `json:"changes"`
+	Hosts         int            `json:"hosts"`
+	Silent        int            `json:"silent"`
+	MayBeMissing  int            `json:"may_be_missing"`
+	HostsByRegion map[string]int `json:"hosts_by_region"`
+	Waves         []int          `json:"waves"`
+	BuildBytes    int64          `json:"build_bytes"`
+	BakesMs       int64          `json:"bakes_ms"`
+	// ExpectedMs is zero for a service that has not succeeded yet.
+	ExpectedMs int64 `json:"expected_ms"`
+	DeadlineMs int64 `json:"deadline_ms"`
+	StopFirst  bool  `json:"stop_first"`
+}
+
+func (a *app) planCommand() *cobra.Command {
+	return command("plan FILE [PATH]", "Show what a service file, and the program at PATH, would do",
+		func(ctx context.Context, args []string) error {
+			service, err := servicefile.Read(args[0])
+			if err != nil {
+				return err
+			}
+			if err := a.connect(); err != nil {
+				return err
+			}
+			hosts, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: service.Hosts}, 0)
+			if err != nil {
+				return err
+			}
+			current, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service.Name})
+			var past *api.ListRolloutsResponse
+			if err == nil {
+				past, err = a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: service.Name, Limit: planHistory})
+			}
+			if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+				return err
+			}
+			p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
+			if len(args) > 1 {
+				source, err := cut(args[1], nil)
+				if err != nil {
+					return err
+				}
+				p.BuildBytes = source.Manifest.Size()
+			}
+			return a.show(p, func() { a.sayPlan(p) })
+		})
+}
+
+func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.HostStatus, past []*api.Rollout) *plan {
+	p := &plan{
+		Service:       next.Name,
+		New:           current == nil,
+		HostsByRegion: map[string]int{},
+		BuildBytes:    current.GetGoal().GetStable().GetSizeBytes(),
+		DeadlineMs:    next.Policy.DeadlineMs,
+		StopFirst:     next.Run.Replace == api.Run_REPLACE_STOP_FIRST,
+	}
+	if now := current.GetService(); now != nil {
+		withdrawn := current.PendingSettings.GetWithdrawnWith() != "" // Applying them again brings them back.
+		for section, same := range map[string]bool{
+			"source": proto.Equal(now.Source, next.Source), "run": proto.Equal(now.Run, next.Run) && !withdrawn,
+			"hosts": proto.Equal(now.Hosts, next.Hosts), "rollout": proto.Equal(now.Policy, next.Policy),
+			"notify": slices.Equal(now.Notify, next.Notify),
+		} {
+			if !same {
+				p.Changes = append(p.Changes, section)
+			}
+		}
+		slices.Sort(p.Changes)
+	}
+	for _, h := range hosts {
+		if h.Node.ExcludedBecause == "" {
+			p.Hosts++
+			p.HostsByRegion[h.Node.Region]++
+			if !h.Present {
+				p.Silent++
+			}
+		}
+	}
+	p.MayBeMissing = fleet.MayBeMissing(p.Hosts)
+	p.Waves = waveSizes(&api.Rollout{Policy: next.Policy, HostCount: uint32(p.Hosts)})
+	p.BakesMs = next.Policy.BakeMs * int64(len(p.Waves))
+
+	// What a success took beyond its bakes is the best guide to what the next will.
+	var overheads []int64
+	for _, r := range past {
+		if r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
+			took := r.Ending.Ended.GetFleetMs() - r.Accepted.GetFleetMs()
+			overheads = append(overheads, max(1, took-r.Policy.GetBakeMs()*int64(len(r.Waves))))
+		}
+	}
+	if slices.Sort(overheads); len(overheads) > 0 {
+		p.ExpectedMs = p.BakesMs + overheads[len(overheads)/2]
+	}
+	return p
+}
+
+func (a *app) sayPlan(p *plan) {
+	t := newTable()
+	switch {
+	case p.New:
+		t.add("Service", p.Service+", which is new")
+	case len(p.Changes) == 0:
+		t.add("Service", p.Service+", unchanged")
+	default:
+		t.add("Service", p.Service+", with changes to "+strings.Join(p.Changes, ", "))
+	}
+	t.addf("Hosts", "%d, of which %d may be missing from a success and %d are silent now",
+		p.Hosts, p.MayBeMissing, p.Silent)
+	for _, region := range slices.Sorted(maps.Keys(p.HostsByRegion)) {
+		t.addf("", "%d in %s", p.HostsByRegion[region], region)
+	}
+	for i, hosts := range p.Waves {
+		t.addf("", "wave %d reaches %s", i+1, count(hosts, "host"))
+	}
+	if p.BuildBytes > 0 {
+		t.addf("Bytes", "%s for each host, %s in all, and about %s between regions; less if it goes as a delta",
+			size(p.BuildBytes),
+			size(p.BuildBytes*int64(p.Hosts)), size(p.BuildBytes*int64(max(0, len(p.HostsByRegion)-1))))
+	}
+	if p.ExpectedMs > 0 {
+		t.addf("Time", "about %s, going by past rollouts, of which %s is bakes", millis(p.ExpectedMs), millis(p.BakesMs))
+	} else {
+		t.addf("Time", "%s of bakes, plus the transfer and the start-ups", millis(p.BakesMs))
+	}
+	if p.StopFirst {
+		t.add("Replace", "stop-first: on each host the old program exits before the new one starts, and new clients wait")
+	} else {
+		t.add("Replace", "start-first: on each host the old and the new program run at the same time for a while")
+		t.add("", "if they would write to the same files, as a database does, set run.replace to stop-first or lose data")
+	}
+	t.add("Deadline", millis(p.DeadlineMs))
+	a.say("%s", t)
+	if p.Silent > p.MayBeMissing {
+		a.say("\nA rollout cannot succeed with so many hosts silent. See `fleetwave hosts --troubled`.")
+	}
+}

@@ -1,0 +1,224 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	// Piped, a line is printed for each new wave, for other news at most every newsGap, and at least every quietGap.
+	newsGap  = time.Second
+	quietGap = 15 * time.Second
+	// redrawGap bounds how often a terminal is redrawn.
+	redrawGap = 50 * time.Millisecond
+	// rateWindow is how far back the rate looks.
+	rateWindow = 3 * time.Second
+)
+
+// A progress shows a running rollout: redrawn in place on a terminal, and as plain lines anywhere else. It is safe for
+// concurrent use.
+type progress struct {
+	mu       sync.Mutex
+	out      io.Writer
+	terminal *os.File // nil if piped
+	now      func() time.Time
+
+	rollout *api.Rollout
+	began   time.Time
+	upload  publish.Progress
+	status  *api.ServiceStatus
+	age     time.Duration
+	samples []sample
+
+	shown     time.Time
+	shownText string
+	shownWave int
+	drawn     int // lines on the terminal that the next drawing replaces
+}
+
+type sample struct {
+	at    time.Time
+	bytes int64
+}
+
+func (a *app) newProgress() *progress {
+	p := &progress{out: a.stdout, now: time.Now, began: time.Now()}
+	if a.json {
+		p.out = io.Discard
+	} else if f, ok := a.stdout.(*os.File); ok && os.Getenv("TERM") != "dumb" {
+		if columns, _ := terminalSize(f); columns > 0 {
+			p.terminal = f
+		}
+	}
+	return p
+}
+
+func terminalSize(f *os.File) (columns, rows int) {
+	size, err := unix.IoctlGetWinsize(int(f.Fd()), unix.TIOCGWINSZ)
+	if err != nil {
+		return 0, 0
+	}
+	return int(size.Col), int(size.Row)
+}
+
+func (p *progress) begin(r *api.Rollout) {
+	p.line("Rollout %s of %s: %s, %s, to %s.",
+		r.Id, r.Service, describeRelease(r.Release), size(r.Release.GetSizeBytes()), count(r.HostCount, "host"))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.rollout = r
+}
+
+// line prints something that stays.
+func (p *progress) line(format string, args ...any) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	fmt.Fprintln(p.out, p.erase()+printable(fmt.Sprintf(format, args...)))
+}
+
+func (p *progress) uploading(u publish.Progress) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.upload = u
+	p.show()
+}
+
+func (p *progress) see(response *api.StatusResponse) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range response.Services {
+		// A relay can be behind, and still tell of the rollout before.
+		if s.Rollout == nil || s.Rollout.Id != p.rollout.GetId() || s.Build != p.rollout.GetRelease().GetBuild() {
+			continue
+		}
+		p.status, p.age = s, fleet.Millis(response.AgeMs)
+		p.samples = append(p.samples, sample{p.now(), s.Flow.GetDoneBytes()})
+		for len(p.samples) > 2 && p.now().Sub(p.samples[0].at) > rateWindow {
+			p.samples = p.samples[1:]
+		}
+		p.show()
+	}
+}
+
+// close clears the drawing, and shows nothing more.
+func (p *progress) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	io.WriteString(p.out, p.erase())
+	p.out = io.Discard
+}
+
+func (p *progress) erase() string {
+	if p.drawn == 0 {
+		return ""
+	}
+	up := p.drawn
+	p.drawn = 0
+	return fmt.Sprintf("\x1b[%dF\x1b[J", up)
+}
+
+func (p *progress) show() {
+	if p.status == nil || p.status.Rollout.GetEnding() != nil {
+		return
+	}
+	since := p.now().Sub(p.shown)
+	if p.terminal != nil {
+		if since >= redrawGap {
+			p.shown = p.now()
+			p.draw()
+		}
+		return
+	}
+	text, wave := p.plainLine(), len(p.status.Rollout.Waves)
+	if wave != p.shownWave || since >= quietGap || since >= newsGap && text != p.shownText {
+		p.shown, p.shownText, p.shownWave = p.now(), text, wave
+		fmt.Fprintf(p.out, "%6.1fs  %s\n", p.now().Sub(p.began).Seconds(), printable(text))
+	}
+}
+
+func (p *progress) plainLine() string {
+	c := p.status.Counts
+	parts := []string{fmt.Sprintf("%s: %d/%d have it, %d healthy",
+		phase(p.status.Rollout), c.GetHolding(), c.GetHosts(), c.GetHealthy())}
+	if c.GetFaltered() > 0 {
+		parts[0] += fmt.Sprintf(", %d failed", c.Faltered)
+	}
+	return strings.Join(append(parts, p.notes()...), "; ")
+}
+
+func (p *progress) draw() {
+	lines := append([]string{""}, regionTable(p.status, true).lines()...)
+	lines = append(lines, "", waveLine(p.status.Rollout))
+
+	// A line that the terminal wrapped, or one that scrolled away, could not be erased.
+	columns, rows := terminalSize(p.terminal)
+	for _, note := range p.notes() {
+		lines = append(lines, wrap(note, columns-1)...)
+	}
+	lines = lines[max(0, len(lines)-max(1, rows-1)):]
+	text := p.erase()
+	for _, line := range lines {
+		runes := []rune(printable(strings.ReplaceAll(line, "\n", " ")))
+		text += string(runes[:min(len(runes), max(1, columns-1))]) + "\n"
+	}
+	io.WriteString(p.out, text)
+	p.drawn = len(lines)
+}
+
+// wrap breaks text between words, into lines of at most width characters unless one word has more.
+func wrap(text string, width int) (lines []string) {
+	for _, word := range strings.Fields(text) {
+		if last := len(lines) - 1; last >= 0 && utf8.RuneCountInString(lines[last]+word) < width {
+			lines[last] += " " + word
+		} else {
+			lines = append(lines, word)
+		}
+	}
+	return lines
+}
+
+// notes says what is moving, and what the rollout waits for.
+func (p *progress) notes() (notes []string) {
+	if u := p.upload; u.Done < u.Total {
+		notes = append(notes, fmt.Sprintf("uploading to %s, %s of %s", u.Store, size(u.Done), size(u.Total)))
+	}
+	first, last := p.samples[0], p.samples[len(p.samples)-1]
+	left := p.rollout.Release.GetSizeBytes()*int64(p.status.Counts.GetPresent()) - last.bytes
+	if elapsed := last.at.Sub(first.at).Seconds(); left > 0 && last.bytes > first.bytes && elapsed > 0 {
+		rate := float64(last.bytes-first.bytes) / elapsed
+		notes = append(notes, fmt.Sprintf("spreading at %s/s, about %s left",
+			size(int64(rate)), span(time.Duration(float64(left)/rate*float64(time.Second)))))
+	}
+	if waiting := waitingFor(p.status); waiting != "" {
+		notes = append(notes, waiting)
+	}
+	if p.age > fleet.LinkTimeout {
+		notes = append(notes, "STALE: no word from the leader for "+span(p.age))
+	}
+	return notes
+}
+
+// moved says what share of the build had to cross the network.
+func (p *progress) moved() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var sentences []string
+	if u := p.upload; u.Total > 0 {
+		sentences = append(sentences, fmt.Sprintf("Uploaded %s of %s.", size(u.Sent), size(u.Total)))
+	}
+	if text := describeFlow(p.status.GetFlow()); text != "" {
+		sentences = append(sentences, text)
+	}
+	return strings.Join(sentences, " ")
+}

@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+)
+
+func (a *app) backupCommand() *cobra.Command {
+	return command("backup FILE", "Save all that the controllers know",
+		a.connected(func(ctx context.Context, args []string) error {
+			// A stream is not retried, so first find a controller that has a leader.
+			if err := a.client.RefreshMemberList(ctx); err != nil {
+				return err
+			}
+			in, err := a.client.Backup(ctx, &api.BackupRequest{})
+			if err != nil {
+				return err
+			}
+			var backup []byte
+			for in.Receive() {
+				backup = append(backup, in.Msg().Data...)
+			}
+			if err := errors.Join(in.Err(), in.Close()); err != nil {
+				return err
+			}
+			if err := atomicfile.WriteFile(args[0], backup, 0o600); err != nil {
+				return err
+			}
+			return a.tell(map[string]any{"file": args[0], "bytes": len(backup)},
+				"Saved %s in %s. It has no keys: keep a copy of a controller's identity folder too.",
+				size(int64(len(backup))), args[0])
+		}))
+}
+
+func (a *app) restoreCommand() *cobra.Command {
+	var (
+		reason, file string
+		accepted     bool
+	)
+	c := command("restore CONTROLLER", "Start again after the majority is lost for good",
+		a.connected(func(ctx context.Context, args []string) error {
+			controller, err := a.controllerNamed(args[0])
+			if err != nil {
+				return err
+			}
+			var backup []byte
+			if file != "" {
+				if backup, err = os.ReadFile(file); err != nil {
+					return err
+				} else if len(backup) == 0 {
+					return fmt.Errorf("%s is empty", file)
+				}
+			}
+			if !accepted {
+				return usageError("a restore loses every decision that is not in the backup or, without one, "+
+					"in the log of %s, and hosts go back with it.\n"+
+					"If the controllers that do not answer are gone for good, add --accept-data-loss", args[0])
+			}
+			restored, err := sendBackup(ctx, client.Pinned(a.id, controller), reason, backup)
+			if client.Refused(err) {
+				return notOrdered(err)
+			} else if err != nil {
+				return &exitError{ExitUnknown,
+					fmt.Errorf("%s: `fleetwave controllers` shows whether there is a leader", client.Message(err))}
+			}
+			return a.tell(restored, "Restored. The voters are now: %s.\nRemove any other with `fleetwave controllers remove`, "+
+				"or start it and `fleetwave controllers promote` it.", strings.Join(restored.Voters, ", "))
+		}))
+	reasonFlag(c, &reason)
+	c.Flags().StringVar(&file, "backup", "", "a `file` from fleetwave backup; without one, the controller's own log is used")
+	c.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")
+	return required(c, "reason")
+}
+
+func sendBackup(ctx context.Context, to *client.Client, reason string, backup []byte) (*api.RestoreResponse, error) {
+	out, err := to.Restore(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// If sending fails, the answer says why.
+	if out.Send(&api.BackupPart{Reason: reason}) == nil {
+		for data := range slices.Chunk(backup, fleet.BackupPartBytes) {
+			if out.Send(&api.BackupPart{Data: data}) != nil {
+				break
+			}
+		}
+	}
+	return out.CloseAndReceive()
+}
+
+func (a *app) overruleCommand() *cobra.Command {
+	var (
+		reason   string
+		accepted bool
+	)
+	c := command("overrule CONTROLLER", "Let a waiting controller vote, at the risk of losing decisions",
+		a.connected(func(ctx context.Context, args []string) error {
+			controller, err := a.controllerNamed(args[0])
+			if err != nil {
+				return err
+			}
+			if !accepted {
+				return usageError("a controller waits because its disk may be old, and if it is, " +
+					"confirmed rollouts and rollbacks are lost.\n" +
+					"Bring back the other controllers or the stores if you can. If they are gone for good, " +
+					"add --accept-data-loss")
+			}
+			done, err := client.Pinned(a.id, controller).Overrule(ctx, &api.OverruleRequest{Reason: reason})
+			if client.Refused(err) {
+				return notOrdered(err)
+			} else if err != nil {
+				return &exitError{ExitUnknown,
+					fmt.Errorf("%s: `fleetwave doctor` shows whether it still waits", client.Message(err))}
+			}
+			return a.tell(done, "%s votes again.", args[0])
+		}))
+	reasonFlag(c, &reason)
+	c.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")
+	return required(c, "reason")
+}
+
+func (a *app) controllerNamed(name string) (*api.Node, error) {
+	for _, n := range a.id.Servers(api.Role_ROLE_CONTROLLER) {
+		if n.Name == name {
+			return n, nil
+		}
+	}
+	return nil, fmt.Errorf("there is no controller %s: `fleetwave controllers` lists them", name)
+}

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/builder"
+	"github.com/fleetwave/fleetwave/internal/control/controller"
+	"github.com/fleetwave/fleetwave/internal/distribution/store"
+	"github.com/fleetwave/fleetwave/internal/host/agent"
+	"github.com/fleetwave/fleetwave/internal/relay"
+)
+
+// agentMemoryBytes is where an agent starts to collect garbage early. It is a guest on its host, and with its code it
+// must stay under 128 MB, however many cores there are to keep buffers for.
+const agentMemoryBytes = 72 << 20
+
+// roleCommands joins each role's flags to its package.
+func (a *app) roleCommands() []*cobra.Command {
+	controllerCommand := a.nodeCommand("controller",
+		api.Role_ROLE_CONTROLLER, "Decide, with the other controllers, what the fleet runs",
+		func(ctx context.Context, n node) error {
+			return controller.Run(ctx,
+				controller.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log, Metrics: n.metrics})
+		})
+
+	relayCommand := a.nodeCommand("relay",
+		api.Role_ROLE_RELAY, "Carry goals down to a region's hosts, and their reports up",
+		func(ctx context.Context, n node) error {
+			return relay.Run(ctx,
+				relay.Config{Identity: n.id, Listen: n.listen, Log: n.log, Metrics: n.metrics})
+		})
+
+	var bucket string
+	storeCommand := a.nodeCommand("store", api.Role_ROLE_STORE, "Keep a region's copy of the builds, and seed the swarm",
+		func(ctx context.Context, n node) error {
+			return store.Run(ctx, store.Config{
+				Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bucket: bucket, Log: n.log, Metrics: n.metrics,
+			})
+		})
+	storeCommand.Flags().StringVar(&bucket, "bucket", "",
+		"a folder, or a `URL` such as s3://builds?region=eu-west-1, for this store alone (default: under --data)")
+
+	var building builder.Config
+	builderCommand := a.nodeCommand("builder", api.Role_ROLE_BUILDER, "Watch git, build each commit and publish it",
+		func(ctx context.Context, n node) error {
+			building.Identity, building.DataDir, building.Log, building.Metrics = n.id, n.dataDir, n.log, n.metrics
+			return builder.Run(ctx, building)
+		})
+	flags := builderCommand.Flags()
+	flags.IntVar(&building.Jobs, "jobs", builder.DefaultJobs, "how many builds may run at once")
+	flags.StringVar(&building.BuildUser, "build-user", "",
+		"give each service's builds a user of their own, with the name and the group of this `USER` (needs root)")
+	flags.StringVar(&building.BuildUIDs, "build-uids", builder.DefaultBuildUIDs, "the `range` of ids for those users")
+	flags.StringVar(&building.WebhookListen, "webhook-listen", "", "take GitHub and GitLab push webhooks at this `ADDRESS`")
+	flags.StringVar(&building.WebhookSecretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
+	builderCommand.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")
+
+	var bind string
+	agentCommand := a.nodeCommand("agent", api.Role_ROLE_HOST, "Be a host: fetch builds, share them and run them",
+		func(ctx context.Context, n node) error {
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(agentMemoryBytes)
+			}
+			return agent.Run(ctx, agent.Config{
+				Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log, Metrics: n.metrics,
+			})
+		})
+	agentCommand.Flags().StringVar(&bind, "bind", "",
+		"the `IP` for services that listen on \":PORT\" (default: every interface)")
+
+	var dataDir string
+	drainCommand := command("drain", "Stop the programs that a stopped agent has left serving",
+		func(context.Context, []string) error { return agent.StopPrograms(dataDir) })
+	drainCommand.Flags().StringVar(&dataDir, "data", "", "the agent's data `folder`")
+
+	return []*cobra.Command{
+		controllerCommand, relayCommand, storeCommand, builderCommand, agentCommand, required(drainCommand, "data"),
+	}
+}

@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/operator/servicefile"
+)
+
+func (a *app) initCommand() *cobra.Command {
+	var path string
+	c := command("init NAME", "Write a commented service file to start from", func(_ context.Context, args []string) error {
+		if err := fleet.CheckName("the name", args[0]); err != nil {
+			return usageError("%w", err)
+		}
+		path = cmp.Or(path, args[0]+".yaml")
+		f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+		if errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%s exists: edit it, or choose another with --output", path)
+		} else if err != nil {
+			return err
+		}
+		_, err = f.WriteString(servicefile.Template(args[0]))
+		if err = errors.Join(err, f.Close()); err != nil {
+			return err
+		}
+		return a.tell(map[string]string{"file": path}, "Wrote %s. Edit it, and then run `fleetwave apply %[1]s`.", path)
+	})
+	c.Flags().StringVarP(&path, "output", "o", "", "the `file` to write (default: NAME.yaml)")
+	return c
+}
+
+func (a *app) applyCommand() *cobra.Command {
+	var retry bool
+	c := a.order("apply FILE", "Create or change a service", func(ctx context.Context, key string, args []string) error {
+		service, err := servicefile.Read(args[0])
+		if err != nil {
+			return err
+		}
+		applied, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key, Service: service, Retry: retry})
+		if err != nil {
+			return fateOf(err, key)
+		}
+		return a.show(applied, func() {
+			a.say("Applied %s, for %s.", service.Name, count(applied.HostCount, "host"))
+			if applied.HostCount == 0 {
+				a.say("No host matches yet: compare its hosts section with `fleetwave hosts`.")
+			}
+			if applied.NeedsRollout {
+				a.say("The run section has changed. Hosts take it up with the next rollout.")
+				if applied.SettingsWithdrawnWith != "" {
+					a.say("The settings that were applied last were withdrawn with rollout %s: "+
+						"make sure that this file does not bring their fault back.", applied.SettingsWithdrawnWith)
+				}
+			}
+			switch builds := applied.BarredBuilds; {
+			case len(builds) > 0 && retry:
+				a.say("Lifted the bars that were set under the earlier settings, on %s:", count(len(builds), "build"))
+				a.sayBuilds(builds)
+				a.sayHowToRetry(a.serviceNow(ctx, service.Name))
+			case len(builds) > 0:
+				a.say("Under the settings that these replace, Fleetwave or an operator barred %s:", count(len(builds), "build"))
+				a.sayBuilds(builds)
+				a.say("If the settings were at fault, run `fleetwave apply %s --retry` to lift all of these bars, "+
+					"or `fleetwave unbar` to lift one.", args[0])
+			case retry:
+				a.say("No build is barred under the earlier settings, so no bar was lifted.")
+			}
+		})
+	})
+	c.Flags().BoolVar(&retry, "retry", false, "lift the bars that were set under the settings that the file replaces")
+	return c
+}
+
+// maxBuildsShown bounds the list that apply prints. With --json it is whole.
+const maxBuildsShown = 20
+
+func (a *app) sayBuilds(oldestFirst []string) {
+	hidden := max(0, len(oldestFirst)-maxBuildsShown)
+	for _, build := range slices.Backward(oldestFirst[hidden:]) {
+		a.say("  %s", short(build))
+	}
+	if hidden > 0 {
+		a.say("  and %d older ones", hidden)
+	}
+}
+
+type serviceCall func(context.Context, *api.ServiceOrder) (*api.Done, error)
+
+// serviceOrder makes a command for one of the calls that take a ServiceOrder. The client exists only once it runs.
+func (a *app) serviceOrder(verb, short, outcome string, call func() serviceCall) *cobra.Command {
+	var reason string
+	c := a.order(verb+" SERVICE", short, func(ctx context.Context, key string, args []string) error {
+		done, err := call()(ctx, &api.ServiceOrder{Key: key, Service: args[0], Reason: reason})
+		if err != nil {
+			return fateOf(err, key)
+		}
+		return a.tell(done, outcome, args[0])
+	})
+	reasonFlag(c, &reason)
+	return a.onService(c)
+}
+
+func reasonFlag(c *cobra.Command, into *string) {
+	c.Flags().StringVarP(into, "reason", "m", "", "why, for the record")
+}
+
+func (a *app) freezeCommand() *cobra.Command {
+	return required(a.serviceOrder("freeze", "Stop a service's commits from rolling out",
+		"Froze %s. Commits queue until `fleetwave thaw %[1]s`.", func() serviceCall { return a.client.Freeze }), "reason")
+}
+
+func (a *app) thawCommand() *cobra.Command {
+	return a.serviceOrder("thaw", "Let a service's commits roll out again",
+		"Thawed %s.", func() serviceCall { return a.client.Thaw })
+}
+
+func (a *app) deleteCommand() *cobra.Command {
+	return required(a.serviceOrder("delete", "Stop a service on every host, and forget it",
+		"Deleted %s. Its hosts are stopping it.", func() serviceCall { return a.client.DeleteService }), "reason")
+}

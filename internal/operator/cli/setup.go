@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+func (a *app) fleetCommand() *cobra.Command {
+	var (
+		dir   string
+		specs []string
+	)
+	create := command("create", "Make a new fleet's keys", func(context.Context, []string) error {
+		var controllers []*api.Node
+		folders := map[string]string{identity.FirstAdmin: filepath.Join(dir, identity.FirstAdmin)}
+		for _, spec := range specs {
+			controller, err := parseController(spec)
+			if err != nil {
+				return err
+			}
+			controllers = append(controllers, controller)
+			folders[controller.Name] = filepath.Join(dir, controller.Name)
+		}
+		if err := identity.CreateFleet(dir, controllers); err != nil {
+			return err
+		}
+		if n := len(controllers); n != 3 && n != 5 {
+			a.note("Warning: this fleet has %s. Three outlive the loss of one, and five the loss of two.",
+				count(n, "controller"))
+		}
+		return a.show(map[string]any{"folders": folders}, func() {
+			a.say("Created a fleet. Whoever has one of these folders can run code on all its hosts.\n")
+			a.say("Move each controller's folder to its machine, and start it there:")
+			for _, c := range controllers {
+				a.say("  fleetwave controller --identity %s --data DATA   # at %s", folders[c.Name], c.Address)
+			}
+			a.say("Keep the admin's for yourself:\n  fleetwave context add NAME %s", folders[identity.FirstAdmin])
+		})
+	})
+	create.Flags().StringVar(&dir, "dir", "", "the `folder` to write the credentials under")
+	create.Flags().StringArrayVar(&specs, "controller", nil, "a controller, as `NAME=REGION=HOST:PORT`; give three or five")
+	return parent("fleet", "Create a fleet", required(create, "dir", "controller"))
+}
+
+func (a *app) tokenCommand() *cobra.Command {
+	var (
+		roleName, name string
+		ttl            time.Duration
+	)
+	create := a.order("create", "Print a token with which nodes or operators can join",
+		func(ctx context.Context, key string, _ []string) error {
+			if roleName == "agent" {
+				roleName = "host"
+			}
+			role, err := fleet.ParseRole(roleName)
+			if err != nil {
+				return usageError("%w", err)
+			}
+			created, err := a.client.CreateToken(ctx,
+				&api.CreateTokenRequest{Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name})
+			if err != nil {
+				return fateOf(err, key)
+			}
+			return a.tell(created, "%s", created.Token)
+		})
+	create.Flags().StringVar(&roleName, "role", "",
+		"the `role` that it gives: host, relay, store, builder, view, deploy or admin")
+	create.Flags().DurationVar(&ttl, "ttl", time.Hour, "how long it can be used")
+	create.Flags().StringVar(&name, "name", "", "enrol this `name` only, and replace its key if it has one")
+	create.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(
+		[]string{"host", "relay", "store", "builder", "view", "deploy", "admin"}, cobra.ShellCompDirectiveNoFileComp))
+	revoke := a.order("revoke", "End every token that is in force", func(ctx context.Context, key string, _ []string) error {
+		done, err := a.client.RevokeTokens(ctx, &api.RevokeTokensRequest{Key: key})
+		if err != nil {
+			return fateOf(err, key)
+		}
+		return a.tell(done, "No token works any more. Whoever has enrolled stays: see `fleetwave hosts` and `fleetwave audit`.")
+	})
+	return parent("token", "Let nodes and operators join", required(create, "role"), revoke)
+}

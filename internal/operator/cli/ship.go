@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+)
+
+// abortTimeout bounds the tidying up after a failed or interrupted upload.
+const abortTimeout = 15 * time.Second
+
+func (a *app) shipCommand() *cobra.Command {
+	var (
+		request api.StartRolloutRequest
+		detach  bool
+	)
+	c := a.order("ship [PATH]", "Roll out a program built elsewhere, and follow it to its end",
+		func(ctx context.Context, key string, args []string) error {
+			if chosen := len(args) + min(len(request.Build), 1) + min(len(request.Commit), 1); chosen != 1 {
+				return usageError("give one of PATH, --build and --commit")
+			}
+			request.Key = key
+			view := a.newProgress()
+			defer view.close()
+
+			var (
+				rollout *api.Rollout
+				upload  func(context.Context) error
+				err     error
+			)
+			if len(args) > 0 {
+				if request.Build, upload, err = a.register(ctx, request.Service, args[0], view); err != nil {
+					return err
+				}
+			}
+
+			// The build spreads while it is still being stored, so nothing waits for anything else here.
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			uploaded := make(chan error, 1)
+			if upload == nil {
+				uploaded <- nil
+			} else {
+				go func() { uploaded <- upload(ctx) }()
+			}
+			if rollout, err = a.client.StartRollout(ctx, &request); err != nil {
+				return fateOf(err, key)
+			}
+			view.begin(rollout)
+			// The saved member list may be behind.
+			if a.lacking() != "" && a.client.RefreshMemberList(ctx) == nil && a.lacking() != "" {
+				view.line("Warning: %s.", a.lacking())
+			}
+			return a.follow(ctx, rollout, uploaded, detach, view)
+		})
+	a.serviceFlag(c, &request.Service, "the `service` that it is for")
+	c.Flags().StringVar(&request.Build, "build", "", "instead of PATH, a `build` that the stores have")
+	c.Flags().StringVar(&request.Commit, "commit", "", "instead of PATH, a built `commit` to send ahead of the queue")
+	c.Flags().BoolVar(&request.IfIdle, "if-idle", false, "refuse, rather than overtake a rollout that is running")
+	c.Flags().BoolVar(&request.DespiteFreeze, "despite-freeze", false, "go ahead although the service is frozen")
+	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once the stores have the build")
+	return required(c, "service")
+}
+
+// lacking says why no rollout can succeed with the servers that have enrolled, if that is so.
+func (a *app) lacking() string {
+	stores := a.id.Servers(api.Role_ROLE_STORE)
+	switch {
+	case !slices.ContainsFunc(stores, func(n *api.Node) bool { return n.Region != stores[0].Region }):
+		return "a build is ready only in stores of two regions, so start `fleetwave store` in another"
+	case len(a.id.Servers(api.Role_ROLE_RELAY)) == 0:
+		return "no host can hear of this until you start `fleetwave relay`"
+	}
+	return ""
+}
+
+// register makes the program at path known to the fleet, and returns its name and the way to upload it.
+func (a *app) register(ctx context.Context, service, path string, view *progress) (build string,
+	upload func(context.Context) error, err error) {
+	offer, stop := publish.Drafts(ctx, a.client, a.id, service)
+	source, err := cut(path, offer)
+	if stop(); err != nil {
+		return "", nil, err
+	}
+	for _, warning := range source.Warnings() {
+		view.line("Warning: %s.", warning)
+	}
+	publication, err := publish.Register(ctx, a.client, a.id, service, source)
+	if err != nil {
+		// Whatever became of the registration, no rollout was asked for.
+		return "", nil, notOrdered(err)
+	}
+	return publication.Build, func(ctx context.Context) error {
+		if err := publication.Upload(ctx, view.uploading); err != nil {
+			return err
+		}
+		// One store has it now, so the rollout can do without this process, and a failure from here on does not end it.
+		if err := publication.AwaitReady(ctx); err != nil && ctx.Err() == nil {
+			view.line("The build is not known to be in two regions yet: %s", client.Message(err))
+		}
+		return nil
+	}, nil
+}
+
+func cut(path string, drafted func(*artifact.Source)) (*artifact.Source, error) {
+	source, err := artifact.CutInDrafts(path, drafted)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: PATH is the file or folder that your build left", err)
+	}
+	return source, err
+}
+
+// notOrdered is for a failure before the order was sent.
+func notOrdered(err error) error {
+	return &exitError{ExitRefused, fmt.Errorf("refused: %s", client.Message(err))}
+}
+
+// abandon aborts a rollout whose build will not arrive, which would otherwise hold the service until its deadline.
+func (a *app) abandon(ctx context.Context, rollout *api.Rollout, cause error, view *progress) error {
+	reason := "the upload failed: " + client.Message(cause)
+	if ctx.Err() != nil {
+		reason = "the upload was interrupted"
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+	defer cancel()
+	_, abortErr := a.client.Steer(ctx,
+		&api.SteerRequest{Rollout: rollout.Id, Action: api.SteerRequest_ACTION_ABORT, Reason: reason})
+	// The abort fails if the rollout has just ended. Either way the ending is the answer.
+	ended, err := a.awaitEnding(ctx, rollout.Id, view)
+	if err != nil {
+		return &exitError{ExitUnknown, errors.Join(
+			fmt.Errorf("%s, and rollout %s is not known to have ended: see `fleetwave watch %[2]s`",
+				reason, rollout.Id), abortErr)}
+	}
+	return a.sayEnding(ended, view)
+}

@@ -1,0 +1,221 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const barWidth = 20
+
+func (a *app) statusCommand() *cobra.Command {
+	var withRacks bool
+	c := command("status [SERVICE]", "Show what each service runs, and what it waits for",
+		a.connected(func(ctx context.Context, args []string) error {
+			status, err := a.client.GetStatus(ctx, &api.StatusRequest{Service: optional(args), WithRacks: withRacks})
+			if err != nil {
+				return err
+			}
+			if age := fleet.Millis(status.AgeMs); age > fleet.LinkTimeout {
+				a.note("Warning: this is %s old, because no leader has been heard since. Try `fleetwave doctor`.",
+					span(age))
+			}
+			if len(args) > 0 && len(status.Services) == 0 {
+				return fmt.Errorf("there is no service %s: `fleetwave status` lists those that there are", args[0])
+			}
+			return a.show(status, func() {
+				switch {
+				case len(status.Services) == 0:
+					a.say("There are no services yet. `fleetwave init NAME` writes the file for one.")
+				case len(args) == 0:
+					a.say("%s", serviceTable(status.Services))
+				default:
+					a.sayService(status.Services[0])
+				}
+			})
+		}))
+	c.Flags().BoolVar(&withRacks, "racks", false, "show each rack of the service")
+	return a.onService(c)
+}
+
+func serviceTable(services []*api.ServiceStatus) *table {
+	t := newTable("SERVICE", "BUILD", "COMMIT", "HEALTHY", "QUEUED", "STATE")
+	for _, s := range services {
+		if !s.Deleted {
+			t.add(s.Service, short(s.StableBuild), short(s.StableCommit),
+				fmt.Sprintf("%d/%d", s.Counts.GetHealthy(), s.Counts.GetHosts()), s.QueuedCommits, serviceState(s))
+		}
+	}
+	return t
+}
+
+func serviceState(s *api.ServiceStatus) string {
+	var parts []string
+	if r := s.Rollout; r != nil && r.Ending == nil {
+		parts = append(parts, fmt.Sprintf("rolling out %s, %s", short(r.Release.GetBuild()), phase(r)))
+	}
+	if s.FrozenBecause != "" {
+		parts = append(parts, "frozen: "+s.FrozenBecause)
+	}
+	// The wait for a thaw gives the same reason again.
+	if waiting := waitingFor(s); waiting != "" && !strings.Contains(waiting, "("+s.FrozenBecause+")") {
+		parts = append(parts, waiting)
+	}
+	if s.SourceTrouble != "" {
+		parts = append(parts, s.SourceTrouble)
+	}
+	if s.PendingSettings != nil {
+		parts = append(parts, describePending(s.PendingSettings))
+	}
+	if s.Overdue != nil {
+		parts = append(parts, describeOverdue(s.Overdue))
+	}
+	if len(parts) == 0 {
+		return "idle"
+	}
+	return strings.Join(parts, "; ")
+}
+
+func describePending(p *api.PendingSettings) string {
+	fate := "go out with the next rollout"
+	if p.WithdrawnWith != "" {
+		fate = "were withdrawn with rollout " + p.WithdrawnWith + " and stay out until they are applied again"
+	}
+	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), fate)
+}
+
+func describeOverdue(o *api.OverdueHosts) string {
+	names := slices.Clone(o.PresentNames)
+	for _, name := range o.SilentNames {
+		names = append(names, name+" (silent)")
+	}
+	if more := int(o.Present+o.Silent) - len(names); more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return count(o.Present+o.Silent, "host") + " missed the rollback deadline: " + strings.Join(names, ", ")
+}
+
+func (a *app) sayService(s *api.ServiceStatus) {
+	t := newTable()
+	t.add("Service", s.Service)
+	t.add("State", serviceState(s))
+	if s.StableBuild != "" {
+		t.add("Stable", describeRelease(&api.Release{Build: s.StableBuild, Commit: s.StableCommit}))
+	}
+	if r := s.Rollout; r.GetEnding() != nil {
+		t.addf("Last rollout", "%s. %s", r.Id, describeEnding(r))
+	} else if r != nil {
+		t.addf("Rollout", "%s. %s", r.Id, waveLine(r))
+	}
+	if s.QueuedCommits > 0 {
+		t.add("Queued", count(s.QueuedCommits, "commit"))
+	}
+	a.say("%s\n\n%s", t, regionTable(s, false))
+	if flow := describeFlow(s.Flow); flow != "" {
+		a.say("\n%s", flow)
+	}
+}
+
+func regionTable(s *api.ServiceStatus, withBars bool) *table {
+	t := newTable("REGION", "HOSTS", "SILENT", "HAVE IT", "SWITCHED", "HEALTHY", "FAILED")
+	if withBars {
+		(*t)[0] = append((*t)[0], "")
+	}
+	add := func(name string, c *api.Counts, flow *api.Flow) {
+		cells := []any{name, c.GetHosts(), c.GetHosts() - min(c.GetPresent(), c.GetHosts()), c.GetHolding(),
+			c.GetServing(), c.GetHealthy(), c.GetFaltered()}
+		if withBars {
+			hosts, bytes := float64(max(1, c.GetHosts())), float64(max(1, s.Rollout.GetRelease().GetSizeBytes()))
+			cells = append(cells, bar(float64(c.GetHealthy())/hosts,
+				max(float64(c.GetHolding()), float64(flow.GetDoneBytes())/bytes)/hosts))
+		}
+		t.add(cells...)
+	}
+	for _, region := range s.Regions {
+		add(region.Region, region.Counts, region.Flow)
+		for _, rack := range region.Racks {
+			add("  "+cmp.Or(rack.Rack, "(no rack)"), rack.Counts, nil)
+		}
+	}
+	add("all", s.Counts, s.Flow)
+	return t
+}
+
+// bar is solid for the share that is healthy, and shaded for the share that has arrived.
+func bar(healthy, arrived float64) string {
+	cells := func(share float64) int { return min(max(int(share*barWidth), 0), barWidth) }
+	solid := cells(healthy)
+	shaded := max(cells(arrived), solid)
+	return strings.Repeat("█", solid) + strings.Repeat("▒", shaded-solid) + strings.Repeat("·", barWidth-shaded)
+}
+
+// waveSizes gives every wave's size, where a rollout lists only those that have opened.
+func waveSizes(r *api.Rollout) []int {
+	sizes := make([]int, len(r.Policy.GetWavesPercent()))
+	for i := range sizes {
+		sizes[i] = state.WaveSize(r, i)
+	}
+	return sizes
+}
+
+// phase is where a rollout is, in two or three words.
+func phase(r *api.Rollout) string {
+	text := "staging"
+	if open := len(r.Waves); open > 0 {
+		text = fmt.Sprintf("wave %d/%d", open, len(r.Policy.GetWavesPercent()))
+	}
+	if r.PausedBy != "" {
+		text += ", paused by " + r.PausedBy
+	}
+	return text
+}
+
+func waveLine(r *api.Rollout) string {
+	var waves []string
+	open := len(r.Waves)
+	for i, hosts := range waveSizes(r) {
+		state := ""
+		switch {
+		case i < open-1:
+			state = " done"
+		case i == open-1 && r.Waves[i].Reached != nil:
+			state = " baking"
+		case i == open-1:
+			state = " switching"
+		}
+		waves = append(waves, count(hosts, "host")+state)
+	}
+	return "Waves: " + strings.Join(waves, " > ")
+}
+
+func waitingFor(s *api.ServiceStatus) string {
+	if s.WaitingFor == "" {
+		return ""
+	}
+	text := "waiting for " + s.WaitingFor
+	if left := s.WaitingUntilFleetMs - s.At.GetFleetMs(); s.WaitingUntilFleetMs > 0 && left > 0 {
+		text += fmt.Sprintf(" (%s at most)", millis((left+999)/1000*1000))
+	}
+	return text
+}
+
+// describeFlow says whether the swarm and the deltas are doing their work.
+func describeFlow(f *api.Flow) string {
+	moved := f.GetRackBytes() + f.GetRegionBytes() + f.GetWanBytes() + f.GetStoreBytes()
+	if moved == 0 || f.DoneBytes == 0 {
+		return ""
+	}
+	// The manifest can outweigh a tiny build.
+	share := min(100, 100*float64(moved)/float64(f.DoneBytes))
+	return fmt.Sprintf("%.3g%% of the build had to move: hosts received %s in all.\n"+
+		"That was %s within racks, %s within regions, %s between regions and %s from stores.",
+		share, size(moved), size(f.RackBytes), size(f.RegionBytes), size(f.WanBytes), size(f.StoreBytes))
+}

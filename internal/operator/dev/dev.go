@@ -1,0 +1,291 @@
+// Package dev runs a whole fleet on one machine, for trying Fleetwave and for testing it: three regions, every node a
+// process of its own on a loopback address of its own, and no need for root. It starts them with the commands that an
+// operator would use.
+package dev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/agent"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+const (
+	// MaxHostsPerRegion keeps a fleet within 256 addresses.
+	MaxHostsPerRegion = 80
+
+	hostsPerRack = 4
+	maxFleets    = 256
+	firstPort    = 7400
+	// metricsOffset is how far above a node's own port it serves its metrics.
+	metricsOffset = 2000
+
+	startTimeout = 2 * time.Minute
+	stopTimeout  = 5 * time.Second
+	pollEvery    = 50 * time.Millisecond
+)
+
+var regions = []string{"us-east", "eu-west", "ap-south"}
+
+// Config says where a fleet lives, and how large it is.
+type Config struct {
+	// Dir must be empty, or not exist.
+	Dir string
+	// Program is the path of fleetwave.
+	Program        string
+	HostsPerRegion int
+	Log            *slog.Logger
+}
+
+// A Fleet is the processes of one local fleet.
+type Fleet struct {
+	Config
+	Nodes []*api.Node
+
+	claim     net.Listener
+	processes map[string]*process
+	stopping  context.Context
+	stop      context.CancelFunc
+}
+
+type process struct {
+	*os.Process
+	exited chan struct{}
+}
+
+// Start returns once every node has joined and the leader hears every host.
+func Start(ctx context.Context, cfg Config) (_ *Fleet, err error) {
+	if cfg.HostsPerRegion < 1 || cfg.HostsPerRegion > MaxHostsPerRegion {
+		return nil, fmt.Errorf("a region can have 1 to %d hosts", MaxHostsPerRegion)
+	}
+	if entries, _ := os.ReadDir(cfg.Dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty: remove it, or choose another folder", cfg.Dir)
+	}
+	f := &Fleet{Config: cfg, processes: map[string]*process{}}
+	if f.Dir, err = filepath.Abs(f.Dir); err != nil {
+		return nil, err
+	}
+	if f.claim, err = claimAddresses(); err != nil {
+		return nil, err
+	}
+	f.stopping, f.stop = context.WithCancel(context.Background())
+	f.Nodes = layOut(f.claim.Addr().(*net.TCPAddr), cfg.HostsPerRegion)
+
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := f.start(ctx); err != nil {
+		return nil, errors.Join(err, f.Stop())
+	}
+	return f, nil
+}
+
+// claimAddresses finds a block of loopback addresses that no other fleet on this machine uses, and holds the first.
+func claimAddresses() (claim net.Listener, err error) {
+	for n := range maxFleets {
+		if claim, err = net.Listen("tcp", fmt.Sprintf("127.74.%d.1:%d", n, firstPort+n)); err == nil {
+			return claim, nil
+		}
+	}
+	return nil, fmt.Errorf("finding free loopback addresses: %w", err)
+}
+
+func layOut(claimed *net.TCPAddr, hostsPerRegion int) (nodes []*api.Node) {
+	add := func(role api.Role, name, region, rack string) {
+		address := net.TCPAddr{IP: slices.Clone(claimed.IP.To4()), Port: claimed.Port}
+		address.IP[3] += byte(1 + len(nodes))
+		nodes = append(nodes, &api.Node{Role: role, Name: name, Region: region, Rack: rack, Address: address.String()})
+	}
+	addServers := func(role api.Role, regions []string) {
+		for _, region := range regions {
+			add(role, fleet.RoleName(role)+"-"+region, region, "")
+		}
+	}
+	addServers(api.Role_ROLE_CONTROLLER, regions)
+	addServers(api.Role_ROLE_RELAY, regions)
+	addServers(api.Role_ROLE_STORE, regions[:2])
+	addServers(api.Role_ROLE_BUILDER, regions[:1])
+	for _, region := range regions {
+		for i := range hostsPerRegion {
+			add(api.Role_ROLE_HOST, fmt.Sprintf("%s-%d", region, i+1), region, fmt.Sprintf("rack-%d", 1+i/hostsPerRack))
+		}
+	}
+	return nodes
+}
+
+// Admin is the folder with the admin's credentials.
+func (f *Fleet) Admin() string { return f.IdentityDir(identity.FirstAdmin) }
+
+// IdentityDir is the folder with a node's credentials.
+func (f *Fleet) IdentityDir(name string) string { return filepath.Join(f.Dir, "identities", name) }
+
+// LogDir has a file for each node.
+func (f *Fleet) LogDir() string { return filepath.Join(f.Dir, "logs") }
+
+func (f *Fleet) logFile(name string) string { return filepath.Join(f.LogDir(), name+".log") }
+func (f *Fleet) dataDir(name string) string { return filepath.Join(f.Dir, "data", name) }
+
+// Of returns the nodes of one role.
+func (f *Fleet) Of(role api.Role) []*api.Node {
+	return slices.DeleteFunc(slices.Clone(f.Nodes), func(n *api.Node) bool { return n.Role != role })
+}
+
+// Signal sends a signal to one node's process.
+func (f *Fleet) Signal(name string, signal os.Signal) error {
+	if p := f.processes[name]; p != nil {
+		return p.Signal(signal)
+	}
+	return fmt.Errorf("there is no node %s", name)
+}
+
+// ProcessID returns the id of a node's process.
+func (f *Fleet) ProcessID(name string) int { return f.processes[name].Pid }
+
+// MetricsAddress is where a node serves /metrics and /healthz.
+func (f *Fleet) MetricsAddress(n *api.Node) string {
+	address := netip.MustParseAddrPort(n.Address)
+	return netip.AddrPortFrom(address.Addr(), address.Port()+metricsOffset).String()
+}
+
+// Halt stops one node as an init system would, and returns once it has gone. An agent's programs go on.
+func (f *Fleet) Halt(n *api.Node) {
+	if p := f.processes[n.Name]; p != nil {
+		p.Signal(syscall.SIGTERM)
+		p.Signal(syscall.SIGCONT)
+		defer time.AfterFunc(stopTimeout, func() { p.Kill() }).Stop()
+		<-p.exited
+	}
+}
+
+// Restart halts a node if it runs, and starts it from whatever Program is now.
+func (f *Fleet) Restart(n *api.Node) error {
+	f.Halt(n)
+	return f.spawn(n, "")
+}
+
+func (f *Fleet) start(ctx context.Context) error {
+	if err := os.MkdirAll(f.LogDir(), 0o755); err != nil {
+		return err
+	}
+	if err := identity.CreateFleet(f.IdentityDir(""), f.Of(api.Role_ROLE_CONTROLLER)); err != nil {
+		return err
+	}
+	admin, err := identity.Load(f.Admin())
+	if err != nil {
+		return err
+	}
+	c := client.New(admin)
+	c.Patience = startTimeout
+	defer c.Close()
+
+	tokens := map[api.Role]string{api.Role_ROLE_CONTROLLER: ""}
+	for _, n := range f.Nodes {
+		if _, ok := tokens[n.Role]; !ok {
+			created, err := c.CreateToken(ctx, &api.CreateTokenRequest{Role: n.Role, TtlMs: startTimeout.Milliseconds()})
+			if err != nil {
+				return fmt.Errorf("the controllers did not come up: %w", err)
+			}
+			tokens[n.Role] = created.Token
+		}
+		if err := f.spawn(n, tokens[n.Role]); err != nil {
+			return err
+		}
+	}
+	if err := f.awaitWhole(ctx, admin); err != nil {
+		return err
+	}
+	return c.RefreshMemberList(ctx)
+}
+
+func (f *Fleet) spawn(n *api.Node, token string) error {
+	args := []string{fleet.RoleName(n.Role), "--identity", f.IdentityDir(n.Name), "--data",
+		f.dataDir(n.Name), "--listen", n.Address, "--metrics-listen", f.MetricsAddress(n)}
+	if n.Role != api.Role_ROLE_CONTROLLER {
+		args = append(args, "--name", n.Name, "--region", n.Region, "--advertise", n.Address)
+	}
+	if n.Role == api.Role_ROLE_HOST {
+		ip, _, _ := net.SplitHostPort(n.Address)
+		args = append(args, "--rack", n.Rack, "--bind", ip)
+		args[0] = "agent"
+	}
+	log, err := os.OpenFile(f.logFile(n.Name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(f.Program, args...)
+	cmd.Env = append(os.Environ(), "FLEETWAVE_TOKEN="+token)
+	cmd.Stdout, cmd.Stderr = log, log
+	// Ctrl-C reaches this process only, which then stops the nodes in order.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	p := &process{cmd.Process, make(chan struct{})}
+	f.processes[n.Name] = p
+	go func() {
+		defer close(p.exited)
+		if cmd.Wait(); f.stopping.Err() == nil {
+			f.Log.Warn("a node has stopped", "name", n.Name, "how", cmd.ProcessState, "log", log.Name())
+		}
+	}()
+	return nil
+}
+
+func (f *Fleet) awaitWhole(ctx context.Context, admin *identity.Identity) error {
+	hosts, servers := len(f.Of(api.Role_ROLE_HOST)), len(f.Of(api.Role_ROLE_RELAY))+len(f.Of(api.Role_ROLE_STORE))
+	var controllers []*client.Client
+	for _, n := range f.Of(api.Role_ROLE_CONTROLLER) {
+		c := client.Pinned(admin, n)
+		defer c.Close()
+		controllers = append(controllers, c)
+	}
+	for ctx.Err() == nil {
+		for _, c := range controllers {
+			d, _ := c.Describe(ctx, &api.DescribeRequest{})
+			if d.GetIsLeader() && int(d.PresentHostCount) == hosts && len(d.Linked) == servers {
+				return nil
+			}
+		}
+		for name, p := range f.processes {
+			select {
+			case <-p.exited:
+				return fmt.Errorf("%s did not start: see %s", name, f.logFile(name))
+			default:
+			}
+		}
+		time.Sleep(pollEvery)
+	}
+	return fmt.Errorf("waiting for every node to join: %w", ctx.Err())
+}
+
+// Stop ends every process: the nodes, and then the supervisors and programs, which are built to outlive their agents.
+func (f *Fleet) Stop() error {
+	f.stop()
+	defer f.claim.Close()
+	errs := make([]error, len(f.Nodes))
+	var stopped sync.WaitGroup
+	for i, n := range f.Nodes {
+		stopped.Go(func() {
+			if f.Halt(n); n.Role == api.Role_ROLE_HOST {
+				errs[i] = agent.StopPrograms(f.dataDir(n.Name))
+			}
+		})
+	}
+	stopped.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,73 @@
+// Package devtest gives a test a fleet of real processes.
+package devtest
+
+import (
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/internal/operator/dev"
+)
+
+// A Fleet is stopped when its test ends.
+type Fleet struct{ *dev.Fleet }
+
+// Start builds fleetwave, and starts a fleet with one host in each of three regions.
+func Start(t *testing.T) Fleet {
+	// Programs that run as nobody cannot enter a folder of t.TempDir's.
+	dir, err := os.MkdirTemp("", "fleet")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	if err := os.Chmod(dir, 0o755); err != nil {
+		t.Fatal(err)
+	}
+	program := filepath.Join(dir, "fleetwave")
+	Run(t, "go", "build", "-o", program, "github.com/fleetwave/fleetwave/cmd/fleetwave")
+	fleet, err := dev.Start(t.Context(), dev.Config{
+		Dir: filepath.Join(dir, "fleet"), Program: program, HostsPerRegion: 1, Log: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := fleet.Stop(); err != nil {
+			t.Error(err)
+		}
+	})
+	return Fleet{fleet}
+}
+
+// Command is a fleetwave command, given as the admin.
+func (f Fleet) Command(args ...string) *exec.Cmd {
+	return exec.Command(f.Program, append(args, "--identity", f.Admin())...)
+}
+
+// Do runs a fleetwave command that has to succeed, and returns what it printed.
+func (f Fleet) Do(t *testing.T, args ...string) string {
+	t.Helper()
+	return Run(t, f.Program, f.Command(args...).Args[1:]...)
+}
+
+// Run runs a program that has to succeed, and returns what it printed.
+func Run(t *testing.T, program string, args ...string) string {
+	t.Helper()
+	output, err := exec.Command(program, args...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s %s: %v\n%s", program, strings.Join(args, " "), err, output)
+	}
+	return string(output)
+}
+
+// Need skips the test unless the programs are installed.
+func Need(t *testing.T, programs ...string) {
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("%s is not installed", program)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package servicefile
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const everyKey = `
+name: search
+source: {repository: "git@example.com:s.git", branch: trunk, build: make, output: out, verify: check, timeout: 1m, poll: 2s}
+run:
+  command: [./search, --threads, 08]
+  env: {VERSION: 1.10, DEBUG: true, EMPTY: ""}
+  listen: :8080
+  front: tcp
+  proxy_protocol: v2
+  replace: stop-first
+  user: nobody
+  drain: 3s
+  stop_signal: SIGQUIT
+  health: {http: /ok, interval: 100ms, timeout: 4s, failures: 5, start_timeout: 6s}
+hosts:
+  tier: web
+  region: [eu, us]
+rollout:
+  waves: [0.5, 10%, 100]
+  bake: 7s
+  deadline: 8m
+  rollback_deadline: 9m
+`
+
+func TestEveryKeyReachesItsField(t *testing.T) {
+	want := &api.Service{}
+	err := prototext.Unmarshal([]byte(`name: "search"
+		source {repository: "git@example.com:s.git" branch: "trunk" build_command: "make" output: "out" verify_command: "check" build_timeout_ms: 60000 poll_ms: 2000}
+		run {command: ["./search", "--threads", "08"] listen: ":8080" front: FRONT_TCP user: "nobody" drain_ms: 3000 stop_signal: "SIGQUIT"
+			proxy_protocol: 2 replace: REPLACE_STOP_FIRST
+			env: [{key: "VERSION" value: "1.10"}, {key: "DEBUG" value: "true"}, {key: "EMPTY"}]
+			health {http_path: "/ok" interval_ms: 100 timeout_ms: 4000 failures: 5 start_timeout_ms: 6000}}
+		hosts {labels: [{key: "tier" value {any_of: "web"}}, {key: "region" value {any_of: ["eu", "us"]}}]}
+		policy {waves_percent: [0.5, 10, 100] bake_ms: 7000 deadline_ms: 480000 rollback_deadline_ms: 540000}`), want)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Parse("f", []byte(everyKey)); err != nil || !proto.Equal(got, want) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
+func TestMistakesAreNamedWithTheirLines(t *testing.T) {
+	const good = "name: a\nrun:\n  command: ./a\n"
+	for text, want := range map[string]string{
+		"":                             "f:1: the file must describe one service",
+		good + "---\n" + good:          "f:1: the file must describe one service",
+		"\xff":                         "f:1: this is not a text file",
+		"just words":                   "f:1: the file must be a section",
+		"name: a":                      "f:1: run.command is missing",
+		"name: a/b\nrun: {command: x}": `f:1: name "a/b" must be`,
+		good + "  lisen: :80":          "f:4: run.lisen is not a known key: did you mean listen?",
+		good + "replicas: 3": "f:4: replicas is not a known key: the keys here are hosts, name, " +
+			"notify, rollout, run, source",
+		good + "name: b":                          "f:4: this is not YAML",
+		good + "\tenv: {}":                        "f:4: this is not YAML: indent with spaces",
+		good + "  env: [a":                        "f:4: this is not YAML",
+		good + "  drain: 30":                      `f:4: run.drain is "30", and must be a duration`,
+		good + "  drain: 0s":                      "f:4: run.drain must be at least 1ms",
+		good + "  drain:":                         "f:4: run.drain has no value",
+		good + "  front: udp":                     `f:4: run.front is "udp", and must be one of http, tcp, inherit, none`,
+		good + "  proxy_protocol: v1":             "f:4: run.proxy_protocol works only with the tcp front",
+		good + "  listen: 8080":                   `f:4: run.listen "8080" must be an address`,
+		good + "  user: [a]":                      "f:4: run.user must be a single value",
+		good + "  user: &me ann":                  "f:4: run.user uses a YAML anchor",
+		good + "  env: {A=B: c}":                  "f:4: run.env.A=B is not a name",
+		good + "  health: {failures: -1}":         "f:4: run.health.failures is \"-1\"",
+		good + "hosts: {tier: []}":                "f:4: hosts.tier is an empty list",
+		good + "rollout:\n  waves:\n  - 1\n  - x": `f:7: rollout.waves has "x"`,
+		good + "rollout:\n  waves: [50]":          "f:5: rollout.waves must end in 100",
+		good + "rollout:\n  bake: 44m":            "f:5: the bakes take 44m0s",
+		good + "source:\n  repository: r\n  build: make\n  output: ../x": `f:7: source.output "../x" must be a path inside`,
+		good + "source:\n  repository: r\n  output: x":                   "f:4: source.build is missing",
+		strings.Repeat("#", maxFileBytes+1):                              "f is larger than",
+	} {
+		if _, err := Parse("f", []byte(text)); err == nil || !strings.HasPrefix(err.Error(), want) ||
+			strings.Contains(err.Error(), "\n") {
+			t.Errorf("%.100q\ngave %v\nwant %s", text, err, want)
+		}
+	}
+}
+
+func TestAllMistakesAreReportedAtOnce(t *testing.T) {
+	if _, err := Parse("f", []byte("nam: a\nrun: {drain: x, usr: y}")); err == nil || strings.Count(err.Error(), "f:") != 3 {
+		t.Error(err)
+	}
+}
+
+func TestOnlyCommandsThatNeedAShellGetOne(t *testing.T) {
+	for line, want := range map[string][]string{
+		"./a  --level=3 -x": {"./a", "--level=3", "-x"},
+		"./a --port $PORT":  {"./a", "--port", "$PORT"},
+		"./a $PORTAL":       {"/bin/sh", "-c", "./a $PORTAL"},
+		"A=1 ./a":           {"/bin/sh", "-c", "A=1 ./a"},
+		"exec ./a":          {"/bin/sh", "-c", "exec ./a"},
+	} {
+		if s, err := Parse("f", []byte("name: a\nrun:\n  command: "+line)); !slices.Equal(s.GetRun().GetCommand(), want) {
+			t.Errorf("%s became %q: %v", line, s.GetRun().GetCommand(), err)
+		}
+	}
+}
+
+func TestTemplateIsValidWithAndWithoutItsExamples(t *testing.T) {
+	text := Template("007")
+	uncommented := regexp.MustCompile(`(?m)^( *)# ( *[a-z_]+:)`).ReplaceAllString(text, "$1$2")
+	for _, text := range []string{text, uncommented} {
+		if s, err := Parse("f", []byte(text)); s.GetName() != "007" || (s.Source != nil) != (text == uncommented) {
+			t.Errorf("%v, %v", s, err)
+		}
+	}
+}
+
+func TestExamplesAreValid(t *testing.T) {
+	paths, _ := filepath.Glob("../../../examples/*/service.yaml")
+	for _, path := range paths {
+		if _, err := Read(path); err != nil {
+			t.Error(err)
+		}
+	}
+	want, _ := filepath.Abs("../../../examples/hello")
+	if s, _ := Read("../../../examples/hello/service.yaml"); s.GetSource().GetRepository() != want {
+		t.Errorf("the repository . became %q", s.GetSource().GetRepository())
+	}
+}
+
+func TestReferenceNamesEveryKey(t *testing.T) {
+	reference, _ := os.ReadFile("../../../docs/SERVICE-FILE.md")
+	for _, section := range []fields{
+		serviceFields(&api.Service{}), sourceFields(&api.Source{}), runFields(&api.Run{}), healthFields(&api.Health{}),
+		rolloutFields(&api.Policy{}),
+	} {
+		for key := range section {
+			if !strings.Contains(string(reference), "`"+key+"`") {
+				t.Errorf("docs/SERVICE-FILE.md does not mention %s", key)
+			}
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(everyKey)
+	f.Add(Template("a"))
+	f.Add("name: &a !!str |\n  x\n? run\n: <<: *a\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		if s, err := Parse("f", []byte(text)); err == nil {
+			if _, err := proto.Marshal(s); err != nil || fleet.CheckService(s) != nil {
+				t.Errorf("accepted %v", s)
+			}
+		}
+	})
+}

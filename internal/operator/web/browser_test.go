@@ -1,0 +1,202 @@
+package web_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/chromedp/cdproto/input"
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+var screenshots = flag.String("screenshots", "", "a folder in which to save what the browser shows")
+
+const patience = time.Minute
+
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// open shows the dashboard in Chromium. Anything that the page writes to the console fails the test.
+func open(t *testing.T, role api.Role) (*scriptedFleet, browser) {
+	program, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("needs chromium on PATH")
+	}
+	t.Parallel()
+	f := startDashboard(t, role)
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.NoSandbox,
+		chromedp.WSURLReadTimeout(patience))
+	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, _ = chromedp.NewContext(ctx)
+	console, quiet := chromedp.Console(ctx), make(chan struct{})
+	go func() {
+		defer close(quiet)
+		for m, err := range console {
+			if err == nil && t.Context().Err() == nil {
+				t.Error("the page said:", m)
+			}
+		}
+	}()
+	t.Cleanup(func() { stop(); <-quiet })
+	b := browser{t, ctx}
+	b.do(chromedp.EmulateViewport(1440, 1000), chromedp.Navigate(<-f.links))
+	b.sees("#main", "9 regions, 2,997 racks", "Rank fresh pages higher")
+	return f, b
+}
+
+func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	if err := chromedp.Do(ctx, steps...); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// types presses keys as a keyboard does. chromedp.KeyEvent would send a key's text even after the page had cancelled it.
+func (b browser) types(keys ...string) {
+	b.t.Helper()
+	for _, key := range strings.Join(keys, "") {
+		events := kb.Encode(key)
+		down, up := events[0], events[len(events)-1]
+		down.Text = events[1].Text
+		for _, event := range []*input.DispatchKeyEventParams{down, up} {
+			if _, err := chromedp.Call(b.ctx, input.DispatchKeyEvent, *event); err != nil {
+				b.t.Fatal(err)
+			}
+		}
+	}
+}
+
+func evaluate[T any](b browser, expression string) T {
+	b.t.Helper()
+	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](expression))
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return value
+}
+
+// sees waits until the element is visible with all of these texts in it.
+func (b browser) sees(selector string, texts ...string) {
+	b.t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
+		shown := evaluate[string](b,
+			fmt.Sprintf(`(e => e?.checkVisibility() ? e.innerText : '')(document.querySelector(%q))`, selector))
+		if !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(shown, text) }) {
+			return
+		}
+		if time.Now().After(deadline) {
+			b.t.Fatalf("%s never showed %q. It shows:\n%s", selector, texts, shown)
+		}
+	}
+}
+
+func (b browser) photograph(name string) {
+	if *screenshots == "" {
+		return
+	}
+	image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+	if err == nil {
+		err = os.WriteFile(filepath.Join(*screenshots, name+".png"), image, 0o644)
+	}
+	if err != nil {
+		b.t.Error(err)
+	}
+}
+
+func TestWatchingARollout(t *testing.T) {
+	f, b := open(t, api.Role_ROLE_VIEW)
+	b.sees("#main", "Wave 2 of 3", "Waiting for wave 2 to bake", "at most", "of 119,880 hosts healthy", "Wave 3 · 100%",
+		"Same rack", "26.0 TB", "saved 873 TB (97%)", hostileTrouble)
+	b.photograph("watching")
+	if !evaluate[bool](b, `document.querySelector('#rollback').disabled`) {
+		t.Error("a viewer is offered a rollback")
+	}
+
+	t.Log("the map fills, and keeps the keyboard's place while it does")
+	b.types("m", kb.ArrowRight, kb.ArrowRight)
+	const picture = `document.querySelector('canvas').toDataURL()`
+	b.sees("#pointed", "ap-east / r2", "fetching")
+	before := evaluate[string](b, picture)
+	f.board.Put([]*api.ServiceStatus{corvane(5)})
+	b.sees("#progress", "\n0\nFetching")
+	if evaluate[string](b, picture) == before {
+		t.Error("the map did not change")
+	}
+	t.Logf("drawing 2,997 racks took %.0f ms", evaluate[float64](b, `performance.getEntriesByName('render')[0].duration`))
+	b.types(kb.ArrowLeft, kb.Enter)
+	b.sees("#found", "ap-east-r1-h3")
+	b.photograph("rack")
+
+	t.Log("search")
+	b.types(kb.Escape, "/", "C0FFEE", kb.Enter)
+	b.sees("#found", "Rank fresh pages higher", "It is in wave 2", "41 s")
+	b.photograph("commit")
+	b.types(kb.Escape, kb.Escape, "/", "eu-west-r9-h3", kb.Enter)
+	b.sees("#found", "In trouble", hostileTrouble)
+	b.types(kb.Escape, kb.Escape, "/", "abcdef", kb.Enter)
+	b.sees("#found", "No commit begins with")
+
+	t.Log("an earlier rollout, and another service")
+	b.types(kb.Escape, kb.Escape)
+	evaluate[any](b, `document.querySelector('a[href$=r6]').focus() ?? 0`)
+	b.types(kb.Enter)
+	b.sees("#main", "119,879 hosts proved their health", "Missing at the ending", "eu-west-r9-h3")
+	b.photograph("earlier")
+	b.types("j")
+	b.sees("#main", "spelling", "no build yet")
+
+	t.Log("staleness")
+	b.types("k")
+	b.sees("#main", "2,997 racks")
+	b.sees("#liveness", "Live")
+	f.server.Close()
+	b.sees("#stale", "No word from the fleet's leader")
+	b.photograph("stale")
+}
+
+func TestRollingBack(t *testing.T) {
+	f, b := open(t, api.Role_ROLE_DEPLOY)
+	b.sees("#rollback:enabled", "Roll back")
+	b.types("r")
+	b.sees("#confirm", "Roll back search?", newBuild[:12], oldBuild[:12], "119,880 hosts")
+	b.photograph("confirm")
+	// Neither Enter without a reason, nor Escape after one, is a confirmation.
+	b.types(kb.Enter, "never mind", kb.Escape)
+
+	f.answers <- wire.Refusal(connect.CodeFailedPrecondition, errors.New("not now"))
+	f.answers <- connect.NewError(connect.CodeInternal, errors.New("the leader fell over"))
+	b.types("r", "errors are up", kb.Enter)
+	b.sees("#confirm", "Refused: not now")
+	b.types(kb.Enter)
+	b.sees("#confirm", "not known whether")
+	b.types(kb.Enter)
+	b.sees("#verdict", "Rolled back by an operator", "Errors are up")
+	b.photograph("rolled-back")
+
+	first := <-f.rollbacks
+	if first.Service != "search" || first.Rollout != "r7" || first.Reason != "errors are up" || len(f.rollbacks) != 2 {
+		t.Fatalf("the first order was %v, and %d followed", first, len(f.rollbacks))
+	}
+	for range 2 {
+		if again := <-f.rollbacks; again.Key != first.Key {
+			t.Errorf("trying again changed the key from %s to %s", first.Key, again.Key)
+		}
+	}
+}

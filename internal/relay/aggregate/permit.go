@@ -1,0 +1,152 @@
+package aggregate
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// maxAsks bounds one host's unanswered asks. Further ones are dropped, and the host asks again.
+const maxAsks = 256
+
+type ask struct {
+	host  *Host
+	ends  time.Duration // when any permit that answers it would have run out
+	nonce []byte
+	wants []*api.Activation // those that a goal here could allow
+}
+
+// A batch is the asks that one grant will answer.
+type batch struct {
+	asks   []ask
+	tree   *fleet.NonceTree
+	leader *Leader
+
+	grant  *api.Grant // nil until it comes
+	signed *api.Signed
+}
+
+func (r *Relay) takeAsk(now time.Duration, h *Host, m *api.Ask) error {
+	if len(m.Nonce) != fleet.NonceBytes {
+		return fmt.Errorf("its ask has a nonce of %d bytes, not %d", len(m.Nonce), fleet.NonceBytes)
+	}
+	if h.asks >= maxAsks {
+		return nil
+	}
+	a := ask{host: h, ends: now + fleet.LifeOf(m.Activation), nonce: m.Nonce}
+	// Passing on only what a goal names keeps a hostile host from swelling the batch that it shares with others.
+	for _, want := range []*api.Activation{m.Activation, m.StandIn} {
+		if s := r.serviceNamed[want.GetService()]; s != nil && fleet.Names(s.goal, want.GetRelease()) {
+			a.wants = append(a.wants, &api.Activation{Service: s.goal.Service, Release: want.Release, Extended: want.Extended})
+		}
+	}
+	h.asks++
+	r.waiting = append(r.waiting, a)
+	return nil
+}
+
+func (r *Relay) batchAsks(l *Leader) *api.AskBatch {
+	if len(r.waiting) == 0 {
+		return nil
+	}
+	m := &api.AskBatch{}
+	nonces := make([][]byte, len(r.waiting))
+	for i, a := range r.waiting {
+		nonces[i] = a.nonce
+		for _, want := range a.wants {
+			m.Wanted = addWanted(m.Wanted, want)
+		}
+	}
+	b := &batch{asks: r.waiting, tree: fleet.NewNonceTree(nonces), leader: l}
+	r.batches, r.waiting = append(r.batches, b), nil
+	m.Root = b.tree.Root()
+	return m
+}
+
+// addWanted lists each release once. If any host wants its permit extended, the batch does.
+func addWanted(wanted []*api.Activation, want *api.Activation) []*api.Activation {
+	i := slices.IndexFunc(wanted, func(w *api.Activation) bool { return w.Service == want.Service && w.Release == want.Release })
+	if i < 0 {
+		return append(wanted, want)
+	}
+	if want.Extended {
+		wanted[i] = want
+	}
+	return wanted
+}
+
+// recallAsks takes unanswered asks back from any session but the newest. Asking twice is safe, because a permit's life
+// is counted from the host's ask, whoever answers it and whenever.
+func (r *Relay) recallAsks() {
+	newest := r.newest()
+	r.batches = slices.DeleteFunc(r.batches, func(b *batch) bool {
+		stranded := b.grant == nil && b.leader != newest
+		if stranded {
+			r.waiting = append(r.waiting, b.asks...)
+		}
+		return stranded
+	})
+}
+
+// expireAsks drops the asks whose permits would be dead on arrival.
+func (r *Relay) expireAsks(now time.Duration) {
+	dead := func(a ask) bool { return now > a.ends }
+	r.batches = slices.DeleteFunc(r.batches, func(b *batch) bool {
+		if slices.ContainsFunc(b.asks, func(a ask) bool { return !dead(a) }) {
+			return false
+		}
+		r.waiting = append(r.waiting, b.asks...)
+		return true
+	})
+	r.waiting = slices.DeleteFunc(r.waiting, func(a ask) bool {
+		if dead(a) {
+			a.host.asks--
+		}
+		return dead(a)
+	})
+}
+
+func (r *Relay) takeGrant(reply *api.GrantReply) error {
+	i := slices.IndexFunc(r.batches, func(b *batch) bool { return b.grant == nil && bytes.Equal(b.tree.Root(), reply.Root) })
+	if i < 0 || reply.Grant == nil {
+		return nil
+	}
+	grant := &api.Grant{}
+	if err := r.open(reply.Grant, grant); err != nil {
+		return fmt.Errorf("grant: %w", err)
+	}
+	r.batches[i].grant, r.batches[i].signed = grant, reply.Grant
+	return nil
+}
+
+// issuePermits hands out each grant, once the goals that it speaks of are here to go ahead of it.
+func (r *Relay) issuePermits() {
+	unheardOf := func(a *api.Activation) bool {
+		s := r.serviceNamed[a.Service]
+		return s == nil || s.goal.Epoch < a.Epoch
+	}
+	r.batches = slices.DeleteFunc(r.batches, func(b *batch) bool {
+		if b.grant == nil || slices.ContainsFunc(b.grant.Allowed, unheardOf) {
+			return false
+		}
+		for i, a := range b.asks {
+			a.host.permits = append(a.host.permits, &api.Permit{Grant: b.signed, Nonce: a.nonce, Path: b.tree.Path(i)})
+			r.wake(a.host)
+		}
+		return true
+	})
+}
+
+func (h *Host) nextPermit() *api.Permit {
+	if len(h.permits) == 0 {
+		return nil
+	}
+	permit := h.permits[0]
+	h.permits = slices.Delete(h.permits, 0, 1)
+	h.asks--
+	return permit
+}

@@ -1,0 +1,219 @@
+package aggregate
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A directory is the whole fleet, as far as the swarm's layout depends on it.
+type directory struct {
+	version uint64
+	hosts   []*api.Node // by number, with gaps
+	absent  *roaring.Bitmap
+	stores  []*api.Node
+
+	unplanned bool // some neighbourhood may have changed
+}
+
+func (d *directory) update(nodes []*api.Node) error {
+	for _, n := range nodes {
+		if n.Number > fleet.MaxHostNumber {
+			return fmt.Errorf("directory: %s has number %d, and the limit is %d", n.Name, n.Number, fleet.MaxHostNumber)
+		}
+		if short := int(n.Number) + 1 - len(d.hosts); short > 0 {
+			d.hosts = append(d.hosts, make([]*api.Node, short)...)
+		}
+		if old := d.hosts[n.Number]; old == nil || old.Version < n.Version {
+			d.hosts[n.Number], d.version = n, max(d.version, n.Version)
+			d.unplanned = true
+		}
+	}
+	return nil
+}
+
+func (d *directory) setAbsent(encoded []byte) error {
+	absent, err := fleet.DecodeHosts(encoded)
+	if err != nil {
+		return fmt.Errorf("absent hosts: %w", err)
+	}
+	if !absent.Equals(d.absent) {
+		d.absent, d.unplanned = absent, true
+	}
+	return nil
+}
+
+func (d *directory) setStores(servers []*api.Node) {
+	stores := slices.DeleteFunc(slices.Clone(servers), func(n *api.Node) bool {
+		return n.Role != api.Role_ROLE_STORE || n.Retired
+	})
+	if !slices.EqualFunc(stores, d.stores, func(a, b *api.Node) bool { return proto.Equal(a, b) }) {
+		d.stores = stores
+		d.unplanned = true
+	}
+}
+
+// DirectoryVersion is what the relay greets a controller with.
+func (r *Relay) DirectoryVersion() uint64 { return r.fleet.version }
+
+// A Survey is a copy of what neighbourhoods depend on. Laying out a large fleet takes too long to hold up goals and
+// permits for, so a Planner does it from the copy, on the side.
+type Survey struct {
+	hosts   []*api.Node
+	absent  *roaring.Bitmap
+	stores  []*api.Node
+	swarms  []surveyedSwarm
+	regions map[string]bool // of the hosts that are connected
+}
+
+type surveyedSwarm struct {
+	goal  *api.Goal
+	local []Placement // as they stand
+}
+
+// A Placement is one host's neighbourhood in one service.
+type Placement struct {
+	host          *Host
+	part          *part
+	id            placeID
+	neighbourhood *api.Neighbourhood
+}
+
+// A placeID is a digest of a neighbourhood, which is all that need be kept of one that has been sent.
+type placeID [sha256.Size]byte
+
+// Survey returns nil if no neighbourhood can have changed since the last survey.
+func (r *Relay) Survey() *Survey {
+	d := &r.fleet
+	if !d.unplanned {
+		return nil
+	}
+	d.unplanned = false
+	local, regions := map[*service][]Placement{}, map[string]bool{}
+	for h := range r.eachHost {
+		if n := int(h.node.Number); n < len(d.hosts) && d.hosts[n] != nil {
+			regions[d.hosts[n].Region] = true
+		}
+		for _, p := range h.parts {
+			if p.member {
+				local[p.service] = append(local[p.service], Placement{host: h, part: p, id: p.place})
+			}
+		}
+	}
+	if len(local) == 0 {
+		return nil
+	}
+	// A host that is connected here is not absent, whatever the leader last heard.
+	survey := &Survey{
+		hosts: slices.Clone(d.hosts), absent: roaring.AndNot(d.absent, r.connected), stores: d.stores, regions: regions,
+	}
+	for _, s := range r.services {
+		if len(local[s]) > 0 {
+			survey.swarms = append(survey.swarms, surveyedSwarm{s.goal, local[s]})
+		}
+	}
+	return survey
+}
+
+// Place takes the outcome of the latest survey.
+func (r *Relay) Place(placements []Placement) {
+	for _, p := range placements {
+		if p.part.member {
+			p.part.place, p.part.unsentPlace = p.id, p.neighbourhood
+			r.wake(p.host)
+		}
+	}
+}
+
+// A Planner turns one relay's surveys into placements. It remembers its work, and redoes only that which a change
+// touches. The zero value is ready, and may be used while the Relay is.
+type Planner struct {
+	last  Survey
+	plans map[string]plan
+}
+
+type plan struct {
+	selector         *api.Selector
+	selected, placed *roaring.Bitmap // with and without the absent
+	layout           *swarm.Layout
+}
+
+// Plan returns the neighbourhoods that differ from what their hosts have. The survey may be nil.
+func (p *Planner) Plan(survey *Survey) []Placement {
+	if survey == nil {
+		return nil
+	}
+	var changed []Placement
+	plans, news := map[string]plan{}, p.news(survey)
+	for _, s := range survey.swarms {
+		before := p.plans[s.goal.Service]
+		now := p.revise(before, survey, s.goal, news)
+		plans[s.goal.Service] = now
+		for _, placed := range s.local {
+			if now.layout == before.layout && placed.id != (placeID{}) {
+				continue
+			}
+			n := now.layout.Neighbourhood(placed.host.node.Name)
+			if n == nil {
+				continue // the directory has yet to hear of this host
+			}
+			if id := idOf(n); id != placed.id {
+				placed.id, placed.neighbourhood = id, n
+				changed = append(changed, placed)
+			}
+		}
+	}
+	p.last, p.plans = *survey, plans
+	return changed
+}
+
+// news returns the hosts whose entries have changed since the last survey.
+func (p *Planner) news(survey *Survey) *roaring.Bitmap {
+	news := roaring.New()
+	for i, n := range survey.hosts {
+		if i >= len(p.last.hosts) || n != p.last.hosts[i] {
+			news.AddInt(i)
+		}
+	}
+	return news
+}
+
+// revise returns a plan with the old layout if that still holds.
+func (p *Planner) revise(old plan, survey *Survey, goal *api.Goal, news *roaring.Bitmap) plan {
+	if old.layout == nil || !proto.Equal(goal.Hosts, old.selector) {
+		old, news = plan{selected: roaring.New()}, roaring.Flip(roaring.New(), 0, uint64(len(survey.hosts)))
+	}
+	next := plan{selector: goal.Hosts, selected: roaring.AndNot(old.selected, news), layout: old.layout}
+	for number := range roaring.Values(news) {
+		if n := survey.hosts[number]; n != nil && !n.Retired && fleet.Member(goal, n) {
+			next.selected.Add(number)
+		}
+	}
+	next.placed = roaring.AndNot(next.selected, survey.absent)
+	if old.layout != nil && next.placed.Equals(old.placed) && !next.placed.Intersects(news) &&
+		slices.Equal(survey.stores, p.last.stores) && maps.Equal(survey.regions, p.last.regions) {
+		return next
+	}
+	var hosts []*api.Node
+	for number := range roaring.Values(next.placed) {
+		hosts = append(hosts, survey.hosts[number])
+	}
+	next.layout = swarm.NewLayout(goal.Service, swarm.SeenFrom(survey.regions, hosts), survey.stores)
+	return next
+}
+
+func idOf(n *api.Neighbourhood) placeID {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(n)
+	if err != nil {
+		panic("aggregate: a parsed message does not marshal: " + err.Error())
+	}
+	return sha256.Sum256(data)
+}

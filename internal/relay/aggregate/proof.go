@@ -1,0 +1,71 @@
+package aggregate
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// challengeLife is how long a challenge is put to hosts that arrive after it, and how long answers are passed on.
+const challengeLife = fleet.ReportLife
+
+type challenge struct {
+	message *api.Challenge
+	leader  *Leader
+	at      time.Duration
+	owed    *roaring.Bitmap // the hosts that have been asked and have not answered
+}
+
+func (c *challenge) expired(now time.Duration) bool { return now-c.at > challengeLife }
+
+func (r *Relay) takeChallenge(now time.Duration, l *Leader, m *api.Challenge) {
+	s := r.serviceNamed[m.Service]
+	if s == nil {
+		return
+	}
+	s.challenge = &challenge{message: m, leader: l, at: now, owed: roaring.New()}
+	r.challenges = append(r.challenges, s.challenge)
+	for h := range r.eachHost {
+		if h.part(s) != nil {
+			r.wake(h)
+		}
+	}
+}
+
+func (h *Host) nextChallenge(now time.Duration) *api.Challenge {
+	for _, p := range h.parts {
+		if c := p.service.challenge; c != p.sentChallenge && p.said != nil && !c.expired(now) {
+			p.sentChallenge = c
+			c.owed.Add(h.node.Number)
+			return c.message
+		}
+	}
+	return nil
+}
+
+// takeProof passes on one answer for each time that the host was asked. Only the leader can check it.
+func (r *Relay) takeProof(h *Host, m *api.Proof) error {
+	if len(m.Mac) != 0 && len(m.Mac) != fleet.ProofBytes {
+		return fmt.Errorf("its proof has %d bytes, not %d", len(m.Mac), fleet.ProofBytes)
+	}
+	for _, c := range r.challenges {
+		if !bytes.Equal(c.message.Nonce, m.Nonce) || !c.owed.CheckedRemove(h.node.Number) {
+			continue
+		}
+		l := c.leader
+		i := slices.IndexFunc(l.proofs, func(b *api.ProofBatch) bool { return bytes.Equal(b.Nonce, m.Nonce) })
+		if i < 0 {
+			i, l.proofs = len(l.proofs), append(l.proofs, &api.ProofBatch{Nonce: m.Nonce})
+		}
+		b := l.proofs[i]
+		b.Hosts, b.Macs = append(b.Hosts, h.node.Number), append(b.Macs, m.Mac)
+		break
+	}
+	return nil
+}

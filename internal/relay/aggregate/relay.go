@@ -1,0 +1,111 @@
+// Package aggregate is the deciding part of a relay. It sums hosts' reports for the leader, gathers their asks and proofs
+// into batches, and works out what each host has yet to be told.
+//
+// It touches no socket, disk or clock: messages and the time go in, and messages come out. Nothing is queued for
+// sending. A message is made from the present state when its connection is ready to take one, so a slow peer costs no
+// memory, delays nobody else, and skips whatever has been overtaken.
+//
+// A driver calls Join, FromHost and Leave for hosts, and Link, FromLeader and Unlink for leaders. After any of these it
+// asks Woken which hosts have something coming from ToHost, and Due when to call ToLeader. It calls Expire every
+// ExpireEvery, and now and then passes a Survey through a Planner to Place.
+package aggregate
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// ExpireEvery is how often Expire must be called.
+const ExpireEvery = 250 * time.Millisecond
+
+// An Opener checks the fleet's signature on a message, and parses it.
+type Opener func(signed *api.Signed, into proto.Message) error
+
+// A Relay is all that a relay knows. It is not safe for concurrent use. Times are on any one monotonic clock. It keeps
+// the messages that it is given and shares those that it returns, so neither may be modified.
+type Relay struct {
+	open Opener
+
+	memberList       *api.Signed
+	memberListOpened *api.MemberList
+	services         []*service // those with a goal, in the order of their arrival
+	serviceNamed     map[string]*service
+	fleet            directory
+
+	hosts     map[uint32]*Host
+	connected *roaring.Bitmap
+	present   *roaring.Bitmap // connected, with a fresh report
+	woken     []*Host
+
+	leaders []*Leader
+	term    uint64 // the highest heard
+
+	waiting    []ask // for a batch
+	batches    []*batch
+	challenges []*challenge
+}
+
+// A service is a goal, and the sum of what the hosts here say about it.
+type service struct {
+	goal        *api.Goal
+	signed      *api.Signed
+	sum         sum
+	challenge   *challenge   // the newest
+	forewarning *forewarning // likewise
+
+	// Every goal since the one of epoch widenedFrom has only added hosts to an early wave, which is now this.
+	widenedFrom uint64
+	wave        *roaring.Bitmap
+}
+
+// New returns a relay that knows nothing.
+func New(open Opener) *Relay {
+	return &Relay{
+		open:         open,
+		serviceNamed: map[string]*service{},
+		fleet:        directory{absent: roaring.New()},
+		hosts:        map[uint32]*Host{},
+		connected:    roaring.New(),
+		present:      roaring.New(),
+	}
+}
+
+// Expire forgets the reports, asks and challenges that have run out.
+func (r *Relay) Expire(now time.Duration) {
+	for h := range r.eachHost {
+		if h.report != nil && now-h.reportedAt > fleet.ReportFresh(h.fanIn) {
+			r.count(h, nil)
+		}
+	}
+	r.expireAsks(now)
+	r.challenges = slices.DeleteFunc(r.challenges, func(c *challenge) bool { return c.expired(now) })
+}
+
+// eachHost yields the connected hosts in the order of their numbers.
+func (r *Relay) eachHost(yield func(*Host) bool) {
+	r.connected.Iterate(func(number uint32) bool { return yield(r.hosts[number]) })
+}
+
+// AdoptMemberList keeps the member list if it is newer than the last. FromLeader calls it, and so may a driver that kept one.
+func (r *Relay) AdoptMemberList(signed *api.Signed) error {
+	memberList := &api.MemberList{}
+	if err := r.open(signed, memberList); err != nil {
+		return fmt.Errorf("member list: %w", err)
+	}
+	if r.memberList != nil && !fleet.Outranks(memberList, r.memberListOpened) {
+		return nil
+	}
+	r.memberList, r.memberListOpened = signed, memberList
+	r.fleet.setStores(memberList.Servers)
+	for h := range r.eachHost {
+		r.wake(h)
+	}
+	return nil
+}

@@ -1,0 +1,222 @@
+package aggregate
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// What one host may make a relay hold, and pass on to the leader. An honest agent stays far below these.
+const (
+	maxServices     = 256
+	maxFacts        = 64 // for each service
+	maxFlows        = 16
+	maxSubjectBytes = 128
+	maxFlowBytes    = 1 << 44
+)
+
+// What one aggregate may hold. When more hosts than this are in trouble at one relay, they are saying much the same thing.
+// Past the limit on facts and flows, those about the goal come first, so that hostile hosts cannot crowd them out.
+const (
+	maxTroubles         = 1000
+	maxAggregateEntries = 512
+)
+
+// tidy checks a report against the limits, and shortens its prose.
+func tidy(report *api.Report) error {
+	if len(report.Services) > maxServices {
+		return fmt.Errorf("its report has %d services, and the limit is %d", len(report.Services), maxServices)
+	}
+	for _, s := range report.Services {
+		if len(s.Facts) > maxFacts || len(s.Flows) > maxFlows {
+			return fmt.Errorf("its report on %.128q has %d facts and %d flows, and the limits are %d and %d",
+				s.Service, len(s.Facts), len(s.Flows), maxFacts, maxFlows)
+		}
+		for _, f := range s.Facts {
+			if _, known := api.Fact_Kind_name[int32(f.Kind)]; !known {
+				f.Kind = api.Fact_KIND_UNSPECIFIED // a newer agent's, or an endless supply
+			}
+			if f.Kind != api.Fact_KIND_FAILURES {
+				f.Count = 0
+			}
+			f.Count = min(f.Count, fleet.MaxFailuresReported)
+			if len(f.Subject) > maxSubjectBytes {
+				return fmt.Errorf("its report on %.128q has a subject of over %d bytes", s.Service, maxSubjectBytes)
+			}
+		}
+		for _, f := range s.Flows {
+			b := bytesOf(f)
+			if len(f.Build) > maxSubjectBytes || slices.Min(b[:]) < 0 || slices.Max(b[:]) > maxFlowBytes {
+				return fmt.Errorf("its report on %.128q has an impossible flow", s.Service)
+			}
+		}
+		s.Trouble = fleet.Clip(s.Trouble, fleet.MaxTroubleBytes)
+	}
+	return nil
+}
+
+// count replaces a host's share of the sums with what the report says, which is nothing if it is nil.
+func (r *Relay) count(h *Host, report *api.Report) {
+	if (h.report == nil) != (report == nil) {
+		r.present.Flip(uint64(h.node.Number), uint64(h.node.Number)+1)
+		for _, l := range r.leaders {
+			l.presentChanged, l.news = true, urgent
+		}
+	}
+	h.report = report
+
+	said := report.GetServices()
+	for _, s := range said {
+		if service := r.serviceNamed[s.Service]; service != nil {
+			h.takePart(service)
+		}
+	}
+	for _, p := range h.parts {
+		var next *api.ServiceReport
+		if i := slices.IndexFunc(said, func(s *api.ServiceReport) bool { return s.Service == p.service.goal.Service }); i >= 0 {
+			next = said[i]
+		}
+		if news := p.service.sum.replace(h.node, p.said, next); news != none {
+			for _, l := range r.leaders {
+				l.changed[p.service], l.news = true, max(l.news, news)
+			}
+		}
+		p.said = next
+	}
+}
+
+// An urgency says how soon the leader should hear of a change.
+type urgency int
+
+const (
+	none   urgency = iota
+	casual         // only people wait for it
+	urgent         // a decision may
+)
+
+// A sum is what the fresh reports say about one service.
+type sum struct {
+	facts    map[fact]*roaring.Bitmap
+	troubles map[uint32]string
+	flows    map[route]*flow
+}
+
+type fact struct {
+	kind    api.Fact_Kind
+	subject string
+	count   uint32
+}
+
+type route struct{ build, region string }
+
+type flow struct {
+	hosts int
+	bytes flowBytes
+}
+
+type flowBytes [5]int64
+
+func factOf(f *api.Fact) fact { return fact{f.Kind, f.Subject, f.Count} }
+
+func bytesOf(f *api.Flow) flowBytes {
+	return flowBytes{f.DoneBytes, f.RackBytes, f.RegionBytes, f.WanBytes, f.StoreBytes}
+}
+
+func sameFact(a, b *api.Fact) bool { return factOf(a) == factOf(b) }
+func sameFlow(a, b *api.Flow) bool { return a.Build == b.Build && bytesOf(a) == bytesOf(b) }
+
+func newSum() sum {
+	return sum{facts: map[fact]*roaring.Bitmap{}, troubles: map[uint32]string{}, flows: map[route]*flow{}}
+}
+
+// replace takes what a host said out of the sum, and puts in what it says now. Nearly always they are the same.
+func (s sum) replace(host *api.Node, old, next *api.ServiceReport) urgency {
+	news := none
+	if !slices.EqualFunc(old.GetFlows(), next.GetFlows(), sameFlow) {
+		s.addFlows(host, old.GetFlows(), -1)
+		s.addFlows(host, next.GetFlows(), +1)
+		news = casual
+	}
+	if trouble := next.GetTrouble(); trouble != old.GetTrouble() {
+		if s.troubles[host.Number] = trouble; trouble == "" {
+			delete(s.troubles, host.Number)
+		}
+		news = urgent
+	}
+	if !slices.EqualFunc(old.GetFacts(), next.GetFacts(), sameFact) {
+		for _, f := range old.GetFacts() {
+			if set := s.facts[factOf(f)]; set != nil && set.CheckedRemove(host.Number) && set.IsEmpty() {
+				delete(s.facts, factOf(f))
+			}
+		}
+		for _, f := range next.GetFacts() {
+			if s.facts[factOf(f)] == nil {
+				s.facts[factOf(f)] = roaring.New()
+			}
+			s.facts[factOf(f)].Add(host.Number)
+		}
+		news = urgent
+	}
+	return news
+}
+
+func (s sum) addFlows(host *api.Node, flows []*api.Flow, sign int) {
+	for _, f := range flows {
+		key := route{f.Build, host.Region}
+		total := s.flows[key]
+		if total == nil {
+			total = &flow{}
+			s.flows[key] = total
+		}
+		for i, n := range bytesOf(f) {
+			total.bytes[i] += int64(sign) * n
+		}
+		if total.hosts += sign; total.hosts == 0 {
+			delete(s.flows, key)
+		}
+	}
+}
+
+func (s sum) aggregate(goal *api.Goal) *api.Aggregate {
+	rank := map[string]int{} // 0 for any other subject
+	for _, r := range []*api.Release{goal.Candidate, goal.Stable, goal.Fallback} {
+		rank[r.GetId()], rank[r.GetBuild()], rank[r.GetRollout()] = -1, -1, -1
+	}
+	for _, stage := range goal.Stage {
+		rank[stage.Build] = -1
+	}
+	facts := slices.SortedFunc(maps.Keys(s.facts), func(a, b fact) int {
+		return cmp.Or(rank[a.subject]-rank[b.subject], cmp.Compare(a.kind, b.kind),
+			cmp.Compare(a.subject, b.subject), cmp.Compare(a.count, b.count))
+	})
+	routes := slices.SortedFunc(maps.Keys(s.flows), func(a, b route) int {
+		return cmp.Or(rank[a.build]-rank[b.build], cmp.Compare(a.build, b.build), cmp.Compare(a.region, b.region))
+	})
+
+	t := &api.Aggregate{Service: goal.Service}
+	for _, f := range facts[:min(len(facts), maxAggregateEntries)] {
+		t.Facts = append(t.Facts, &api.FactSet{
+			Fact: &api.Fact{Kind: f.kind, Subject: f.subject, Count: f.count}, Hosts: fleet.EncodeHosts(s.facts[f]),
+		})
+	}
+	for _, r := range routes[:min(len(routes), maxAggregateEntries)] {
+		b := s.flows[r].bytes
+		t.Flows = append(t.Flows, &api.Flow{
+			Build: r.build, Region: r.region,
+			DoneBytes: b[0], RackBytes: b[1], RegionBytes: b[2], WanBytes: b[3], StoreBytes: b[4],
+		})
+	}
+	if troubled := slices.Sorted(maps.Keys(s.troubles)); len(troubled) > 0 {
+		t.Troubles = map[uint32]string{}
+		for _, number := range troubled[:min(len(troubled), maxTroubles)] {
+			t.Troubles[number] = s.troubles[number]
+		}
+	}
+	return t
+}

@@ -1,0 +1,167 @@
+// Package statusapi answers the Status API from the leader's last word. The leader works each status out once, and
+// relays and controllers repeat it, so the number of watchers makes no difference to the node that decides.
+package statusapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+const (
+	// A watcher hears at least every maxGap, so that it sees the age grow, and at most every minGap.
+	maxGap = time.Second
+	minGap = 50 * time.Millisecond
+)
+
+// Uncompressed is an option for the Status handler. Compressing each answer for each watcher would cost far more than
+// all the rest.
+var Uncompressed = connect.WithCompressMinBytes(math.MaxInt32)
+
+// A Board holds the latest status of every service. It is safe for concurrent use. It does not check who is asking.
+type Board struct {
+	mu       sync.RWMutex
+	services map[string]*entry
+	names    []string      // sorted
+	heardAt  time.Duration // on the boot clock, which runs on while this process is frozen; 0 until then
+	ahead    time.Duration // how far the fleet's clock is ahead of the boot clock, at least
+	changed  wait.Signal   // of a change to any service
+}
+
+type entry struct {
+	full, brief *api.ServiceStatus // with and without racks
+	replaced    chan struct{}
+}
+
+var _ apiconnect.StatusHandler = (*Board)(nil)
+
+// New returns a board that answers nobody until it has heard a leader.
+func New() *Board {
+	return &Board{services: map[string]*entry{}, ahead: -clock.Boot()}
+}
+
+// Heard notes that the leader has just spoken, and so that what the board holds is current.
+func (b *Board) Heard() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.heardAt = clock.Boot()
+}
+
+// Put records the statuses that have changed, and removes those marked deleted. They must not be modified afterwards.
+func (b *Board) Put(statuses []*api.ServiceStatus) { b.update(statuses, false) }
+
+// Reset is Put for a new leader's first word. Its clock may be behind the last one's. Services that it leaves out stay,
+// because it shows each only once that is safe.
+func (b *Board) Reset(statuses []*api.ServiceStatus) { b.update(statuses, true) }
+
+func (b *Board) update(statuses []*api.ServiceStatus, newLeader bool) {
+	if len(statuses) == 0 {
+		return
+	}
+	entries := make([]*entry, len(statuses))
+	for i, s := range statuses {
+		entries[i] = &entry{full: s, brief: withoutRacks(s), replaced: make(chan struct{})}
+	}
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if newLeader {
+		b.ahead = -clock.Boot()
+	}
+	for _, e := range entries {
+		b.ahead = max(b.ahead, fleet.Millis(e.full.At.GetFleetMs())-clock.Boot())
+		b.remove(e.full.Service)
+		if !e.full.Deleted {
+			b.services[e.full.Service] = e
+		}
+	}
+	b.names = slices.Sorted(maps.Keys(b.services))
+	b.changed.Fire()
+}
+
+func (b *Board) remove(service string) {
+	if e := b.services[service]; e != nil {
+		close(e.replaced)
+		delete(b.services, service)
+	}
+}
+
+func withoutRacks(s *api.ServiceStatus) *api.ServiceStatus {
+	brief := proto.CloneOf(s)
+	for _, region := range brief.Regions {
+		region.Racks = nil
+	}
+	return brief
+}
+
+// GetStatus answers at once, however old the board is, and says how old.
+func (b *Board) GetStatus(_ context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
+	resp, _, err := b.read(req)
+	return resp, err
+}
+
+// WatchStatus sends the latest status whenever it changes. A slow watcher skips those that it had no time for.
+func (b *Board) WatchStatus(
+	ctx context.Context, req *api.StatusRequest, stream *connect.ServerStream[api.StatusResponse],
+) error {
+	for {
+		resp, changed, err := b.read(req)
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(resp); err != nil {
+			return err
+		}
+		time.Sleep(minGap)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-changed:
+		case <-time.After(maxGap - 2*minGap):
+		}
+	}
+}
+
+// read returns an answer, and a channel that closes when it is out of date.
+func (b *Board) read(req *api.StatusRequest) (*api.StatusResponse, <-chan struct{}, error) {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	if b.heardAt == 0 {
+		return nil, nil, connect.NewError(connect.CodeUnavailable,
+			errors.New("this node has not heard a leader since it started: ask another, or try again shortly"))
+	}
+
+	names, changed := b.names, b.changed.Next()
+	if req.Service != "" {
+		e := b.services[req.Service]
+		if e == nil {
+			return nil, nil, connect.NewError(connect.CodeNotFound,
+				fmt.Errorf("there is no service %q: `fleetwave status` lists them", req.Service))
+		}
+		names, changed = []string{req.Service}, e.replaced
+	}
+	now := clock.Boot()
+	resp := &api.StatusResponse{AgeMs: (now - b.heardAt).Milliseconds(), FleetMs: (now + b.ahead).Milliseconds()}
+	for _, name := range names {
+		if e := b.services[name]; req.WithRacks {
+			resp.Services = append(resp.Services, e.full)
+		} else {
+			resp.Services = append(resp.Services, e.brief)
+		}
+	}
+	return resp, changed, nil
+}

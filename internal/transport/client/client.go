@@ -1,0 +1,285 @@
+// Package client calls the controllers. It finds one that answers, retries what is safe to retry, and never says that
+// an order was refused unless it is certain that the order will not run.
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net/http"
+	"net/http/httptrace"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+const (
+	// DefaultPatience outlasts an election, and still makes a refusal prompt.
+	DefaultPatience = 6 * time.Second
+	// doubtFactor stretches the patience for an order of unknown fate, because an answer is then worth waiting for.
+	doubtFactor = 4
+
+	// connectTimeout is for the first round of attempts. It grows with each round, for slow links and busy machines.
+	connectTimeout = 1500 * time.Millisecond
+	// answerTimeout is for a controller that answers pings and not calls. One that is frozen is noticed much sooner.
+	answerTimeout = 15 * time.Second
+
+	firstPause = 50 * time.Millisecond
+	maxPause   = time.Second
+)
+
+var readLimit = connect.WithReadMaxBytes(fleet.MaxLeaderLinkBytes)
+
+// A Client has every call of the API, and is safe for concurrent use. It fills in an order's key if that is empty, so
+// sending the same message again is a retry and not a new order. Its errors are *connect.Error.
+type Client struct {
+	apiconnect.ControlClient
+	apiconnect.StatusClient
+	apiconnect.MembershipClient
+	apiconnect.BuildingClient
+
+	// Patience is how long new rounds of attempts are begun. With none, each controller is asked once. Set it before the
+	// first call.
+	Patience time.Duration
+	// Observe, if set, is told of each attempt as it begins, and returns a function that hears how it ended. The error is
+	// for that attempt alone. Set it before the first call.
+	Observe func(to *api.Node, procedure string, request proto.Message) func(response proto.Message, err error)
+
+	id        *identity.Identity // nil while enrolling
+	http      *http.Client
+	nodes     func() []*api.Node
+	region    string
+	pinned    bool
+	favourite atomic.Pointer[api.Node]
+}
+
+// New returns a client of the controllers in the identity's member list, as it is at each call.
+func New(id *identity.Identity) *Client {
+	c := newClient(wire.HTTPClient(id, api.Role_ROLE_CONTROLLER),
+		func() []*api.Node { return id.Servers(api.Role_ROLE_CONTROLLER) })
+	c.id, c.region, c.Patience = id, id.Node().Region, DefaultPatience
+	return c
+}
+
+// Pinned returns a client that asks one controller, or one relay for status, once for each call.
+func Pinned(id *identity.Identity, to *api.Node) *Client {
+	c := newClient(wire.HTTPClient(id, to.Role), func() []*api.Node { return []*api.Node{to} })
+	c.id, c.pinned = id, true
+	return c
+}
+
+func newClient(httpClient *http.Client, nodes func() []*api.Node) *Client {
+	c := &Client{http: httpClient, nodes: nodes}
+	const base = "https://controller" // The router puts an address here.
+	options := connect.WithClientOptions(connect.WithInterceptors(connect.UnaryInterceptorFunc(c.retry)), readLimit)
+	c.ControlClient = apiconnect.NewControlClient(router{c}, base, options)
+	c.StatusClient = apiconnect.NewStatusClient(router{c}, base, options)
+	c.MembershipClient = apiconnect.NewMembershipClient(router{c}, base, options)
+	c.BuildingClient = apiconnect.NewBuildingClient(router{c}, base, options)
+	return c
+}
+
+// Close hangs up idle connections. The client can still be used.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// NewKey returns a key for a new order.
+func NewKey() string { return rand.Text() }
+
+// Refused reports whether an error means that the order was not, and never will be, carried out. After any other
+// error its fate is unknown, and it is safe to repeat with the same key.
+func Refused(err error) bool {
+	e, ok := errors.AsType[*connect.Error](err)
+	return ok && e.Meta().Get(wire.FateHeader) == wire.FateRefused
+}
+
+// Message is an error's text, without the code that Connect puts in front.
+func Message(err error) string {
+	if e, ok := errors.AsType[*connect.Error](err); ok && e.Message() != "" {
+		return strings.Replace(err.Error(), e.Error(), e.Message(), 1)
+	}
+	return err.Error()
+}
+
+// A failure is what one attempt came to.
+type failure struct {
+	err      error
+	code     connect.Code
+	refused  bool
+	answered bool // a controller said so, not the network
+}
+
+// passing reports whether another controller, or a later moment, may do better.
+func (f *failure) passing() bool {
+	if f.answered {
+		return f.code == connect.CodeUnavailable || f.code == connect.CodeDeadlineExceeded || f.code == connect.CodeCanceled
+	}
+	return f.code == connect.CodeUnavailable
+}
+
+// verdict is the error of a whole call. One attempt of unknown fate may still be carried out, whatever was said to the
+// attempts after it.
+func (f *failure) verdict(inDoubt bool) error {
+	if inDoubt {
+		return connect.NewError(f.code, f.err)
+	}
+	return wire.Refusal(f.code, f.err)
+}
+
+func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		isOrder := ensureKey(request.Any().(proto.Message))
+		began, inDoubt := time.Now(), false
+		telling := &failure{code: connect.CodeUnavailable, err: errors.New("the member list names no controller")}
+		for round := 0; ; round++ {
+			for _, to := range c.candidates() {
+				response, f := c.observedAttempt(ctx, send, request, to, round)
+				if f == nil {
+					c.favourite.Store(to)
+					return response, nil
+				}
+				inDoubt = inDoubt || !f.refused
+				if !f.passing() {
+					return nil, f.verdict(inDoubt)
+				}
+				c.shun(to)
+				// "No majority", from a controller, tells more than "connection refused".
+				if f.answered || !telling.answered {
+					telling = f
+				}
+				if ctx.Err() != nil {
+					return nil, telling.verdict(inDoubt)
+				}
+			}
+			if round == 0 && c.id != nil && !c.pinned && c.id.Superseded() &&
+				request.Spec().Procedure != apiconnect.MembershipRenewProcedure {
+				_ = c.RenewNow(ctx, "") // The certificate's root may have been retired. The next round shows.
+				c.Close()
+			}
+			patience := c.Patience
+			if inDoubt && isOrder {
+				patience *= doubtFactor
+			}
+			if time.Since(began) >= patience || !pause(ctx, min(firstPause<<min(round, 10), maxPause)) {
+				if !telling.answered && !c.pinned {
+					telling.err = fmt.Errorf("no controller answers, so check that they run and that their ports are open (%w)",
+						telling.err)
+				}
+				return nil, telling.verdict(inDoubt)
+			}
+		}
+	}
+}
+
+func (c *Client) observedAttempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyRequest, to *api.Node,
+	round int) (connect.AnyResponse, *failure) {
+	if c.Observe == nil {
+		return attempt(ctx, send, request, to, round)
+	}
+	ended := c.Observe(to, request.Spec().Procedure, request.Any().(proto.Message))
+	response, f := attempt(ctx, send, request, to, round)
+	if f != nil {
+		ended(nil, f.verdict(!f.refused))
+	} else {
+		ended(response.Any().(proto.Message), nil)
+	}
+	return response, f
+}
+
+func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyRequest, to *api.Node,
+	round int) (connect.AnyResponse, *failure) {
+	limit := answerTimeout
+	if r, ok := request.Any().(*api.GetRolloutRequest); ok {
+		limit += fleet.Millis(r.WaitMs)
+	}
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, addressKey{}, to.Address), limit)
+	defer cancel()
+
+	// Not a byte of the request leaves before it has a connection, so a failure until then is a refusal.
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx,
+		&httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	giveUp := time.AfterFunc(connectTimeout*time.Duration(round+1), func() {
+		if !connected.Load() {
+			cancel()
+		}
+	})
+	defer giveUp.Stop()
+
+	response, err := send(ctx, request)
+	if err == nil {
+		return response, nil
+	}
+	f := &failure{code: connect.CodeOf(err), refused: Refused(err) || !connected.Load(), answered: connect.IsWireError(err)}
+	switch {
+	case f.answered, f.code == connect.CodeUnimplemented, f.code == connect.CodeResourceExhausted:
+		f.err = errors.New(Message(err))
+	case ctx.Err() != nil:
+		f.code, f.err = connect.CodeUnavailable, fmt.Errorf("controller %s did not answer in time: %w",
+			to.Address, ctx.Err())
+	default:
+		f.code, f.err = connect.CodeUnavailable, fmt.Errorf("cannot reach controller %s: %w",
+			to.Address, errors.Unwrap(err))
+	}
+	return nil, f
+}
+
+// ensureKey reports whether the message is an order.
+func ensureKey(message proto.Message) bool {
+	m := message.ProtoReflect()
+	key := m.Descriptor().Fields().ByName("key")
+	if key != nil && !m.Has(key) {
+		m.Set(key, protoreflect.ValueOfString(NewKey()))
+	}
+	return key != nil
+}
+
+// pause sleeps for about d, so that clients that failed together do not return together.
+func pause(ctx context.Context, d time.Duration) (completed bool) {
+	return wait.Sleep(ctx, d/2+mathrand.N(d))
+}
+
+// candidates lists the controllers in the order in which to ask them.
+func (c *Client) candidates() []*api.Node {
+	nodes := nearestFirst(c.nodes(), c.region)
+	favourite := c.favourite.Load().GetAddress()
+	if i := slices.IndexFunc(nodes, func(n *api.Node) bool { return n.Address == favourite }); i > 0 {
+		nodes[0], nodes[i] = nodes[i], nodes[0]
+	}
+	return nodes
+}
+
+// shun makes the next call start elsewhere. Without it, a caller with a short deadline would never get past a frozen
+// controller.
+func (c *Client) shun(failed *api.Node) {
+	nodes := c.nodes()
+	if i := slices.IndexFunc(nodes, func(n *api.Node) bool { return n.Address == failed.Address }); i >= 0 {
+		c.favourite.Store(nodes[(i+1)%len(nodes)])
+	}
+}
+
+// nearestFirst shuffles the nodes, to spread the load, and then puts those of the region first.
+func nearestFirst(nodes []*api.Node, region string) []*api.Node {
+	var near, far []*api.Node
+	for _, i := range mathrand.Perm(len(nodes)) {
+		if nodes[i].Region == region {
+			near = append(near, nodes[i])
+		} else {
+			far = append(far, nodes[i])
+		}
+	}
+	return append(near, far...)
+}

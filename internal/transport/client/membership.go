@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+const (
+	// checkExpiryEvery is also about how long a failed renewal waits for the next.
+	checkExpiryEvery = 10 * time.Minute
+	// memberListEvery is for builders, which have no standing connection to bring them the member list.
+	memberListEvery = 5 * time.Second
+	// After a rotation a failed renewal is repeated sooner. The pause doubles from the first of these to the second.
+	firstRenewalPause, maxRenewalPause = time.Second, time.Minute
+	// memberListLag lets a new root be followed by the member list that brought it.
+	memberListLag = 100 * time.Millisecond
+)
+
+// Enrol joins the fleet that made the token, and keeps the credentials in dir, or in memory only if dir is empty. It
+// waits for as long as there is no majority, and is safe to repeat: it asks again for the same key.
+func Enrol(ctx context.Context, dir, token string, node *api.Node) (*identity.Identity, error) {
+	t, err := identity.ParseToken(token)
+	if err != nil {
+		return nil, err
+	}
+	if err := fleet.CheckNode(node); err != nil {
+		return nil, err
+	}
+	key := identity.NewKey()
+	if dir != "" {
+		if key, err = identity.KeepKey(dir); err != nil {
+			return nil, err
+		}
+	}
+	request := t.Enrolment(node, key)
+
+	var (
+		roots       atomic.Pointer[[]*x509.Certificate]
+		controllers []*api.Node
+	)
+	for _, address := range t.Controllers {
+		controllers = append(controllers, &api.Node{Address: address})
+	}
+	c := newClient(wire.EnrolmentClient(t, roots.Store), func() []*api.Node { return controllers })
+	c.Patience = DefaultPatience
+	defer c.Close()
+
+	for {
+		credentials, err := c.Enrol(ctx, request)
+		switch {
+		case err == nil:
+			id, err := identity.New(key, *roots.Load(), credentials)
+			if err == nil && dir != "" {
+				err = id.SaveTo(dir)
+			}
+			return id, err
+		case errors.Is(err, identity.ErrStranger) && roots.Load() == nil:
+			return nil, fmt.Errorf(
+				"the controllers at %v are not of the fleet that made this token: create a new token", t.Controllers)
+		case connect.CodeOf(err) != connect.CodeUnavailable || ctx.Err() != nil:
+			return nil, fmt.Errorf("enrolling %s: %w", node.Name, err)
+		}
+		slog.Warn("waiting to enrol", "name", node.Name, "because", Message(err))
+	}
+}
+
+// RefreshMemberList asks the controllers for the member list, and adopts it.
+func (c *Client) RefreshMemberList(ctx context.Context) error {
+	memberList, err := c.GetRoster(ctx, &api.GetRosterRequest{})
+	if err != nil {
+		return err
+	}
+	err = c.id.AdoptMemberList(memberList)
+	if _, unsaved := errors.AsType[*fs.PathError](err); unsaved {
+		return nil // It is in force all the same, and a CI job's credentials are often read-only.
+	}
+	return err
+}
+
+// RenewNow gets and adopts a new certificate for the same key. An empty address means the present one.
+func (c *Client) RenewNow(ctx context.Context, address string) error {
+	credentials, err := c.Renew(ctx, &api.RenewRequest{Address: address})
+	if err != nil {
+		return err
+	}
+	return c.id.AdoptCredentials(credentials)
+}
+
+// RenewalDue reports whether enough of a certificate's life has passed, or the fleet has newer keys.
+func RenewalDue(id *identity.Identity) bool {
+	return id.Superseded() || id.Expires().Sub(clock.Wall()) < identity.RenewBefore
+}
+
+// KeepRenewed renews the certificate whenever that is due, until the context ends. A controller needs nobody's help, so
+// its certificate cannot lapse for want of a majority.
+//
+// It also keeps a builder's member list current, and now and then fetches a host's: a stolen relay would not pass on its own
+// revocation, and could keep its hosts for ever.
+func KeepRenewed(ctx context.Context, id *identity.Identity) {
+	if id.Node().Role == api.Role_ROLE_BUILDER {
+		keepRenewed(ctx, id, memberListEvery)
+	} else {
+		keepRenewed(ctx, id, checkExpiryEvery)
+	}
+}
+
+func keepRenewed(ctx context.Context, id *identity.Identity, every time.Duration) {
+	c, role := New(id), id.Node().Role
+	defer c.Close()
+	// Hosts start in thousands, so they do not ask at once.
+	for retry, again := firstRenewalPause, false; ctx.Err() == nil; {
+		if role == api.Role_ROLE_BUILDER {
+			c.RefreshMemberList(ctx) // The builder's own calls report an outage.
+		} else if role == api.Role_ROLE_HOST && again {
+			c.RefreshMemberList(ctx)
+			c.Close()
+		}
+		if RenewalDue(id) {
+			if err := c.renew(ctx); err != nil && ctx.Err() == nil {
+				slog.Warn("could not renew the certificate", "expires", id.Expires(), "error", err)
+			}
+			c.Close()
+		}
+		gap := every/2 + rand.N(every)
+		if id.Superseded() {
+			gap, retry = retry/2+rand.N(retry), min(2*retry, maxRenewalPause)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(gap):
+			again = !id.Superseded()
+		case <-id.Learnt():
+			retry, again = firstRenewalPause, false
+			awaitTurn(ctx, id)
+		}
+	}
+}
+
+// awaitTurn spreads the renewals that follow a rotation. A host that has heard of it only in a handshake has been
+// away, and may be shut out until it renews, so it does not wait.
+func awaitTurn(ctx context.Context, id *identity.Identity) {
+	pause(ctx, memberListLag)
+	if id.MemberList().GetKeys().GetGeneration() == id.Generation() {
+		wait.Sleep(ctx, fleet.RenewalDelay(id.Node().Number))
+	}
+}
+
+func (c *Client) renew(ctx context.Context) error {
+	authority := c.id.Authority()
+	if authority == nil || authority.Generation() < c.id.Generation() {
+		return c.RenewNow(ctx, "")
+	}
+	credentials, err := authority.Credentials(c.id.Node(), nil)
+	if err != nil {
+		return err
+	}
+	return c.id.AdoptCredentials(credentials)
+}

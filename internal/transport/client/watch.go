@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+const (
+	// watchSilence is how long a source, which speaks every second, may say nothing.
+	watchSilence = 3 * time.Second
+	// A watcher tries this many relays before a controller, and then stays with the controller only for a while.
+	// Otherwise every relay that restarted would leave its watchers on the controllers for good.
+	relaysTried    = 2
+	controllerStay = 10 * time.Second
+)
+
+// Watch passes each status to see until the context ends. It listens to a relay if it can, so that watchers cost the
+// controllers nothing, and moves on from a source that falls silent or has lost the leader. What it shows can be stale
+// and can go back in time: an ending is certain only from GetRollout.
+func (c *Client) Watch(ctx context.Context, request *api.StatusRequest, see func(*api.StatusResponse)) {
+	httpClient := wire.HTTPClient(c.id, api.Role_ROLE_RELAY, api.Role_ROLE_CONTROLLER)
+	defer httpClient.CloseIdleConnections()
+	for {
+		relays := nearestFirst(c.id.Servers(api.Role_ROLE_RELAY), c.region)
+		if c.pinned {
+			relays = nil
+		}
+		for _, source := range append(relays[:min(len(relays), relaysTried)], c.candidates()...) {
+			var stay time.Duration
+			if len(relays) > 0 && source.Role != api.Role_ROLE_RELAY {
+				stay = controllerStay
+			}
+			if listen(ctx, apiconnect.NewStatusClient(httpClient, "https://"+source.Address, readLimit), request, stay, see) {
+				break
+			}
+		}
+		if !pause(ctx, maxPause) {
+			return
+		}
+	}
+}
+
+// listen follows one source until it fails or, if stay is not zero, has served for that long, which it reports.
+func listen(ctx context.Context, source apiconnect.StatusClient, request *api.StatusRequest, stay time.Duration,
+	see func(*api.StatusResponse)) (stayed bool) {
+	began := time.Now()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(watchSilence, cancel)
+	defer silence.Stop()
+	stream, err := source.WatchStatus(ctx, request)
+	if err != nil {
+		return false
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		see(stream.Msg())
+		if stayed = stay > 0 && time.Since(began) > stay; stayed || fleet.Millis(stream.Msg().AgeMs) > fleet.LinkTimeout {
+			cancel()
+		}
+		silence.Reset(watchSilence)
+	}
+	return stayed
+}

@@ -1,0 +1,157 @@
+// Package identity says who a node is and whom it believes: its key and certificate, the fleet's roots, the signed
+// member list with its revoked keys, and the tokens with which nodes join.
+//
+// Everything about a node (role, name, region, rack, labels, number, address) is in its certificate, so a peer learns it
+// from the handshake and asks nobody.
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+)
+
+// An Identity is one node's credentials. It is safe for concurrent use. The messages that it returns are shared, and
+// must not be changed.
+type Identity struct {
+	dir string // empty if it lives in memory only
+	key ed25519.PrivateKey
+
+	roots      atomic.Pointer[lineage]
+	learnt     chan struct{}
+	authority  atomic.Pointer[Authority]
+	holder     atomic.Pointer[holder]
+	memberList atomic.Pointer[memberList]
+
+	saving sync.Mutex // orders the changes to holder and member list, and their files
+
+	mu      sync.Mutex
+	watches map[*watch]struct{}
+}
+
+// holder is what a renewal replaces.
+type holder struct {
+	node     *api.Node
+	chain    *tls.Certificate
+	expires  time.Time
+	proofKey []byte
+}
+
+// New returns an identity that lives in memory only. The roots are oldest first.
+func New(key ed25519.PrivateKey, roots []*x509.Certificate, c *api.Credentials) (*Identity, error) {
+	id := &Identity{key: key, learnt: make(chan struct{}, 1)}
+	id.roots.Store(new(lineage(roots)))
+	id.memberList.Store(&memberList{MemberList: &api.MemberList{}, replaced: make(chan struct{})})
+	return id, id.AdoptCredentials(c)
+}
+
+// Node is who this is.
+func (id *Identity) Node() *api.Node { return id.holder.Load().node }
+
+// ProofKey is what a host proves its health with.
+func (id *Identity) ProofKey() []byte { return id.holder.Load().proofKey }
+
+// Certificate is what the node presents in a handshake.
+func (id *Identity) Certificate() *tls.Certificate { return id.holder.Load().chain }
+
+// Expires is when the certificate does.
+func (id *Identity) Expires() time.Time { return id.holder.Load().expires }
+
+// Authority is nil unless this is a controller. A rotation replaces it.
+func (id *Identity) Authority() *Authority { return id.authority.Load() }
+
+// Dir is the folder in which the credentials are kept, if any.
+func (id *Identity) Dir() string { return id.dir }
+
+// AdoptCredentials takes a new certificate for the same key. Later handshakes use it, even if it cannot be saved.
+func (id *Identity) AdoptCredentials(c *api.Credentials) error {
+	cert, err := x509.ParseCertificate(c.GetCertificate())
+	if err != nil {
+		return fmt.Errorf("reading the certificate: %w", err)
+	}
+	var unsaved error
+	if c.MemberList != nil {
+		unsaved = id.AdoptMemberList(c.MemberList)
+		if _, ok := errors.AsType[*fs.PathError](unsaved); unsaved != nil && !ok {
+			return unsaved
+		}
+	}
+	// Its dates are for peers to judge: a node with a wrong clock must still start, and be told what is wrong.
+	roots := *id.roots.Load()
+	node, err := issuedBy(roots, cert)
+	if err != nil {
+		return err
+	}
+	if !id.key.Public().(ed25519.PublicKey).Equal(cert.PublicKey) {
+		return fmt.Errorf("the certificate of %s is for another key", node.Name)
+	}
+	h := &holder{node: node, expires: cert.NotAfter, proofKey: c.ProofKey}
+	h.chain = &tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: id.key, Leaf: cert}
+	// A node that enrols knows the root only by its fingerprint, and one that has been away may not know the newest.
+	if node.Role == api.Role_ROLE_CONTROLLER ||
+		len(roots) > 1 && (node.Role == api.Role_ROLE_RELAY || node.Role == api.Role_ROLE_STORE) {
+		h.chain.Certificate = append(h.chain.Certificate, roots.newestFirst()...)
+	}
+
+	id.saving.Lock()
+	defer id.saving.Unlock()
+	unsaved = errors.Join(unsaved, id.saveHolder(h))
+	id.holder.Store(h)
+	return unsaved
+}
+
+// Verify returns the holder of a certificate that this fleet issued, under a root that it still trusts, that
+// is in date and that is not revoked.
+func (id *Identity) Verify(cert *x509.Certificate) (*api.Node, error) {
+	node, err := issuedBy(*id.roots.Load(), cert)
+	if err == nil {
+		err = id.StillGood(cert)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return node, nil
+}
+
+// StillGood repeats the checks whose answers can change, for a certificate that has been verified.
+func (id *Identity) StillGood(cert *x509.Certificate) error {
+	if key, _ := cert.PublicKey.(ed25519.PublicKey); id.Revoked(key) {
+		return fmt.Errorf("the key of %s is %w: it must enrol again, with a new token", cert.Subject.CommonName, ErrRevoked)
+	}
+	if err := inDate(cert); err != nil || id.roots.Load().issuerOf(cert) >= int(id.oldestTrusted()) {
+		return err
+	}
+	return fmt.Errorf("the certificate of %s was %w: a node renews it by itself, and an operator with `fleetwave keys`",
+		cert.Subject.CommonName, ErrRetired)
+}
+
+func inDate(cert *x509.Certificate) error {
+	if now := clock.Wall(); now.Before(cert.NotBefore) || now.After(cert.NotAfter) {
+		return fmt.Errorf("the certificate of %s is good from %s to %s, and today is %s: correct the clock, or enrol again",
+			cert.Subject.CommonName, cert.NotBefore.Format(time.DateOnly), cert.NotAfter.Format(time.DateOnly),
+			now.Format(time.DateOnly))
+	}
+	return nil
+}
+
+// issuedBy needs no path building: roots sign every certificate themselves.
+func issuedBy(roots lineage, cert *x509.Certificate) (*api.Node, error) {
+	i := roots.issuerOf(cert)
+	if i < 0 || cert.CheckSignatureFrom(roots[i]) != nil {
+		return nil, ErrStranger
+	}
+	node, err := PeerOf(cert)
+	if err == nil {
+		node.Generation = uint32(i)
+	}
+	return node, err
+}

@@ -1,0 +1,120 @@
+package identity
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// ErrRevoked means that the member list lists a peer's key.
+var ErrRevoked = errors.New("revoked")
+
+type memberList struct {
+	*api.MemberList
+	signed   *api.Signed
+	revoked  map[string]bool
+	replaced chan struct{}
+}
+
+type watch struct {
+	peer    *api.Node
+	revoked func()
+}
+
+// MemberList is the newest that this node has seen.
+func (id *Identity) MemberList() *api.MemberList { return id.memberList.Load().MemberList }
+
+// SignedMemberList is the same, fit to pass on.
+func (id *Identity) SignedMemberList() *api.Signed { return id.memberList.Load().signed }
+
+// MemberListChanged is closed when the present member list is replaced. Call it before reading the member list.
+func (id *Identity) MemberListChanged() <-chan struct{} { return id.memberList.Load().replaced }
+
+// Servers returns the member list's nodes of one role, in a new slice.
+func (id *Identity) Servers(role api.Role) []*api.Node {
+	var nodes []*api.Node
+	for _, n := range id.MemberList().Servers {
+		if n.Role == role {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// Revoked reports whether the member list lists a public key.
+func (id *Identity) Revoked(key []byte) bool { return id.memberList.Load().revoked[string(key)] }
+
+// AdoptMemberList verifies a member list and, if it is the newest so far, keeps it and hangs up on the peers that it revokes.
+// It takes effect even if it cannot be saved, because a full disk must not keep a stolen key alive.
+func (id *Identity) AdoptMemberList(signed *api.Signed) error {
+	if signed != nil && proto.Equal(signed, id.SignedMemberList()) { // as on every new connection
+		return nil
+	}
+	next := &memberList{MemberList: &api.MemberList{}, signed: signed, revoked: map[string]bool{}, replaced: make(chan struct{})}
+	generation, err := id.open(signed, next.MemberList, id.oldestTrusted())
+	if err != nil {
+		return err
+	}
+	if generation != next.Keys.GetGeneration() {
+		return fmt.Errorf("the member list is of generation %d, and %w as that", next.Keys.GetGeneration(), ErrForged)
+	}
+	for _, key := range next.RevokedKeys {
+		next.revoked[string(key)] = true
+	}
+
+	id.saving.Lock()
+	defer id.saving.Unlock()
+	last := id.memberList.Load()
+	if last.signed != nil && !fleet.Outranks(next.MemberList, last.MemberList) {
+		return nil
+	}
+	authority, err := id.authorityUnder(next.Keys)
+	if err != nil {
+		return err
+	}
+	id.memberList.Store(next)
+	id.authority.Store(authority) // after the member list, which must reach a relay before anything that this signs
+	close(last.replaced)
+
+	id.mu.Lock()
+	for w := range id.watches {
+		if next.shutsOut(w.peer) {
+			delete(id.watches, w)
+			go w.revoked()
+		}
+	}
+	id.mu.Unlock()
+	if next.Keys.GetOldestTrusted() != last.Keys.GetOldestTrusted() {
+		err = id.saveRoots()
+	}
+	return errors.Join(err, id.saveMemberList(signed))
+}
+
+func (r *memberList) shutsOut(peer *api.Node) bool {
+	return r.revoked[string(peer.PublicKey)] || peer.Generation < r.Keys.GetOldestTrusted()
+}
+
+// AfterRevoked calls f in a goroutine of its own once the peer's key is revoked or its root retired, or at once if it
+// already is, unless stop is called first.
+func (id *Identity) AfterRevoked(peer *api.Node, f func()) (stop func()) {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	if id.memberList.Load().shutsOut(peer) {
+		go f()
+		return func() {}
+	}
+	if id.watches == nil {
+		id.watches = map[*watch]struct{}{}
+	}
+	w := &watch{peer: peer, revoked: f}
+	id.watches[w] = struct{}{}
+	return func() {
+		id.mu.Lock()
+		defer id.mu.Unlock()
+		delete(id.watches, w)
+	}
+}

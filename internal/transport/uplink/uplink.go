@@ -1,0 +1,236 @@
+// Package uplink keeps a relay or a store in touch with whichever controller leads.
+//
+// It holds a connection to every controller all the time, and a controller speaks up on it when it starts to lead. So
+// after an election nobody has to look for the leader or shake hands with it: the news takes half a round trip.
+package uplink
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+// The pause before dialling again doubles from the first of these to the second.
+const (
+	minRedial = 50 * time.Millisecond
+	maxRedial = 800 * time.Millisecond
+)
+
+// Config says who is calling.
+type Config struct {
+	Identity *identity.Identity
+	Log      *slog.Logger
+	// DirectoryVersion, if set, gives the highest Node.version that the caller has.
+	DirectoryVersion func() uint64
+}
+
+// A Session is one controller's spell of leading, as heard over one connection.
+type Session struct {
+	Controller *api.Node
+	Term       uint64
+	// Messages has all that the leader says, beats included, and is closed when the session ends. Any member list in a
+	// message has already been adopted. The connection waits while a message is not taken.
+	Messages <-chan *api.FromLeader
+
+	link *link
+}
+
+// Send tells the leader something. It is safe for concurrent use, and an error ends the session.
+func (s *Session) Send(m *api.ToLeader) error { return s.link.send(m) }
+
+// A Handler takes part in one session. Its context ends with the session, and if it returns the session ends.
+type Handler func(context.Context, *Session) error
+
+// Run calls handle for each session, until ctx ends and every handler has returned. A deposed leader may not know it
+// yet, so sessions can overlap: the higher term is the one to believe.
+func Run(ctx context.Context, cfg Config, handle Handler) error {
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	var running sync.WaitGroup
+	defer running.Wait()
+
+	type endpoint struct{ name, address string }
+	kept := map[endpoint]context.CancelFunc{}
+	tick := time.NewTicker(fleet.BeatEvery)
+	defer tick.Stop()
+	for {
+		listed := map[endpoint]bool{}
+		for _, server := range cfg.Identity.MemberList().GetServers() {
+			if server.Role != api.Role_ROLE_CONTROLLER {
+				continue
+			}
+			at := endpoint{server.Name, server.Address}
+			listed[at] = true
+			if kept[at] == nil {
+				ctx, cancel := context.WithCancel(ctx)
+				kept[at] = cancel
+				running.Go(func() { keep(ctx, cfg, server, handle) })
+			}
+		}
+		for at, cancel := range kept {
+			if !listed[at] {
+				cancel()
+				delete(kept, at)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-tick.C:
+		}
+	}
+}
+
+// keep connects to one controller again and again.
+func keep(ctx context.Context, cfg Config, controller *api.Node, handle Handler) {
+	pause, complained := minRedial, false
+	for {
+		l := &link{cfg: cfg, controller: controller}
+		err := l.run(ctx, handle)
+		if ctx.Err() != nil {
+			return
+		}
+		if l.heard {
+			pause, complained = minRedial, false
+		}
+		if !complained {
+			cfg.Log.Warn("no link to a controller; will keep trying", "controller", controller.Name, "err", err)
+			complained = true
+		}
+		if !wait.Sleep(ctx, pause/2+rand.N(pause/2)) {
+			return
+		}
+		pause = min(2*pause, maxRedial)
+	}
+}
+
+// A link is one connection to one controller.
+type link struct {
+	cfg        Config
+	controller *api.Node
+	conn       *wire.Conn
+	hangUp     context.CancelCauseFunc
+	heard      bool
+	sending    sync.Mutex
+}
+
+// run dials, waits for the controller to lead, and sees the session out. It returns why the connection ended.
+func (l *link) run(ctx context.Context, handle Handler) (err error) {
+	dialling, cancel := context.WithTimeout(ctx, fleet.LinkTimeout)
+	l.conn, err = wire.Dial(dialling, l.cfg.Identity, l.controller, wire.LeaderLink)
+	cancel()
+	if err != nil {
+		return err
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, l.hangUp = context.WithCancelCause(ctx)
+	running.Go(func() {
+		<-ctx.Done()
+		l.conn.Close()
+	})
+	greeting := l.greeting()
+	if err := l.send(&api.ToLeader{Greeting: greeting}); err != nil {
+		return err
+	}
+	leading := make(chan struct{})
+	running.Go(func() { l.beat(ctx, greeting, leading) })
+
+	messages := make(chan *api.FromLeader)
+	defer close(messages)
+	var term uint64
+	for ctx.Err() == nil {
+		m, err := l.receive()
+		switch {
+		case err != nil:
+			l.hangUp(err)
+			continue
+		case term == 0 && m.Term == 0:
+			continue
+		case term == 0:
+			term = m.Term
+			close(leading)
+			l.cfg.Log.Info("following a leader", "controller", l.controller.Name, "term", term)
+			session := &Session{Controller: l.controller, Term: term, Messages: messages, link: l}
+			running.Go(func() { l.hangUp(cmp.Or(handle(ctx, session), errors.New("this side ended the session"))) })
+		case m.Term != term:
+			l.hangUp(fmt.Errorf("term %d is over", term))
+			continue
+		}
+		select {
+		case messages <- m:
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// beat keeps the connection from falling silent. Until the controller leads, it greets again whenever the directory
+// has moved on, so that a new leader sends no more of it than it must.
+func (l *link) beat(ctx context.Context, greeted *api.Greeting, leading <-chan struct{}) {
+	tick := time.NewTicker(fleet.BeatEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		m := new(api.ToLeader)
+		select {
+		case <-leading:
+		default:
+			if now := l.greeting(); now.DirectoryVersion != greeted.DirectoryVersion {
+				m.Greeting, greeted = now, now
+			}
+		}
+		if l.send(m) != nil {
+			return
+		}
+	}
+}
+
+func (l *link) greeting() *api.Greeting {
+	if l.cfg.DirectoryVersion == nil {
+		return &api.Greeting{}
+	}
+	return &api.Greeting{DirectoryVersion: l.cfg.DirectoryVersion()}
+}
+
+func (l *link) send(m *api.ToLeader) error {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	l.conn.SetWriteDeadline(time.Now().Add(fleet.LinkTimeout))
+	if err := l.conn.Send(m); err != nil {
+		err = fmt.Errorf("sending to %s: %w", l.controller.Name, err)
+		l.hangUp(err)
+		return err
+	}
+	return nil
+}
+
+func (l *link) receive() (*api.FromLeader, error) {
+	m := new(api.FromLeader)
+	l.conn.SetReadDeadline(time.Now().Add(fleet.LinkTimeout))
+	if err := l.conn.Receive(m, fleet.MaxLeaderLinkBytes); err != nil {
+		return nil, fmt.Errorf("listening to %s: %w", l.controller.Name, err)
+	}
+	l.heard = true
+	if m.MemberList != nil {
+		// A full disk must not cut the node off from its leader.
+		if err := l.cfg.Identity.AdoptMemberList(m.MemberList); err != nil {
+			l.cfg.Log.Error("cannot adopt the member list", "controller", l.controller.Name, "err", err)
+		}
+	}
+	return m, nil
+}

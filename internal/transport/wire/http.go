@@ -1,0 +1,242 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+// An error that carries FateHeader: FateRefused says that the order was not, and never will be, carried out.
+const (
+	FateHeader  = "Fleetwave-Fate"
+	FateRefused = "refused"
+)
+
+const (
+	// A silent HTTP/2 peer is pinged, and then given up.
+	pingAfter   = time.Second
+	pingTimeout = 3 * time.Second
+	idleTimeout = 2 * time.Minute
+
+	maxHeaderBytes = 32 << 10
+	// strangerLife is how long a caller without a good certificate may stay connected.
+	strangerLife = time.Minute
+)
+
+var httpProtocols = []string{"h2", "http/1.1"}
+
+// Refusal returns an error that tells the client that its order will never be carried out.
+func Refusal(code connect.Code, err error) *connect.Error {
+	refusal := connect.NewError(code, err)
+	refusal.Meta().Set(FateHeader, FateRefused)
+	return refusal
+}
+
+type (
+	connKey   struct{}
+	lapsedKey struct{}
+)
+
+// Caller is who made an HTTP request. It is nil only on the paths that need no certificate. Somebody who renews a
+// certificate of a retired root has a name and a key, but no role.
+func Caller(ctx context.Context) *api.Node {
+	if lapsed, ok := ctx.Value(lapsedKey{}).(*api.Node); ok {
+		return lapsed
+	}
+	if conn, ok := ctx.Value(connKey{}).(*tls.Conn); ok {
+		return socketOf(conn).peer
+	}
+	return nil
+}
+
+// HTTP serves HTTP/2 and HTTP/1.1 in the background, to any member of the fleet: the handler must check Caller's role.
+// Callers without a certificate reach only Enrol.
+func (s *Server) HTTP(handler http.Handler) {
+	// HTTP/2's limits are a server's and not a connection's, so there is one server for each quota.
+	listeners := map[*quota]*Listener{}
+	for _, q := range quotas {
+		listeners[q] = newListener(s.Addr())
+		server := &http.Server{
+			Handler:           &gate{id: s.id, usage: s.usage, next: handler},
+			ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+			ReadHeaderTimeout: HandshakeTimeout,
+			IdleTimeout:       idleTimeout,
+			MaxHeaderBytes:    q.headerBytes,
+			HTTP2: &http.HTTP2Config{
+				SendPingTimeout: idleTimeout / 4, MaxConcurrentStreams: q.callsPerConnection, MaxReadFrameSize: recordBytes,
+				MaxReceiveBufferPerConnection: q.receiveBufferBytes, MaxReceiveBufferPerStream: q.receiveBufferBytes,
+			},
+			ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+		}
+		if q == strangerQuota {
+			go server.Serve(&strangerListener{listeners[q], newLobby(q.connections)})
+		} else {
+			go server.Serve(listeners[q])
+		}
+	}
+
+	// A client that names no protocol means HTTP/1.1.
+	all := newListener(s.Addr())
+	all.http = true
+	s.register(all, "h2", "http/1.1", "")
+	go func() {
+		for conn, err := all.Accept(); err == nil; conn, err = all.Accept() {
+			if sock := socketOf(conn.(*tls.Conn)); listeners[quotaOf(sock.peer)].offer(conn) != nil {
+				sock.Close()
+			}
+		}
+		for _, l := range listeners {
+			l.Close()
+		}
+	}()
+}
+
+// A strangerListener keeps each connection in a lobby for as long as it is open, and for strangerLife at most.
+type strangerListener struct {
+	*Listener
+	lobby *lobby
+}
+
+func (l *strangerListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	sock := socketOf(conn.(*tls.Conn))
+	hangUp := func() { sock.Close() }
+	sock.onClose(l.lobby.enter(hangUp))
+	timer := time.AfterFunc(strangerLife, hangUp)
+	sock.onClose(func() { timer.Stop() })
+	return conn, nil
+}
+
+// A gate checks the caller at every request, because a connection can outlive its certificate.
+type gate struct {
+	id    *identity.Identity
+	usage *usage
+	next  http.Handler
+}
+
+func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	member := Caller(r.Context())
+	ctx, err := g.authenticate(r)
+	if err != nil {
+		code := connect.CodeUnauthenticated
+		if errors.Is(err, identity.ErrRetired) {
+			code = connect.CodeUnavailable // which the client tries again, having renewed
+		}
+		w.Header().Set("Connection", "close")
+		refuse(w, r, code, err)
+		return
+	}
+	if member != nil {
+		end, ok := g.usage.beginCall(member)
+		if !ok {
+			refuse(w, r, connect.CodeUnavailable,
+				fmt.Errorf("%s already has %d calls open here", member.Name, quotaOf(member).calls))
+			return
+		}
+		defer end()
+	}
+	r = r.WithContext(ctx)
+	if limit := quotaOf(member).requestBytes; limit > 0 {
+		r.Body = http.MaxBytesReader(w, r.Body, limit)
+	}
+	if member == nil {
+		// A stranger's small body must not unpack into a large one.
+		for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
+			r.Header.Del(header)
+		}
+	}
+	g.next.ServeHTTP(w, r)
+}
+
+// authenticate returns the context in which the request is to be served.
+func (g *gate) authenticate(r *http.Request) (context.Context, error) {
+	ctx := r.Context()
+	chain := ctx.Value(connKey{}).(*tls.Conn).ConnectionState().PeerCertificates
+	switch {
+	case Caller(ctx) != nil:
+		return ctx, g.id.StillGood(chain[0])
+	case len(chain) == 0 && r.URL.Path == apiconnect.MembershipEnrolProcedure:
+		return ctx, nil
+	case len(chain) == 0:
+		return nil, errors.New("this call needs a client certificate: cert.pem and key.pem, from an identity's folder")
+	}
+	_, err := g.id.Verify(chain[0])
+	if err == nil {
+		return nil, errors.New("the certificate was not good when this connection was made: connect again")
+	}
+	if !errors.Is(err, identity.ErrRetired) || r.URL.Path != apiconnect.MembershipRenewProcedure {
+		return nil, err
+	}
+	// The handshake has proved the key, and the log says whose it is. The certificate counts for nothing.
+	claimed, err := identity.PeerOf(chain[0])
+	if err != nil {
+		return nil, err
+	}
+	return context.WithValue(ctx, lapsedKey{}, &api.Node{Name: claimed.Name, PublicKey: claimed.PublicKey}), nil
+}
+
+func refuse(w http.ResponseWriter, r *http.Request, code connect.Code, err error) {
+	w.Header().Set(FateHeader, FateRefused)
+	connect.NewErrorWriter().Write(w, r, connect.NewError(code, err))
+}
+
+// HTTPClient calls https://ADDRESS of nodes that have one of these roles. It sets no limit on how long a call takes,
+// but notices within seconds that a peer has gone silent.
+func HTTPClient(id *identity.Identity, roles ...api.Role) *http.Client {
+	return newHTTPClient(func(ctx context.Context, address string) (*tls.Conn, error) {
+		return dial(ctx, id, address, httpProtocols, func(peer *api.Node) error { return checkRole(peer, roles) })
+	})
+}
+
+// EnrolmentClient has no certificate, and speaks only to controllers of the token's fleet. It passes the fleet's roots
+// to found, before any request is sent.
+func EnrolmentClient(token identity.Token, found func(roots *[]*x509.Certificate)) *http.Client {
+	config := newConfig(httpProtocols)
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		roots, err := token.VerifyController(state.PeerCertificates)
+		if err == nil {
+			found(&roots)
+		}
+		return err
+	}
+	return newHTTPClient(func(ctx context.Context, address string) (*tls.Conn, error) {
+		return handshake(ctx, address, config)
+	})
+}
+
+func newHTTPClient(dial func(ctx context.Context, address string) (*tls.Conn, error)) *http.Client {
+	return &http.Client{
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			DialContext: func(context.Context, string, string) (net.Conn, error) {
+				return nil, errors.New("nodes speak https only")
+			},
+			DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				conn, err := dial(ctx, address)
+				if err != nil {
+					return nil, err
+				}
+				return conn, nil
+			},
+			ForceAttemptHTTP2:      true,
+			IdleConnTimeout:        idleTimeout / 2,
+			MaxResponseHeaderBytes: maxHeaderBytes,
+			HTTP2:                  &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+		},
+	}
+}

@@ -1,0 +1,310 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+const (
+	// maxHandshakes bounds the connections that have proved nothing yet. More wait in the kernel's queue.
+	maxHandshakes = 4096
+	// Hosts arrive in thousands when a relay dies. Only so many are greeted at once, or those already connected would be
+	// answered late, give up, and join the crush. One that dawdles loses its turn, but not its connection.
+	hostTurns = 64
+	hostTurn  = 500 * time.Millisecond
+	// Those that wait for a turn are not the ones who are slow. So many of them queue outside the lobby, where nobody
+	// puts them out and they keep no other caller waiting.
+	maxQueuedHosts = 8192
+	// maxBacklog bounds the verified connections of one protocol that wait for Accept. More are closed.
+	maxBacklog = 4096
+	// acceptPause follows a failure to accept, which usually means that the process is out of files.
+	acceptPause = 50 * time.Millisecond
+)
+
+// A Server is a node's one port. It turns away the protocols that Stream and HTTP have not yet named.
+type Server struct {
+	id           *identity.Identity
+	tcp          net.Listener
+	queue, turns chan struct{}
+	usage        *usage
+
+	mu        sync.Mutex
+	closed    bool
+	listeners map[string]*Listener
+	protocols []string // in order of preference
+	sockets   map[*socket]struct{}
+}
+
+// Listen opens the port. An empty address means the port in the node's certificate, on every interface.
+func Listen(address string, id *identity.Identity) (*Server, error) {
+	tcp, err := openPort(address, id.Node())
+	if err != nil {
+		return nil, err
+	}
+	return Serve(tcp, id), nil
+}
+
+// CheckPort reports whether Listen would work now, for a node that has no identity yet.
+func CheckPort(address string, node *api.Node) error {
+	tcp, err := openPort(address, node)
+	if err != nil {
+		return err
+	}
+	return tcp.Close()
+}
+
+func openPort(address string, node *api.Node) (*net.TCPListener, error) {
+	if address == "" {
+		_, port, _ := net.SplitHostPort(node.Address)
+		address = ":" + port
+	}
+	tcp, err := net.Listen("tcp", address)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("%w: stop the program that has the port (`ss -ltnp` names it), or choose another", err)
+	} else if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return nil, fmt.Errorf("%w: give --listen an address of this machine, or leave it out", err)
+	} else if err != nil {
+		return nil, err
+	}
+	return tcp.(*net.TCPListener), nil
+}
+
+// Serve is Listen for a port that is already open.
+func Serve(tcp *net.TCPListener, id *identity.Identity) *Server { return serve(tcp, id, maxHandshakes) }
+
+func serve(tcp *net.TCPListener, id *identity.Identity, handshakes int) *Server {
+	s := &Server{id: id, tcp: tcp, usage: newUsage(), listeners: map[string]*Listener{}, sockets: map[*socket]struct{}{}}
+	s.queue, s.turns = make(chan struct{}, maxQueuedHosts), make(chan struct{}, hostTurns)
+	go s.accept(handshakes)
+	return s
+}
+
+// Addr is where the server listens.
+func (s *Server) Addr() net.Addr { return s.tcp.Addr() }
+
+// Close closes the port, its listeners and every connection that came through it.
+func (s *Server) Close() error {
+	err := s.tcp.Close()
+	s.mu.Lock()
+	s.closed = true
+	listeners, sockets := slices.Collect(maps.Values(s.listeners)), slices.Collect(maps.Keys(s.sockets))
+	s.mu.Unlock()
+	for _, l := range listeners {
+		l.Close()
+	}
+	for _, sock := range sockets {
+		sock.Close()
+	}
+	return err
+}
+
+// Stream serves a protocol to peers of these roles, or to the whole fleet if none is named.
+func (s *Server) Stream(protocol string, roles ...api.Role) *Listener {
+	l := newListener(s.Addr())
+	l.roles = roles
+	s.register(l, protocol)
+	return l
+}
+
+func (s *Server) register(l *Listener, protocols ...string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, protocol := range protocols {
+		if s.listeners[protocol] == nil && protocol != "" {
+			s.protocols = append(s.protocols, protocol)
+		}
+		s.listeners[protocol] = l
+	}
+	if s.closed {
+		l.Close()
+	}
+}
+
+func (s *Server) accept(handshakes int) {
+	lobby := newLobby(handshakes)
+	for {
+		tcp, err := s.tcp.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(acceptPause)
+			continue
+		}
+		sock := newSocket(tcp)
+		s.track(sock)
+		ctx, cancel := context.WithTimeout(context.Background(), HandshakeTimeout)
+		leave := lobby.enter(cancel)
+		go func() {
+			defer cancel()
+			defer leave()
+			if err := s.greet(ctx, sock, leave); err != nil {
+				slog.Debug("turned a connection away", "from", sock.RemoteAddr(), "error", err)
+				sock.Close()
+			}
+		}()
+	}
+}
+
+func (s *Server) track(sock *socket) {
+	sock.onClose(func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.sockets, sock)
+	})
+	s.mu.Lock()
+	s.sockets[sock] = struct{}{}
+	closed := s.closed
+	s.mu.Unlock()
+	if closed {
+		sock.Close()
+	}
+}
+
+// greet shakes hands, and passes the connection to its protocol's listener.
+func (s *Server) greet(ctx context.Context, sock *socket, leaveLobby func()) error {
+	var (
+		l    *Listener
+		peer *api.Node
+	)
+	s.mu.Lock()
+	config := newConfig(s.protocols)
+	s.mu.Unlock()
+	endTurn := func() {}
+	defer func() { endTurn() }()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		if slices.Contains(hello.SupportedProtos, HostLink) && slices.Contains(config.NextProtos, HostLink) {
+			if endTurn, err = s.awaitTurn(ctx, leaveLobby); err == nil && sock.abandoned() {
+				err = errors.New("it gave up waiting")
+			}
+		}
+		return nil, err
+	}
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.id.Certificate(), nil }
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		s.mu.Lock()
+		l = s.listeners[state.NegotiatedProtocol]
+		s.mu.Unlock()
+		switch {
+		case l == nil:
+			return errors.New("no such protocol here")
+		case len(state.PeerCertificates) == 0:
+			err = errors.New("no certificate")
+		default:
+			s.id.Learn(state.PeerCertificates[1:])
+			peer, err = s.id.Verify(state.PeerCertificates[0])
+		}
+		if l.http {
+			// A TLS alert cannot say what is wrong, so the gate does. Without a peer it lets nothing through.
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		return checkRole(peer, l.roles)
+	}
+
+	conn := tls.Server(sock, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	if peer != nil {
+		sock.admit(s.id, peer)
+		s.usage.addConnection(sock)
+	}
+	if l.http {
+		return l.offer(conn)
+	}
+	return l.offer(newConn(conn))
+}
+
+func (s *Server) awaitTurn(ctx context.Context, leaveLobby func()) (end func(), err error) {
+	select {
+	case s.queue <- struct{}{}:
+		leaveLobby()
+		defer func() { <-s.queue }()
+	default:
+	}
+	select {
+	case s.turns <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}, ctx.Err()
+	}
+	end = sync.OnceFunc(func() { <-s.turns })
+	time.AfterFunc(hostTurn, end)
+	return end, nil
+}
+
+// A Listener is a net.Listener whose connections are *Conn.
+type Listener struct {
+	addr  net.Addr
+	roles []api.Role
+	http  bool // net/http needs the *tls.Conn itself
+
+	mu      sync.Mutex
+	closed  bool
+	backlog chan net.Conn
+}
+
+func newListener(addr net.Addr) *Listener {
+	return &Listener{addr: addr, backlog: make(chan net.Conn, maxBacklog)}
+}
+
+func (l *Listener) offer(conn net.Conn) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return net.ErrClosed
+	}
+	select {
+	case l.backlog <- conn:
+		return nil
+	default:
+		return errors.New("too many connections are waiting")
+	}
+}
+
+// Accept waits for the next verified connection. Its only error is net.ErrClosed.
+func (l *Listener) Accept() (net.Conn, error) {
+	if conn, ok := <-l.backlog; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+// AcceptConn is Accept without the type assertion.
+func (l *Listener) AcceptConn() (*Conn, error) {
+	conn, err := l.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return conn.(*Conn), nil
+}
+
+// Addr is the server's.
+func (l *Listener) Addr() net.Addr { return l.addr }
+
+// Close stops serving the protocol. Connections that were accepted stay open.
+func (l *Listener) Close() error {
+	l.mu.Lock()
+	if !l.closed {
+		l.closed = true
+		close(l.backlog)
+	}
+	l.mu.Unlock()
+	for conn := range l.backlog {
+		conn.Close()
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+// Package wire is every connection between Fleetwave's nodes: mutual TLS 1.3 on one port, where ALPN picks HTTP or one
+// of the framed streams. A connection that it hands out has a verified peer of an allowed role, and is closed when that
+// peer's key is revoked.
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+// The framed streams. A change that an older node would misread gets a new number.
+const (
+	HostLink   = "fleetwave-host/1"
+	LeaderLink = "fleetwave-leader/1"
+	Swarm      = "fleetwave-swarm/1"
+	Raft       = "fleetwave-raft/1"
+	Guard      = "fleetwave-guard/1"
+	Upload     = "fleetwave-upload/1"
+)
+
+// HandshakeTimeout bounds connecting and the handshake together, at both ends.
+const HandshakeTimeout = 10 * time.Second
+
+// Dial opens a stream to a node, which must have to's role and name. An empty name stands for any.
+//
+// In TLS 1.3 the caller finishes first, so if the other end rejects the caller, it is the first read that says so.
+func Dial(ctx context.Context, id *identity.Identity, to *api.Node, protocol string) (*Conn, error) {
+	conn, err := dial(ctx, id, to.GetAddress(), []string{protocol}, func(peer *api.Node) error {
+		if to.Name != "" && peer.Name != to.Name {
+			return fmt.Errorf("%s answered instead", peer.Name)
+		}
+		return checkRole(peer, []api.Role{to.Role})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("connecting to %s %s: %w", fleet.RoleName(to.GetRole()), to.GetName(), err)
+	}
+	return newConn(conn), nil
+}
+
+func dial(ctx context.Context, id *identity.Identity, address string, protocols []string,
+	accept func(*api.Node) error) (*tls.Conn, error) {
+	var peer *api.Node
+	config := newConfig(protocols)
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return id.Certificate(), nil
+	}
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		id.Learn(state.PeerCertificates[1:])
+		if peer, err = id.Verify(state.PeerCertificates[0]); err != nil {
+			return err
+		}
+		return accept(peer)
+	}
+	conn, err := handshake(ctx, address, config)
+	if err != nil {
+		return nil, err
+	}
+	socketOf(conn).admit(id, peer)
+	return conn, nil
+}
+
+func handshake(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
+	defer cancel()
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(newSocket(tcp), config)
+	err = conn.HandshakeContext(ctx)
+	if err == nil && conn.ConnectionState().NegotiatedProtocol == "" ||
+		err != nil && strings.Contains(err.Error(), "no application protocol") {
+		err = fmt.Errorf("it does not speak %s: unless it is just starting, compare `fleetwave version` at both ends",
+			config.NextProtos[0])
+	}
+	if err != nil {
+		tcp.Close()
+		return nil, fmt.Errorf("handshake with %s: %w", address, err)
+	}
+	return conn, nil
+}
+
+// newConfig returns a configuration that is unsafe until its VerifyConnection is set.
+func newConfig(protocols []string) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		NextProtos: protocols,
+		// Peers are known by role and name, not by host name.
+		InsecureSkipVerify:          true,
+		ClientAuth:                  tls.RequestClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// checkRole allows any role if none is named.
+func checkRole(peer *api.Node, allowed []api.Role) error {
+	if len(allowed) == 0 || slices.Contains(allowed, peer.Role) {
+		return nil
+	}
+	return fmt.Errorf("%s has the role %s, not %s", peer.Name, fleet.RoleName(peer.Role), fleet.RoleName(allowed[0]))
+}

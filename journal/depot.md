@@ -1,81 +1,0 @@
-# Builds on a local disk
-
-## What must be read before a start?
-
-P2 says that every chunk on disk matches when a program starts. Three ways to keep that:
-
-1. Trust the hash taken when each chunk arrived, and the file's modification time since. It is free, and wrong: a
-   flipped bit changes no time, and during a download the time changes anyway.
-2. Take the SHA-256 of everything before each start: 182 ms a core for 200 MB, so 9 s for 10 GB. It would be paid
-   after the last chunk arrives and again in a rollback, where time matters most.
-3. When a chunk's SHA-256 is checked, also keep its CRC-32 in memory. Before each start read everything again and
-   compare those: 43 ms a core for 200 MB, of which the CRC is about 5 and the reading is the rest.
-
-We do the third. The CRCs are never stored or sent, so after a restart it is the second. They also make it cheap to
-check every chunk that is served to a peer. What this assumes: damage is an accident, which passes once in four billion
-times. Whoever can write to the agent's files on purpose can also do so just after any check.
-
-What a host spends, on one core, with files on tmpfs (taken before verifying went through a mapping; see
-[deltas.md](deltas.md)):
-
-    TMPDIR=/dev/shm go test ./internal/depot -run NONE -bench Host -cpu 1
-
-| Step | MB/s | CPU s/GB |
-|---|--:|--:|
-| Receive plain pieces: SHA-256, CRC, write | 843 | 1.19 |
-| Receive deltas: the same, and read the base and patch it | 712 | 1.41 |
-| Serve: read, CRC | 4,726 | 0.21 |
-| Verify before a start | 4,654 | 0.21 |
-| Verify after a restart | 1,102 | 0.91 |
-
-## No record of what is held
-
-A bitmap on disk would have to be ordered after the chunks that it names, which means a sync for each update, and it
-would still be wrong after a flipped bit. So there is none, and a restart hashes what is there. The same code lays out
-a new build and repairs an old one. No step needs to come before another, except that all are synced before the copy is
-called whole. A killed process can leave a build that is complete and not synced, so a restart syncs everything again.
-
-A host keeps up to four builds of a service, and at first hashed them all at once after a restart, while its clients
-waited for one. Now the others stop between chunks until the one that each service is to run is done. With four builds of
-400 MB on tmpfs and four cores, that one is whole after 0.13 s in place of 0.47 to 0.50. A real disk was not measured.
-
-    TMPDIR=/dev/shm taskset -c 0-3 go test ./internal/depot -run NONE -bench Restart -benchtime 5x -count 2
-
-## No open files
-
-Each read or write opens its file and closes it. That needs no cache of descriptors and no bound on one, and leaves no
-writer open to make `exec` fail with ETXTBSY. The same error also stops a running program's file from being repaired.
-Then the file is copied and renamed over, and the copy is repaired; that needs room for the file twice.
-
-## Space
-
-A build is admitted if it fits beside what other builds have yet to write. Blocks are not reserved, so something else
-can still fill the disk. Then the caches of pieces are thrown away, and if that is not enough the write fails and is
-tried again later.
-
-## 10 GB
-
-    bin/fleetwave-lab run scenarios/large-whole.yaml --out DIR --data /dev/shm/lab --host-data /var/tmp/lab
-
-Two hosts on one real disk, two stores on tmpfs, links of 10 Gbit/s. One run of each, on a machine that other work kept
-about three quarters busy, so the times are rough.
-
-| | seconds | host_copies | Agent's peak memory |
-|---|--:|--:|--:|
-| `large-whole.yaml` | 48.6 | 1.00 | 65 MB |
-| `large-delta.yaml` | 51.5; its rollback 3.3 | 0.010 | 77 MB |
-| `openssl dgst -sha256`, then two `dd conv=fsync` at once to that disk | 14.9 + 24.8 = 39.7 | | |
-
-On links this fast a delta saves bytes and no time. In that run the first store had the build only after 36 s, so most
-of the time went before any delta mattered. The stores were short of cores ([upload.md](upload.md)).
-
-Two hosts say little about memory, which grows with peers and cores. So the chunk size was forced to 1 MiB by hand, for
-a rack of 40 with 32 cores each. An agent peaked at 153 MB. With a soft limit on the heap it peaks at 95 MB, for the
-same CPU.
-
-## How it is tested
-
-`internal/depot/fault_test.go` follows the named disk steps, and remembers only what was synced. It cuts the power at
-every step; kills the process at every step and cuts the power later; and fails every step once, dropping a file's
-pages when its sync fails. Nine bugs were planted by hand (a sync left out, a check skipped, and so on), and each
-failed a test.
