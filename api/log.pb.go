@@ -715,7 +715,7 @@ func (*Command_LiftBar) isCommand_Kind() {}
 type BeginTerm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The election may have lost entries that a bare majority had committed without a witness.
-	Amnesic bool `protobuf:"varint,1,opt,name=amnesic,proto3" json:"amnesic,omitempty"`
+	LostEntries bool `protobuf:"varint,1,opt,name=amnesic,proto3" json:"amnesic,omitempty"`
 	// Versions and epochs go on from at least here.
 	MinSerial uint64 `protobuf:"varint,2,opt,name=min_serial,json=minSerial,proto3" json:"min_serial,omitempty"`
 	// The controllers that the fleet was created with. Ignored once the log names any.
@@ -758,7 +758,7 @@ func (*BeginTerm) Descriptor() ([]byte, []int) {
 
 func (x *BeginTerm) GetAmnesic() bool {
 	if x != nil {
-		return x.Amnesic
+		return x.LostEntries
 	}
 	return false
 }

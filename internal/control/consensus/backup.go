@@ -74,7 +74,7 @@ func parseBackup(backup, fleet []byte) (at position, state []byte, err error) {
 // controllers that answer now; the others must stay down until they have been removed, or there may be two clusters.
 //
 // The new log begins in an era beyond afterTerm and all else that is known. So it outranks every surviving log and every
-// mark in the stores, none of which need be erased, and its first term is Amnesic.
+// mark in the stores, none of which need be erased, and its first term is LostEntries.
 func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err error) {
 	var from position
 	var state []byte

@@ -9,7 +9,7 @@
 // With only a bare majority up, the peers cannot give such a bound. For that case the stores are witnesses
 // (witness.go), and a leader shows a decision only once it is durable: on one controller more than a majority, or
 // committed and marked in a store (secure.go). What is committed but not durable can be lost when a witness vouches.
-// The term number then leaps to a new era, which tells the next leader so (Term.Amnesic), and a follower that has
+// The term number then leaps to a new era, which tells the next leader so (Term.LostEntries), and a follower that has
 // applied a lost entry goes back (reconcile.go).
 //
 // Nothing durable is lost as long as at most one controller at a time lacks what it once had, and, if a witness is

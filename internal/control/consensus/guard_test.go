@@ -202,8 +202,8 @@ func powerCut(w *world, dead, old int, amnesic bool) fate {
 	}
 	w.start(slices.Concat(all[dead:], w.stores)...)
 	f := w.fateOf("W")
-	if f == kept && w.mustTerm().Amnesic != amnesic {
-		w.t.Errorf("the term's Amnesic is %v", !amnesic)
+	if f == kept && w.mustTerm().LostEntries != amnesic {
+		w.t.Errorf("the term's LostEntries is %v", !amnesic)
 	}
 	return f
 }
@@ -365,7 +365,7 @@ func TestAnNotDurableEntryCanBeLostAndTheNextTermsSaySo(t *testing.T) {
 			w.cut(a, w.stores[0])
 			w.restartOn(b, old)
 			w.start(c, w.stores[0])
-			if w.mustLead(a); w.fateOf("not durable") != lost || !w.mustTerm().Amnesic {
+			if w.mustLead(a); w.fateOf("not durable") != lost || !w.mustTerm().LostEntries {
 				t.Fatalf("expected a loss, and an amnesic term:%s", w.statuses())
 			}
 
@@ -377,13 +377,13 @@ func TestAnNotDurableEntryCanBeLostAndTheNextTermsSaySo(t *testing.T) {
 				w.mustLead()
 				w.start(leader)
 			}
-			if failOver(); !w.mustTerm().Amnesic {
+			if failOver(); !w.mustTerm().LostEntries {
 				t.Error("amnesia was forgotten before any leader had dealt with it")
 			}
 			if all := w.mustAgree(); slices.Contains(all, "not durable") {
 				t.Errorf("a lost entry came back: %v", all)
 			}
-			if failOver(); w.mustTerm().Amnesic {
+			if failOver(); w.mustTerm().LostEntries {
 				t.Error("amnesia outlasted a command")
 			}
 		})
@@ -402,7 +402,7 @@ func TestOverrule(t *testing.T) {
 		if w.lead() != nil || !strings.Contains(b.node.Status().Waiting, "store s0 gave no answer") {
 			t.Fatalf("with no witness:%s", w.statuses())
 		}
-		if err := b.node.Overrule(); err != nil || !w.mustTerm().Amnesic {
+		if err := b.node.Overrule(); err != nil || !w.mustTerm().LostEntries {
 			t.Fatalf("after Overrule: %v%s", err, w.statuses())
 		}
 		leader := w.mustLead()

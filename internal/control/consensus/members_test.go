@@ -116,8 +116,8 @@ func TestRestore(t *testing.T) {
 				}
 				time.Sleep(ample)
 				voters := must(a.node.Restore(backup, 0))
-				if term := w.mustTerm(); !term.Amnesic || era(term.Number) <= era(before) {
-					t.Errorf("term %d follows %d, and its Amnesic is %v", term.Number, before, term.Amnesic)
+				if term := w.mustTerm(); !term.LostEntries || era(term.Number) <= era(before) {
+					t.Errorf("term %d follows %d, and its LostEntries is %v", term.Number, before, term.LostEntries)
 				}
 				if all := w.mustAgree(); !slices.Equal(all, want) {
 					t.Errorf("the state is %v", all)

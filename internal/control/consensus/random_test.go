@@ -85,14 +85,14 @@ func (r *record) noteTerm(term *Term, state []string) {
 		r.wrong("term %d had two leaders", term.Number)
 	}
 	r.leaders[term.Number] = term
-	if len(state) == 0 || term.Amnesic {
+	if len(state) == 0 || term.LostEntries {
 		return
 	}
 	// A committed word may be missing only if an amnesic term came after it.
 	for word, committedIn := range r.committed {
 		excused := committedIn >= term.Number || slices.Contains(state, word)
 		for number, t := range r.leaders {
-			excused = excused || t.Amnesic && number > committedIn
+			excused = excused || t.LostEntries && number > committedIn
 		}
 		if !excused {
 			r.wrong("%s was lost before term %d, and no term was amnesic", word, term.Number)

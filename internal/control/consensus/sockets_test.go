@@ -126,7 +126,7 @@ func TestOnRealSocketsAndDisks(t *testing.T) {
 	}
 	a.start(t, terms)
 	await("a has caught up", func() bool { return a.fsm.has(large) && a.fsm.has("legible") })
-	if makeDurable("all three"); term.Amnesic {
+	if makeDurable("all three"); term.LostEntries {
 		t.Error("a restart among all its peers made the term amnesic")
 	}
 

@@ -40,9 +40,9 @@ type Term struct {
 	// Start is the index up to which the FSM had applied when the term was delivered. What the term inherits may not be
 	// durable before Start is.
 	Start uint64
-	// Amnesic says that entries which were committed, but not durable, may have been lost. Every later term says so
+	// LostEntries says that entries which were committed, but not durable, may have been lost. Every later term says so
 	// too, until one of them commits a command: so the first command should be the one that deals with it.
-	Amnesic bool
+	LostEntries bool
 
 	r        *replica
 	ctx      context.Context
@@ -81,8 +81,8 @@ func (r *replica) lead(number uint64) {
 		if err != nil {
 			return
 		}
-		t.Start, t.Amnesic = barrier.index, era(number) > era(barrier.result.(uint64))
-		r.log.Info("leading", "term", number, "index", t.Start, "amnesic", t.Amnesic)
+		t.Start, t.LostEntries = barrier.index, era(number) > era(barrier.result.(uint64))
+		r.log.Info("leading", "term", number, "index", t.Start, "amnesic", t.LostEntries)
 		select {
 		case r.terms <- t:
 		case <-t.ctx.Done():

@@ -71,12 +71,12 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	defer c.machine.Unlock()
 	c.machine.leading = elected.Context()
 	var memberList *api.MemberList
-	if elected.Amnesic {
+	if elected.LostEntries {
 		memberList = c.Identity.MemberList()
 	}
 	leader := rollout.NewLeader(c.machine.state, c.machine.now(), rollout.Config{
 		Begin: &api.BeginTerm{
-			Amnesic: elected.Amnesic, MinSerial: elected.Number * serialsPerTerm,
+			LostEntries: elected.LostEntries, MinSerial: elected.Number * serialsPerTerm,
 			Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER), MemberList: memberList,
 		},
 		Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader,

@@ -270,7 +270,7 @@ func TestAFastWallClockMakesNoRollbackInevitable(t *testing.T) {
 	v1 := r.ship("v1")
 	r.runFor(4 * time.Second)
 	r.cannotMakeDurable, r.WallOffset = true, 2*time.Hour
-	r.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{Amnesic: true}}})
+	r.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true}}})
 	r.runFor(time.Minute)
 	wantCause(t, v1.Ending, api.Cause_CAUSE_DEADLINE)
 	if r.leader.MayShow(r.Svc()) {

@@ -135,7 +135,7 @@ func TestARestoreRevivesNoRevokedToken(t *testing.T) {
 		memberList := l.MemberList()
 
 		l.State, _ = state.Restore(backup)
-		l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{Amnesic: true, MemberList: memberList}}})
+		l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true, MemberList: memberList}}})
 		if _, err := l.Token(token.Hash); (err != nil) != revoked {
 			t.Errorf("revoked is %v, and the token gives %v", revoked, err)
 		}
@@ -152,7 +152,7 @@ func TestNoHostNumberIsGivenTwiceAcrossARestore(t *testing.T) {
 		memberList, highest := l.MemberList(), l.AllHosts().Maximum()
 
 		l.State, _ = state.Restore(backup)
-		l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{Amnesic: true, MemberList: memberList}}})
+		l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true, MemberList: memberList}}})
 		l.Enrol(api.Role_ROLE_HOST, &api.Node{Name: "new", Region: "a"})
 		if number := l.Node("new").Number; number <= highest {
 			t.Errorf("a new host got number %d, and certificates go up to %d", number, highest)

@@ -222,7 +222,7 @@ func TestAnAmnesicTermTrustsNoClockAlone(t *testing.T) {
 		opened(l, "v1")
 		epoch := l.Svc().Goal.Epoch
 		l.WallOffset = wallOffset
-		l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{Amnesic: true}}})
+		l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true}}})
 		if running := l.Svc().Running() != nil; running != survives || l.Svc().Goal.Epoch < epoch+1_000_000 {
 			t.Errorf("with the wall clock %v off: running is %v, and the epoch went from %d to %d",
 				wallOffset, running, epoch, l.Svc().Goal.Epoch)
@@ -409,7 +409,7 @@ func play(l *Log, step byte) {
 	case 13:
 		l.Do(change(fmt.Sprint("h", step>>6+1), api.ChangeNodeRequest_Action(step>>4%4+1)))
 	case 14:
-		l.Do(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{Amnesic: true}}})
+		l.Do(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true}}})
 	case 15:
 		if step > 127 {
 			l.Do(&api.Command{Kind: &api.Command_DeleteService{}})

@@ -34,7 +34,7 @@ type term struct {
 func newTerm(c *controller, number uint64, amnesic bool) *term {
 	t := &term{controller: c, number: number, state: c.state, storesHeard: map[*store]time.Duration{}}
 	t.leader = rollout.NewLeader(c.state, c.stamp(), rollout.Config{
-		Begin: &api.BeginTerm{Amnesic: amnesic, MinSerial: number * 1000}, Secret: fleetSecret, Entropy: c.w.entropy,
+		Begin: &api.BeginTerm{LostEntries: amnesic, MinSerial: number * 1000}, Secret: fleetSecret, Entropy: c.w.entropy,
 	})
 	c.term = t
 	t.while(100*ms, func() bool { t.tick(); return !t.over })
