@@ -715,12 +715,12 @@ func (*Command_LiftBar) isCommand_Kind() {}
 type BeginTerm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The election may have lost entries that a bare majority had committed without a witness.
-	LostEntries bool `protobuf:"varint,1,opt,name=amnesic,proto3" json:"amnesic,omitempty"`
+	LostEntries bool `protobuf:"varint,1,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	// Versions and epochs go on from at least here.
 	MinSerial uint64 `protobuf:"varint,2,opt,name=min_serial,json=minSerial,proto3" json:"min_serial,omitempty"`
 	// The controllers that the fleet was created with. Ignored once the log names any.
 	Founders []*Node `protobuf:"bytes,3,rep,name=founders,proto3" json:"founders,omitempty"`
-	// In an amnesic term, the member list that the leader keeps with its credentials. After a restore it is the newer.
+	// If lost_entries is set, the member list that the leader keeps with its credentials. After a restore it is the newer.
 	MemberList    *MemberList `protobuf:"bytes,4,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -756,7 +756,7 @@ func (*BeginTerm) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *BeginTerm) GetAmnesic() bool {
+func (x *BeginTerm) GetLostEntries() bool {
 	if x != nil {
 		return x.LostEntries
 	}
@@ -2091,9 +2091,9 @@ const file_log_proto_rawDesc = "" +
 	"\x05steer\x18. \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steer\x12\x1c\n" +
 	"\bnotified\x18/ \x01(\tH\x00R\bnotified\x129\n" +
 	"\blift_bar\x18S \x01(\v2\x1c.fleetwave.v1.LiftBarRequestH\x00R\aliftBarB\x06\n" +
-	"\x04kind\"\xaf\x01\n" +
-	"\tBeginTerm\x12\x18\n" +
-	"\aamnesic\x18\x01 \x01(\bR\aamnesic\x12\x1d\n" +
+	"\x04kind\"\xb8\x01\n" +
+	"\tBeginTerm\x12!\n" +
+	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
 	"\n" +
 	"min_serial\x18\x02 \x01(\x04R\tminSerial\x12.\n" +
 	"\bfounders\x18\x03 \x03(\v2\x12.fleetwave.v1.NodeR\bfounders\x129\n" +

@@ -104,7 +104,7 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 
 // lead sees one term out.
 func (c *controller) lead(elected *consensus.Term) {
-	c.Log.Info("leading", "term", elected.Number, "amnesic", elected.LostEntries)
+	c.Log.Info("leading", "term", elected.Number, "lost_entries", elected.LostEntries)
 	t := newTerm(c, elected)
 	c.setTerm(t)
 	t.run()

@@ -125,7 +125,7 @@ func (l *Leader) Step(now *api.Stamp) Effects {
 	if !l.begun {
 		// Recovery may roll back, so it waits for the permits of the last term like any other rollback. It takes back only
 		// candidates, whose permits are never extended.
-		if !l.cfg.Begin.GetAmnesic() || l.time() >= l.began+fleet.PermitDrain {
+		if !l.cfg.Begin.GetLostEntries() || l.time() >= l.began+fleet.PermitDrain {
 			l.propose(&out, &l.clock, &api.Command{Kind: &api.Command_BeginTerm{BeginTerm: l.cfg.Begin}})
 		}
 		return out

@@ -264,7 +264,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 			s.introduce(founder)
 		}
 	}
-	if !begin.GetAmnesic() {
+	if !begin.GetLostEntries() {
 		return
 	}
 	s.data.Serial = max(s.data.Serial+serialJump, begin.GetMinSerial())
