@@ -4,18 +4,6 @@ import (
 	"time"
 )
 
-// How often the standing connections speak, and how long silence may last.
-const (
-	// ReportEvery is the longest gap between a host's reports. A large fan-in has longer: see ReportGap.
-	ReportEvery = 2 * time.Second
-	// ReportLife is how long a report counts as fresh.
-	ReportLife = 6 * time.Second
-	// BeatEvery is the longest gap between messages to or from the leader.
-	BeatEvery = 500 * time.Millisecond
-	// LinkTimeout is how long the leader, a relay or a store puts up with the other's silence.
-	LinkTimeout = 4 * time.Second
-)
-
 // The largest message, in bytes, that each connection accepts.
 const (
 	MaxHostToRelayBytes = 256 << 10

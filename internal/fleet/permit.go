@@ -9,16 +9,6 @@ import (
 )
 
 const (
-	// PermitLife is how long a permit lasts, on the host's boot clock, from the moment before the host asked. The leader
-	// grants after that moment, so it knows that the permit is dead PermitLife after granting, however late it arrives.
-	PermitLife = 2 * time.Second
-	// PermitDrain is how long the leader waits for that. The excess covers clocks whose rates differ by up to 2%.
-	PermitDrain = PermitLife + PermitLife/50
-	// ExtendedPermitLife is the life of a permit for a host whose answers take too long for an ordinary one. It is never
-	// given for a candidate, so rolling a candidate back takes no longer for it.
-	ExtendedPermitLife  = 5 * time.Second
-	ExtendedPermitDrain = ExtendedPermitLife + ExtendedPermitLife/50
-
 	// NonceBytes is the length of the nonce in an ask or a challenge.
 	NonceBytes = 16
 

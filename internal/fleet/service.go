@@ -12,11 +12,8 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// The promised bounds. A service may set shorter ones.
+// The limits on what a service may set.
 const (
-	MaxDeadline         = 45 * time.Minute
-	MaxRollbackDeadline = 10 * time.Minute
-
 	minDeadline    = 10 * time.Second
 	maxWaves       = 20
 	maxComparisons = 16

@@ -68,7 +68,7 @@ func (r *rig) lead(first *api.FromLeader) *wire.Conn {
 	r.send(conn, first)
 	go func() {
 		for conn.Send(&api.FromLeader{Term: first.Term}) == nil {
-			time.Sleep(fleet.BeatEvery)
+			time.Sleep(fleet.HeartbeatEvery)
 		}
 	}()
 	return conn

@@ -11,13 +11,14 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
 	// A follower campaigns after one to three heartbeatTimeouts of silence. Heartbeats do not wait for their replies,
 	// so a long round trip does not count as silence. journal/failover.md has the measurements.
-	heartbeatTimeout = 600 * time.Millisecond
-	electionTimeout  = 600 * time.Millisecond
+	heartbeatTimeout = fleet.ElectionTimeout
+	electionTimeout  = fleet.ElectionTimeout
 	// A leader steps down once a majority has been silent for this long, plus heartbeatTimeout.
 	leaderPatience = time.Second
 

@@ -117,7 +117,7 @@ func (c *controller) tell(ctx context.Context, l *link) error {
 			// The term is about to begin.
 			beat.Reset(10 * time.Millisecond)
 		} else {
-			beat.Reset(fleet.BeatEvery)
+			beat.Reset(fleet.HeartbeatEvery)
 		}
 		select {
 		case <-ctx.Done():

@@ -19,7 +19,7 @@ const (
 	// and after rollCallLife if not. No older proof counts.
 	rollCallGrace = time.Second
 	rollCallRetry = 250 * time.Millisecond
-	rollCallLife  = 3 * time.Second
+	rollCallLife  = fleet.AttestationLife
 	// A large fleet has longer to answer, though never longer than a report is fresh.
 	rollCallPerHost = 25 * time.Microsecond
 )

@@ -11,7 +11,7 @@ import (
 
 // unlistedGrace is how long one leader must go on leaving a build out of its catalogue before the store drops it. It is
 // far longer than a deposed leader can go on talking, or than a catalogue can lag behind a registration.
-const unlistedGrace = 30 * time.Second
+const unlistedGrace = fleet.UnlistedGrace
 
 // retention decides which builds a store keeps. Times are on any one monotonic clock.
 //

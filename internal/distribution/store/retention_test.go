@@ -26,7 +26,7 @@ func catalogue(version uint64, builds ...string) *api.Catalogue {
 
 // leads has a leader send a catalogue, which may be nil, and then beat for a while.
 func (s *story) leads(term uint64, c *api.Catalogue, d time.Duration) {
-	for end := s.now + d; s.now <= end; s.now, c = s.now+fleet.BeatEvery, nil {
+	for end := s.now + d; s.now <= end; s.now, c = s.now+fleet.HeartbeatEvery, nil {
 		s.hear(term, c, s.now)
 		s.dropped = append(s.dropped, s.expire()...)
 	}

@@ -102,7 +102,7 @@ func (r *rig) lead(conn *wire.Conn) {
 			}
 			select {
 			case <-changed:
-			case <-time.After(fleet.BeatEvery / 5):
+			case <-time.After(fleet.HeartbeatEvery / 5):
 			}
 		}
 	}()

@@ -23,7 +23,7 @@ import (
 const (
 	// A relay that leaves a report unanswered for this long is dead. With fleet.ReportEvery it is less than
 	// fleet.ReportLife, so in a small fan-in the host is at the next relay before the leader misses it.
-	answerTimeout = 3 * time.Second
+	answerTimeout = fleet.ReportAckTimeout
 	writeTimeout  = time.Second
 
 	// The pause before dialling again doubles with each failure.

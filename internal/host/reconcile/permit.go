@@ -9,19 +9,8 @@ import (
 )
 
 const (
-	// CutOffAfter is how long a host must ask without getting a permit before it takes itself to be cut off. It outlasts an
-	// election, or a move to another relay.
-	CutOffAfter = 6 * time.Second
-	// The cut-off is put off while the leader says that it is about to change the goal, and until other regions have been
-	// tried. CutOffAtLatest bounds that, and leaves time to start a program within the 30 s that are promised.
-	CutOffAtLatest = 18 * time.Second
-
-	// strandedAfter is when it is worth trying another relay.
-	strandedAfter = 2 * time.Second
 	// A host that has not asked for this long, because it had no need or was frozen, knows nothing of the controllers.
 	waitForgottenAfter = 2 * time.Second
-	// When answers take this long, too little is left of an ordinary permit, and the host asks for extended ones.
-	slowAfter = fleet.PermitLife * 3 / 4
 
 	askAgainUnanswered = 500 * time.Millisecond
 	askAgainHeldBack   = 200 * time.Millisecond
@@ -37,13 +26,6 @@ const (
 	// permitMargin is the least that must be left of a permit for it to be worth using.
 	permitMargin = 100 * time.Millisecond
 	maxAsks      = 16
-)
-
-// A host's first extended permit has time to arrive before the cut-off, and an extended permit has time to run out before
-// the latest cut-off. A constant that is negative does not convert.
-const (
-	_ = uint64(CutOffAfter - slowAfter - relayStepTimeout)
-	_ = uint64(CutOffAtLatest - CutOffAfter - fleet.ExtendedPermitDrain)
 )
 
 type permits struct {
@@ -73,7 +55,7 @@ type permits struct {
 	searched bool
 
 	fanIn     uint32
-	slow      bool // the latest answer took slowAfter or more
+	slow      bool // the latest answer took fleet.ExtendPermitsAfter or more
 	late      int
 	lateAt    time.Duration
 	quietTill time.Duration
@@ -123,7 +105,7 @@ func (m *Machine) ask(r *api.Release) {
 	if !p.waiting {
 		p.waiting, p.inVainSince, p.downSince = true, m.now, m.now
 	}
-	extended := p.slow || m.now-p.inVainSince >= slowAfter
+	extended := p.slow || m.now-p.inVainSince >= fleet.ExtendPermitsAfter
 	activation := func(r *api.Release) *api.Activation {
 		return &api.Activation{Service: m.goal.Service, Release: r.Id, Epoch: m.goal.Epoch, Extended: extended}
 	}
@@ -171,7 +153,7 @@ func (m *Machine) reviewPermits() {
 
 func (m *Machine) reviewAnswer(a *ask) {
 	p, took := &m.permits, m.now-a.at
-	p.heardAt, p.slow = m.now, took >= slowAfter
+	p.heardAt, p.slow = m.now, took >= fleet.ExtendPermitsAfter
 
 	ends, usable := m.permitInHand(a.release)
 	if usable {
@@ -180,7 +162,7 @@ func (m *Machine) reviewAnswer(a *ask) {
 		p.inVainSince = m.now
 	}
 	if _, ok := m.permitInHand(a.standIn); ok {
-		p.standInUntil = m.now + CutOffAfter
+		p.standInUntil = m.now + fleet.CutOffAfter
 	}
 
 	switch {
@@ -216,13 +198,13 @@ func (m *Machine) askedInVain() time.Duration {
 
 // overdue reports whether the host has been down for so long that no reason to go on waiting counts.
 func (m *Machine) overdue() bool {
-	return m.permits.waiting && m.reached(m.permits.downSince+CutOffAtLatest)
+	return m.permits.waiting && m.reached(m.permits.downSince+fleet.CutOffAtLatest)
 }
 
 // starved reports whether the host has waited long enough for a permit for the release that it wants. The time in which it
 // was healthy does not count, since it then asked neither for a stand-in nor in other regions.
 func (m *Machine) starved() bool {
-	return min(m.askedInVain(), m.permits.askedAt-m.permits.downSince) >= CutOffAfter || m.overdue()
+	return min(m.askedInVain(), m.permits.askedAt-m.permits.downSince) >= fleet.CutOffAfter || m.overdue()
 }
 
 // cutOff reports whether the host can get no permit for anything, from anywhere.
@@ -237,7 +219,7 @@ func (m *Machine) Need() Need {
 	switch {
 	case m.want == nil || m.served() || m.lastGood() == nil:
 		return NeedsNothing
-	case m.askedInVain() >= strandedAfter+m.permits.patience():
+	case m.askedInVain() >= fleet.SearchAfter+m.permits.patience():
 		return NeedsMoreRelays
 	}
 	return NeedsItsRelays
@@ -246,7 +228,7 @@ func (m *Machine) Need() Need {
 // Stranded reports whether clients are waiting on a permit that the present relay does not bring.
 func (m *Machine) Stranded() bool { return !m.served() && m.ignored() }
 
-func (m *Machine) ignored() bool { return m.askedInVain() >= strandedAfter+2*m.permits.patience() }
+func (m *Machine) ignored() bool { return m.askedInVain() >= fleet.SearchAfter+2*m.permits.patience() }
 
 // whyNoPermit completes "waiting for a permit, but".
 func (m *Machine) whyNoPermit() string {

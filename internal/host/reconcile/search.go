@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
-	// relayStepTimeout is how long a relay has for each step: to take the connection, to finish the handshake, to say its
-	// first word, and to bring an answer. It is the longest round trip that a host can work with.
-	relayStepTimeout = 3 * time.Second
 	// Relays are dialled this far apart, so that one or two handshakes are enough if only the host's own region is in
 	// trouble. If there are many they are closer together, so that the last is dialled within searchSpread.
 	searchGap, searchSpread = 200 * time.Millisecond, 3 * time.Second
@@ -97,7 +95,7 @@ func (s *Search) Step(now time.Duration, host Situation) (out SearchEffects) {
 		relay := s.untried[0]
 		s.untried = s.untried[1:]
 		if relay.Name != host.Linked && s.spokenIn(relay.Region) < enoughPerRegion {
-			s.visits = append(s.visits, &visit{relay: relay, waitUntil: now + relayStepTimeout})
+			s.visits = append(s.visits, &visit{relay: relay, waitUntil: now + fleet.RelayStepTimeout})
 			s.nextAt = now + s.gap
 			out.Dial = append(out.Dial, relay)
 		}
@@ -119,7 +117,7 @@ func (s *Search) Done() bool { return s.done }
 // Progressed says that a relay has taken the connection, or has finished the handshake.
 func (s *Search) Progressed(now time.Duration, relay string) {
 	if v := s.visit(relay); v != nil && v.waitUntil != 0 {
-		v.waitUntil = now + relayStepTimeout
+		v.waitUntil = now + fleet.RelayStepTimeout
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // needy is a host of region a, linked to relay a1. Each relay's name begins with its region.
@@ -48,7 +49,7 @@ func TestASearchOfManySilentRelaysEndsInTime(t *testing.T) {
 	for i := range 90 {
 		relays = append(relays, fmt.Sprintf("%c%d", 'b'+i%9, i))
 	}
-	if took, dialled := finish(new(Search), needy(relays...)); took > searchSpread+relayStepTimeout || len(dialled) != 90 {
+	if took, dialled := finish(new(Search), needy(relays...)); took > searchSpread+fleet.RelayStepTimeout || len(dialled) != 90 {
 		t.Errorf("it dialled %d relays in %v", len(dialled), took)
 	}
 }
@@ -57,14 +58,14 @@ func TestASearchWaitsForASlowRelayThatMakesProgress(t *testing.T) {
 	s, host, now := new(Search), needy("b1"), time.Duration(0)
 	s.Step(now, host)
 	for _, event := range []func(time.Duration, string){s.Progressed, s.Progressed, s.Spoke} {
-		now += relayStepTimeout - time.Millisecond
+		now += fleet.RelayStepTimeout - time.Millisecond
 		if s.Step(now, host); s.Done() {
 			t.Fatalf("it gave up after %v", now)
 		}
 		event(now, "b1")
 	}
 	s.Spoke(now+time.Second, "b1") // Chatter is not progress.
-	if s.Step(now+relayStepTimeout, host); !s.Done() {
+	if s.Step(now+fleet.RelayStepTimeout, host); !s.Done() {
 		t.Error("it is still waiting for a relay that brings no answer")
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
@@ -150,7 +151,7 @@ func (f *front) accept(listener net.Listener) {
 // the client is held: a crashed program is usually replaced within moments. The time that a stop-first replacement is
 // allowed does not count towards the limit.
 func (k *supervisor) pass(ctx context.Context, offer func(*program) (taken bool)) bool {
-	for left := holdClients; left > 0; {
+	for left := fleet.HoldClients; left > 0; {
 		k.mu.Lock()
 		p, switched := k.serving, k.switched
 		if p != nil {

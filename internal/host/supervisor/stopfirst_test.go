@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
@@ -36,7 +37,7 @@ func TestClientsWaitLongerForAStopFirstReplacementThanAfterACrash(t *testing.T) 
 
 		conn := mustDial(r)
 		fmt.Fprint(conn, "POST / HTTP/1.1\r\nHost: service\r\nContent-Length: 1\r\n\r\n!")
-		time.Sleep(holdClients + 2*time.Second) // the time that the new program takes to start
+		time.Sleep(fleet.HoldClients + 2*time.Second) // the time that the new program takes to start
 		r.serve(supervisortest.Command("v2"))
 		_ = conn.SetDeadline(time.Now().Add(supervisortest.Patience))
 		if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || response.StatusCode != http.StatusOK {

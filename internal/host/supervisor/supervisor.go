@@ -24,9 +24,6 @@ const (
 
 	// maxPrograms bounds the programs of one service. Beyond it, the oldest that is draining loses its grace.
 	maxPrograms = 16
-
-	// holdClients is how long a client waits for a program before it is turned away.
-	holdClients = 15 * time.Second
 )
 
 // The files in a supervisor's folder.

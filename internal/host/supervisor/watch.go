@@ -11,17 +11,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 // A supervisor's silence is counted in ticks and not read from a clock, so that a freeze of the whole host counts as one
 // tick however long it lasts.
 const (
-	silenceTick = time.Second
+	silenceTick = fleet.SupervisorPingAfter
 
 	pingAfterTicks         = 1
-	unresponsiveAfterTicks = 3
-	killAfterTicks         = 10
+	unresponsiveAfterTicks = int(fleet.SupervisorUnresponsiveAfter / silenceTick)
+	killAfterTicks         = int(fleet.SupervisorKillAfter / silenceTick)
 )
 
 // watch passes the supervisor's states on to the agent until there are no more. A supervisor that falls silent is pinged, then

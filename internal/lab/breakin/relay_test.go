@@ -13,7 +13,6 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/agent"
-	"github.com/fleetwave/fleetwave/internal/host/reconcile"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -97,7 +96,7 @@ func TestAStolenRelayReplaysThePastToANewHostInVain(t *testing.T) {
 	conn.Send(&api.RelayToHost{MemberList: past.MemberList, Goals: past.Goals, Neighbourhoods: []*api.Neighbourhood{place}})
 	conn.SetDeadline(time.Now().Add(patience))
 	// A host asks twice a second, and only once it holds the build.
-	for asks := 0; asks < 2*int(reconcile.CutOffAfter.Seconds())+6 && f.timesStarted(victim.Name, "bad") == 1; {
+	for asks := 0; asks < 2*int(fleet.CutOffAfter.Seconds())+6 && f.timesStarted(victim.Name, "bad") == 1; {
 		m, reply := new(api.HostToRelay), new(api.RelayToHost)
 		must(0, conn.Receive(m, fleet.MaxHostToRelayBytes))(t)
 		if m.Ask != nil {

@@ -114,7 +114,7 @@ func (f *target) linkToLeader(id *identity.Identity) (conn *wire.Conn, first *ap
 	f.t.Cleanup(func() { conn.Close() })
 	go func() {
 		for conn.Send(&api.ToLeader{}) == nil {
-			time.Sleep(fleet.BeatEvery)
+			time.Sleep(fleet.HeartbeatEvery)
 		}
 	}()
 	return conn, first

@@ -38,7 +38,7 @@ func newTerm(c *controller, number uint64, amnesic bool) *term {
 	})
 	c.term = t
 	t.while(100*ms, func() bool { t.tick(); return !t.over })
-	t.while(fleet.BeatEvery, func() bool { t.tell(&api.FromLeader{}); return !t.over })
+	t.while(fleet.HeartbeatEvery, func() bool { t.tell(&api.FromLeader{}); return !t.over })
 	t.wake()
 	return t
 }

@@ -94,7 +94,7 @@ func newTerm(c *process, number uint64, random *rand.Rand) *term {
 	t.leader = rollout.NewLeader(c.w.state, t.stamp(),
 		rollout.Config{Begin: &api.BeginTerm{}, Secret: fleetSecret, Entropy: entropy{random}})
 	t.while(rollout.StepEvery, func() bool { t.step(); return !t.over })
-	t.while(fleet.BeatEvery, func() bool { t.beat(); return !t.over })
+	t.while(fleet.HeartbeatEvery, func() bool { t.beat(); return !t.over })
 	return t
 }
 

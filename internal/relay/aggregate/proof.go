@@ -12,9 +12,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// challengeLife is how long a challenge is put to hosts that arrive after it, and how long answers are passed on.
-const challengeLife = fleet.ReportLife
-
 type challenge struct {
 	message *api.Challenge
 	leader  *Leader
@@ -22,7 +19,7 @@ type challenge struct {
 	owed    *roaring.Bitmap // the hosts that have been asked and have not answered
 }
 
-func (c *challenge) expired(now time.Duration) bool { return now-c.at > challengeLife }
+func (c *challenge) expired(now time.Duration) bool { return now-c.at > fleet.ChallengeLife }
 
 func (r *Relay) takeChallenge(now time.Duration, l *Leader, m *api.Challenge) {
 	s := r.serviceNamed[m.Service]

@@ -29,7 +29,7 @@ import (
 
 const (
 	// DefaultPatience outlasts an election, and still makes a refusal prompt.
-	DefaultPatience = 6 * time.Second
+	DefaultPatience = fleet.ClientPatience
 	// doubtFactor stretches the patience for an order of unknown fate, because an answer is then worth waiting for.
 	doubtFactor = 4
 

@@ -61,7 +61,7 @@ func Run(ctx context.Context, cfg Config, handle Handler) error {
 
 	type endpoint struct{ name, address string }
 	kept := map[endpoint]context.CancelFunc{}
-	tick := time.NewTicker(fleet.BeatEvery)
+	tick := time.NewTicker(fleet.HeartbeatEvery)
 	defer tick.Stop()
 	for {
 		listed := map[endpoint]bool{}
@@ -178,7 +178,7 @@ func (l *link) run(ctx context.Context, handle Handler) (err error) {
 // beat keeps the connection from falling silent. Until the controller leads, it greets again whenever the directory
 // has moved on, so that a new leader sends no more of it than it must.
 func (l *link) beat(ctx context.Context, greeted *api.Greeting, leading <-chan struct{}) {
-	tick := time.NewTicker(fleet.BeatEvery)
+	tick := time.NewTicker(fleet.HeartbeatEvery)
 	defer tick.Stop()
 	for {
 		select {
