@@ -55,7 +55,7 @@ func TestAlertsAreAboutWhatARealFleetReports(t *testing.T) {
 	var all string
 	for _, want := range []string{
 		`fleetwave_merge_to_live_seconds_count{service="nap"} 1`,
-		`fleetwave_rollouts_total{service="nap",ending="succeeded"} 1`,
+		`fleetwave_rollouts_total{ending="succeeded",service="nap"} 1`,
 		`fleetwave_service_hosts{service="nap",state="troubled"} 0`,
 		`fleetwave_hosts{state="present"} 3`,
 		`fleetwave_store_regions 2`,

@@ -90,8 +90,12 @@ func TestEveryAlertHasItsPageAndEveryMetricItsLine(t *testing.T) {
 		}
 	}
 	sources, _ := filepath.Glob("../internal/*/metrics.go")
+	nested, _ := filepath.Glob("../internal/*/*/metrics.go")
+	if sources = append(sources, nested...); len(sources) < 6 {
+		t.Fatalf("found only %v, where each of the five roles and the command line has a metrics.go", sources)
+	}
 	for _, source := range sources {
-		metric := regexp.MustCompile(`p\.(?:Gauge|Counter|Histogram)\("(\w+)"`)
+		metric := regexp.MustCompile(`(?:\.Gauge\(|\.Counter\(|metrics\.Prefix \+ )"(\w+)"`)
 		for _, call := range metric.FindAllStringSubmatch(read(t, source), -1) {
 			if !strings.Contains(runbook, "`"+call[1]) {
 				t.Errorf("the runbook does not explain the metric %s", call[1])

@@ -77,7 +77,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | | |
 |---|---|
 | [upgrades](upgrades.md) | What an old program does with a new one's bytes. |
-| [metrics](metrics.md) | Figures are read when asked for, with no client library. |
+| [metrics](metrics.md) | Metrics are read at each scrape, and served by Prometheus's client library. |
 | [dashboard](dashboard.md) | Why it runs on the operator's machine, and what looking at it changed. |
 
 ## Measuring and checking

@@ -1,4 +1,4 @@
-# Metrics: read when asked, and no client library
+# Metrics: read at each scrape, served by Prometheus's client library
 
 ## The problem
 
@@ -15,9 +15,14 @@ The binary with and without a blank import of `prometheus/client_golang/promethe
 | without | 51.2 MB | 3.8 to 5.7 ms | 1.11 MB |
 | with | 52.0 MB | 5.9 to 8.7 ms | 1.30 MB |
 
-That is not much, but little would be bought with it. Nearly every figure is state that a role already has. So
-`internal/support/metrics` writes the text format itself, and a role reads its state when it is scraped. `promtool check metrics`
-judges every role's page in a test. The price is that there are no Go runtime metrics; `--debug-listen` has pprof.
+At first that small cost decided it, and `internal/support/metrics` wrote the text format and counted histograms itself. Commit
+e76695f is the last that did. It was the wrong choice: two or three milliseconds do not matter in a permit of two seconds, whereas
+a private copy of a standard format has to be read, tested and kept correct.
+
+Now `prometheus/client_golang` encodes the page, checks it for consistency and keeps the one histogram. What remains of the package
+is a collector that calls each role's function at a scrape, and `/healthz`, which the library does not have. Names, labels and
+values are unchanged. Labels are now printed in alphabetical order, and large values with an exponent. `promtool check metrics`
+checks every role's page in a test. The Go runtime's metrics are not registered; `--debug-listen` has pprof.
 
 ## Choices
 

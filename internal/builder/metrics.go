@@ -13,13 +13,13 @@ type figures struct {
 	led                      atomic.Bool
 }
 
-func (f *figures) measure(p *metrics.Page) {
+func (f *figures) measure(p *metrics.Scrape) {
 	p.Gauge("builder_running", "Builds that are running here.", float64(f.running.Load()))
 	const builds = "Builds that worked, that failed because of the commit, and that failed because of this builder."
 	p.Counter("builder_builds_total", builds, f.built.Load(), "result", "built")
 	p.Counter("builder_builds_total", builds, f.failed.Load(), "result", "failed")
 	p.Counter("builder_builds_total", builds, f.abandoned.Load(), "result", "abandoned")
 	if !f.led.Load() {
-		p.Unwell("it hears no leader")
+		p.Unhealthy("connected to no leader")
 	}
 }

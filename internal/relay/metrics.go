@@ -4,12 +4,12 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 )
 
-func (r *relay) measure(p *metrics.Page) {
+func (r *relay) measure(p *metrics.Scrape) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p.Gauge("relay_hosts", "Hosts that are connected to this relay.", float64(len(r.hosts)))
 	p.Counter("relay_permits_total", "Permits passed to hosts.", r.permits)
 	if len(r.sessions) == 0 {
-		p.Unwell("it hears no leader")
+		p.Unhealthy("connected to no leader")
 	}
 }

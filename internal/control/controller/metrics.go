@@ -5,33 +5,43 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 )
 
-// mergeToLiveSeconds includes the aim, five minutes, and the promise, thirty.
+// mergeToLiveSeconds are the histogram's buckets. They include the target of five minutes and the promised thirty.
 var mergeToLiveSeconds = []float64{10, 30, 60, 120, 300, 600, 1200, 1800, 3600}
 
-// totals are what one term has seen happen to a service. They are brought up to date when they are read.
+// totals counts what has happened to one service during this term. Each scrape updates it from the replicated state.
 type totals struct {
-	endings     map[api.Cause]uint64 // a success has no cause
-	mergeToLive *metrics.Histogram
+	endings     map[api.Cause]uint64 // successes are counted under CAUSE_UNSPECIFIED
+	mergeToLive prometheus.Histogram
 
-	lastEnded  string
-	shippedSeq uint64
+	lastEnded  string // the id of the newest rollout that has been counted
+	shippedSeq uint64 // the sequence number of the newest commit that has been counted
 }
 
-func newTotals() *totals {
-	return &totals{endings: map[api.Cause]uint64{}, mergeToLive: metrics.NewHistogram(mergeToLiveSeconds...)}
+func newTotals(service string) *totals {
+	return &totals{
+		endings: map[api.Cause]uint64{},
+		mergeToLive: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name:        metrics.Prefix + "merge_to_live_seconds",
+			Help:        "The time from when a builder first saw a commit to the first successful rollout that contains it.",
+			Buckets:     mergeToLiveSeconds,
+			ConstLabels: prometheus.Labels{"service": service},
+		}),
+	}
 }
 
-// startTotals leaves out what earlier leaders have counted.
+// startTotals returns totals that skip everything before this term, which earlier leaders have counted.
 func startTotals(state *state.State) map[string]*totals {
 	all := map[string]*totals{}
 	for _, svc := range state.Services() {
-		n := newTotals()
+		n := newTotals(svc.Name())
 		n.shippedSeq = svc.ShippedSeq
 		for _, r := range svc.Rollouts {
 			if r.Ending != nil {
@@ -43,6 +53,7 @@ func startTotals(state *state.State) map[string]*totals {
 	return all
 }
 
+// catchUp counts the rollouts that have ended, and the commits that have shipped, since the last call.
 func (n *totals) catchUp(svc *state.Service) {
 	counted := slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == n.lastEnded })
 	for _, r := range svc.Rollouts[counted+1:] {
@@ -58,18 +69,19 @@ func (n *totals) catchUp(svc *state.Service) {
 	}
 }
 
-// measure says how this controller stands. The fleet's figures come from the leader alone, so that they can be summed.
-func (c *controller) measure(p *metrics.Page) {
+// measure reports this controller's metrics. Only the leader reports on the fleet, so that a sum over all controllers
+// counts nothing twice.
+func (c *controller) measure(p *metrics.Scrape) {
 	status := c.raft.Status()
 	t, _ := c.currentTerm()
 	p.Gauge("controller_leading", "Whether this controller leads.", metrics.Bool(t != nil))
-	p.Gauge("controller_term", "The newest term that it knows. Each election raises it.", float64(status.Term))
-	p.Gauge("controller_waiting", "Whether it waits to be vouched for, or cannot secure its decisions.",
+	p.Gauge("controller_term", "The newest Raft term that this controller knows of. Each election raises it.", float64(status.Term))
+	p.Gauge("controller_waiting", "Whether this controller is waiting to be vouched for, or cannot make its decisions durable.",
 		metrics.Bool(status.Waiting != "" || status.NotDurable != ""))
 	if why := cmp.Or(status.Waiting, status.NotDurable); why != "" {
-		p.Unwell("%s", why)
+		p.Unhealthy("%s", why)
 	} else if status.Leader == "" {
-		p.Unwell("it knows of no leader")
+		p.Unhealthy("this controller knows of no leader")
 	}
 
 	c.machine.Lock()
@@ -77,10 +89,10 @@ func (c *controller) measure(p *metrics.Page) {
 	if t == nil || t.ctx.Err() != nil || !t.leader.Begun() {
 		return
 	}
-	const hosts = "Hosts that are enrolled, and those of them that the leader hears."
+	const hosts = "Hosts that are enrolled, and those of them that are reporting to the leader."
 	p.Gauge("hosts", hosts, float64(t.state.AllHosts().GetCardinality()), "state", "enrolled")
 	p.Gauge("hosts", hosts, float64(t.leader.Present().GetCardinality()), "state", "present")
-	const permits = "Activations that relays asked for. One is held back while its goal is about to change."
+	const permits = "Permits that relays asked for. A permit is held back while the goal is about to change."
 	p.Counter("permits_total", permits, t.granted, "result", "granted")
 	p.Counter("permits_total", permits, t.heldBack, "result", "held_back")
 	t.measureServers(p)
@@ -91,28 +103,28 @@ func (c *controller) measure(p *metrics.Page) {
 	}
 }
 
-func (t *term) measureServers(p *metrics.Page) {
+func (t *term) measureServers(p *metrics.Scrape) {
 	var stores []string
 	for _, n := range t.state.MemberList().Servers {
 		if n.Role == api.Role_ROLE_CONTROLLER {
 			continue
 		}
-		p.Gauge("server_linked", "Whether the leader hears a relay or a store.", metrics.Bool(t.links[n.Name] != nil),
+		p.Gauge("server_linked", "Whether a relay or a store is connected to the leader.", metrics.Bool(t.links[n.Name] != nil),
 			"server", n.Name, "kind", fleet.RoleName(n.Role))
 		if n.Role == api.Role_ROLE_STORE && t.links[n.Name] != nil {
 			stores = append(stores, n.Name)
 		}
 	}
-	p.Gauge("store_regions", "Regions with a store that the leader hears. A build is ready only in two.",
+	p.Gauge("store_regions", "Regions with a store that is connected to the leader. A build needs two to become ready.",
 		float64(len(t.state.StoreRegions(stores))))
 }
 
-// measureService shows no more than status does: an ending is counted only once it is durable.
-func (t *term) measureService(p *metrics.Page, svc *state.Service, s *api.ServiceStatus) {
+// measureService reports one service's metrics. Like the status, they include an ending only once it is durable.
+func (t *term) measureService(p *metrics.Scrape, svc *state.Service, s *api.ServiceStatus) {
 	name, now := svc.Name(), t.machine.now().FleetMs
 	of := func(labels ...string) []string { return append([]string{"service", name}, labels...) }
 	if t.totals[name] == nil {
-		t.totals[name] = newTotals()
+		t.totals[name] = newTotals(name)
 	}
 	n := t.totals[name]
 	if t.leader.MayShow(svc) {
@@ -126,8 +138,7 @@ func (t *term) measureService(p *metrics.Page, svc *state.Service, s *api.Servic
 		p.Counter("rollouts_total", "Rollouts that succeeded in this term, or were rolled back, by cause.",
 			n.endings[cause], of("ending", ending)...)
 	}
-	p.Histogram("merge_to_live_seconds", "From first sight of a commit to the first success that contains it.",
-		n.mergeToLive, of()...)
+	p.Add(n.mergeToLive)
 
 	var running, waiting int64
 	if s.Rollout != nil && s.Rollout.Ending == nil {
@@ -144,7 +155,7 @@ func (t *term) measureService(p *metrics.Page, svc *state.Service, s *api.Servic
 	p.Gauge("service_frozen", "Whether the service is frozen.", metrics.Bool(s.FrozenBecause != ""), of()...)
 
 	hosts := func(state string, count uint64) {
-		p.Gauge("service_hosts", "A service's hosts: all, those heard, and those not healthy on their goal.",
+		p.Gauge("service_hosts", "A service's hosts: all, those that are reporting, and those not healthy on their goal.",
 			float64(count), of("state", state)...)
 	}
 	hosts("all", uint64(s.Counts.GetHosts()))
@@ -152,14 +163,14 @@ func (t *term) measureService(p *metrics.Page, svc *state.Service, s *api.Servic
 	hosts("troubled", t.leader.Troubled(svc).GetCardinality())
 
 	overdue := func(state string, count uint32) {
-		p.Gauge("rollback_overdue_hosts", "Hosts that are not back from a rollback, although its deadline has passed.",
+		p.Gauge("rollback_overdue_hosts", "Hosts that had not returned to the previous build by the rollback deadline.",
 			float64(count), of("state", state)...)
 	}
 	overdue("present", s.Overdue.GetPresent())
 	overdue("silent", s.Overdue.GetSilent())
 
 	received := func(source string, bytes int64) {
-		p.Gauge("service_received_bytes", "How the running or else the stable build reached the hosts.",
+		p.Gauge("service_received_bytes", "Bytes that hosts received, by source, of the build that is rolling out or else of the stable build.",
 			float64(bytes), of("source", source)...)
 	}
 	received("rack", s.Flow.GetRackBytes())

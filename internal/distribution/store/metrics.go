@@ -6,7 +6,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 )
 
-func (s *store) measure(p *metrics.Page) {
+func (s *store) measure(p *metrics.Scrape) {
 	whole, _ := s.inventory.list()
 	lacking := 0
 	s.mu.Lock()
@@ -24,6 +24,6 @@ func (s *store) measure(p *metrics.Page) {
 	p.Counter("store_damaged_total", "Times that a stored build was found damaged.", s.damaged.Load())
 	p.Counter("store_failures_total", "Attempts on the disk or the bucket that failed.", s.failures.Load())
 	if s.leaders.Load() == 0 {
-		p.Unwell("it hears no leader")
+		p.Unhealthy("connected to no leader")
 	}
 }

@@ -12,7 +12,7 @@ import (
 const measureTimeout = 3 * time.Second
 
 // measure asks the control goroutine, so a host on which that is stuck says so.
-func (c *control) measure(p *metrics.Page) {
+func (c *control) measure(p *metrics.Scrape) {
 	type reading struct {
 		linked, led bool
 		reports     []*api.ServiceReport
@@ -36,14 +36,14 @@ func (c *control) measure(p *metrics.Page) {
 		case r = <-answer:
 			answered = true
 		case <-timeout:
-			p.Unwell("its control loop has not turned for %v", measureTimeout)
+			p.Unhealthy("its control loop has not turned for %v", measureTimeout)
 			return
 		}
 	}
 	if !r.linked {
-		p.Unwell("it reaches no relay")
+		p.Unhealthy("it reaches no relay")
 	} else if !r.led {
-		p.Unwell("its relay hears no leader")
+		p.Unhealthy("its relay hears no leader")
 	}
 	for _, report := range r.reports {
 		healthy := slices.ContainsFunc(report.Facts, func(f *api.Fact) bool { return f.Kind == api.Fact_KIND_HEALTHY })

@@ -17,29 +17,28 @@ const (
 	scrapeIdleTimeout = 5 * time.Minute
 )
 
-// measureNode is what every role has to say.
-func measureNode(id *identity.Identity) func(*metrics.Page) {
-	return func(p *metrics.Page) {
+// measureNode reports the metrics that all roles share.
+func measureNode(id *identity.Identity) func(*metrics.Scrape) {
+	return func(p *metrics.Scrape) {
 		n := id.Node()
-		p.Gauge("node_info", "Who this node is, and which Fleetwave it runs.", 1,
+		p.Gauge("node_info", "The node's name, role, region and Fleetwave version.", 1,
 			"node", n.Name, "role", fleet.RoleName(n.Role), "region", n.Region, "version", version())
 		p.Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
 			float64(id.Expires().Unix()))
-		p.Gauge("certificate_generation", "How many rotations of the fleet's keys came before the certificate.",
+		p.Gauge("certificate_generation", "The generation of the fleet's keys that signed the node's certificate.",
 			float64(n.Generation))
 		if err := id.StillGood(id.Certificate().Leaf); err != nil {
-			p.Unwell("%v", err)
+			p.Unhealthy("%v", err)
 		}
 	}
 }
 
-// serveDebug asks for no certificate, so it serves this machine only.
-func serveDebug(address string, figures *metrics.Registry) error {
+// serveDebug serves profiles beside the metrics. It authenticates nobody, so it listens on loopback only.
+func serveDebug(address string, registry *metrics.Registry) error {
 	if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
 		return usageError("--debug-listen %s must be a loopback address, such as 127.0.0.1:6060", address)
 	}
-	mux := http.NewServeMux()
-	mux.Handle("/", figures)
+	mux := registry.Handler()
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
@@ -49,7 +48,7 @@ func serveDebug(address string, figures *metrics.Registry) error {
 func servePlain(flag, address string, handler http.Handler) error {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return fmt.Errorf("%w: give %s a HOST:PORT of this machine that is free", err, flag)
+		return fmt.Errorf("%w: give %s a free HOST:PORT on this machine", err, flag)
 	}
 	go (&http.Server{Handler: handler, ReadHeaderTimeout: scrapeTimeout, IdleTimeout: scrapeIdleTimeout}).Serve(listener)
 	return nil

@@ -48,7 +48,7 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		}
 		n.metrics = new(metrics.Registry)
 		if metricsAddress != "" {
-			if err := servePlain("--metrics-listen", metricsAddress, n.metrics); err != nil {
+			if err := servePlain("--metrics-listen", metricsAddress, n.metrics.Handler()); err != nil {
 				return err
 			}
 		}
