@@ -44,7 +44,8 @@ func (b Bug) Overlay(root, dir string) (string, error) {
 			return "", fmt.Errorf("%s has %q %d times: bring the bug %s up to date in internal/lab/mutation",
 				e.File, e.Old, n, b.Name)
 		}
-		replace[original] = filepath.Join(dir, strings.ReplaceAll(e.File, "/", "_"))
+		// With the suffix .go, `go vet ./...` would take the copy for a package of the repository.
+		replace[original] = filepath.Join(dir, strings.ReplaceAll(e.File, "/", "_")+".txt")
 		if err := os.WriteFile(replace[original], []byte(strings.Replace(string(text), e.Old, e.New, 1)), 0o644); err != nil {
 			return "", err
 		}
