@@ -23,7 +23,7 @@ func chaosCommand() *cobra.Command {
 	hosts := c.Flags().Int("hosts-per-region", 4, "the size of each of the three regions")
 	controllers := c.Flags().Int("controllers", 3, "how many there are, dealt over the regions")
 	chores := c.Flags().StringSlice("chores", nil, "upkeep to do meanwhile: all, or some of "+strings.Join(chaos.Chores(), ","))
-	drafts := c.Flags().Bool("drafts", false, "slow the shippers down, so that they send drafts, and kill some meanwhile")
+	slowShippers := c.Flags().Bool("slow-shippers", false, "make the shippers read their programs slowly, and kill some meanwhile")
 	upgrade := c.Flags().String("upgrade-to", "", "the `binary` that the chore upgrade installs (default: the one under test)")
 	c.RunE = func(*cobra.Command, []string) error {
 		s, err := chaos.Scenario(*seed, *hosts, *controllers)
@@ -35,7 +35,7 @@ func chaosCommand() *cobra.Command {
 		}
 		return flags.sandboxed(s, func(ctx context.Context, config testbed.Config) error {
 			config.Upgrade = *upgrade
-			r, err := chaos.Run(ctx, config, time.Duration(*minutes*float64(time.Minute)), *chores, *drafts)
+			r, err := chaos.Run(ctx, config, time.Duration(*minutes*float64(time.Minute)), *chores, *slowShippers)
 			if err != nil {
 				return err
 			}

@@ -42,9 +42,9 @@ func Scenario(seed uint64, hostsPerRegion, controllers int) (*scenario.Scenario,
 	return s, s.Complete()
 }
 
-// Run makes chaos for some time, with some of the Chores being done meanwhile, and perhaps with shippers so slow that they
-// send drafts. Whatever goes wrong once the network is up is a violation in the result.
-func Run(ctx context.Context, c testbed.Config, length time.Duration, chores []string, drafts bool) (*result.Result, error) {
+// Run injects faults for some time, while the named Chores are done. With slowShippers, shippers take seconds to read
+// their programs and some are killed meanwhile. Whatever goes wrong once the network is up is a violation in the result.
+func Run(ctx context.Context, c testbed.Config, length time.Duration, chores []string, slowShippers bool) (*result.Result, error) {
 	s := c.Scenario
 	for _, name := range chores {
 		if !slices.Contains(Chores(), name) {
@@ -63,7 +63,7 @@ func Run(ctx context.Context, c testbed.Config, length time.Duration, chores []s
 		r.Violations = append(r.Violations, fmt.Sprintf("the fleet did not start: %v", err))
 		return r, nil
 	}
-	if err := errors.Join(play(ctx, bed, length, chores, drafts, r), context.Cause(ctx)); err != nil {
+	if err := errors.Join(play(ctx, bed, length, chores, slowShippers, r), context.Cause(ctx)); err != nil {
 		r.Violations = append(r.Violations, err.Error())
 	}
 	r.AgentPeakRSSMB, r.ProbeRequests = *result.Of(float64(bed.Usage().PeakRSSBytes) / 1e6), bed.ProbeRequests()
@@ -80,7 +80,7 @@ func Run(ctx context.Context, c testbed.Config, length time.Duration, chores []s
 	return r, nil
 }
 
-func play(ctx context.Context, bed *testbed.Bed, length time.Duration, chores []string, drafts bool, r *result.Result) error {
+func play(ctx context.Context, bed *testbed.Bed, length time.Duration, chores []string, slowShippers bool, r *result.Result) error {
 	bed.Mark(history.ClockStarted)
 	busy := machine.MeterCores()
 	during, cancel := context.WithTimeout(ctx, length)
@@ -97,7 +97,7 @@ func play(ctx context.Context, bed *testbed.Bed, length time.Duration, chores []
 	var desk sync.RWMutex
 	for i, s := range bed.Scenario.Services {
 		o := &operator{Service: bed.Service(s.Name), bed: bed, desk: desk.RLocker(), rng: bed.Scenario.Rand("operator", s.Name)}
-		if drafts {
+		if slowShippers {
 			o.shippers = bed.Scenario.Rand("shippers", s.Name)
 		}
 		people.Go(func() {

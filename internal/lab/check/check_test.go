@@ -63,14 +63,14 @@ func TestStories(t *testing.T) {
 	}
 	// A build that ran and timed out may be forgotten, once ten others have followed it. One that succeeded may not.
 	timedOut := func() *story { return trying("new").timesOut(15, "new").runs(16, "old", h1) }
-	followed := func(st *story, t float64, drafts bool) *story {
+	followed := func(st *story, t float64) *story {
 		for i := range keptSpare {
-			st.call(t, "RegisterBuild", ok, &api.RegisterBuildRequest{Service: "web", Build: fmt.Sprint(i), Draft: drafts}, nil)
+			st.call(t, "RegisterBuild", ok, &api.RegisterBuildRequest{Service: "web", Build: fmt.Sprint(i)}, nil)
 		}
 		return st
 	}
 	anew := func(st *story, t float64, fate history.Fate) *story {
-		return followed(st, t-1, false).call(t, "RegisterBuild", fate, &api.RegisterBuildRequest{Service: "web", Build: "new"}, nil)
+		return followed(st, t-1).call(t, "RegisterBuild", fate, &api.RegisterBuildRequest{Service: "web", Build: "new"}, nil)
 	}
 	read := func(st *story, t float64, ready *api.Stamp) *story {
 		return st.call(t, "GetBuild", ok, &api.GetBuildRequest{}, &api.Build{Id: "new", Ready: ready})
@@ -195,7 +195,6 @@ func TestStories(t *testing.T) {
 		"a forgotten build made anew":    {read(anew(timedOut(), 20, ok), 21, nil), ""},
 		"unready before it is made anew": {read(anew(timedOut(), 21, ok), 20, nil), "P7.*not ready"},
 		"made anew with none between":    {read(timedOut().call(20, "RegisterBuild", ok, &api.RegisterBuildRequest{Build: "new"}, nil), 21, nil), "P7.*not ready"},
-		"made anew after mere drafts":    {read(followed(timedOut(), 19, true).call(20, "RegisterBuild", ok, &api.RegisterBuildRequest{Build: "new"}, nil), 21, nil), "P7.*not ready"},
 		"not made anew, but refused":     {read(anew(timedOut(), 20, refused), 21, nil), "P7.*not ready"},
 		"made anew, ready, and unready":  {read(read(anew(timedOut(), 20, ok), 22, stamp(22)), 60, nil), "P7.*not ready"},
 		"the goal made anew":             {read(anew(shipped(), 20, ok), 21, nil), "P7.*not ready"},

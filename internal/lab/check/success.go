@@ -240,7 +240,7 @@ func (r *record) madeAnew(o *rollout, started moment, read *call) bool {
 		}
 		req := parse(c.Request, &api.RegisterBuildRequest{}).(*api.RegisterBuildRequest)
 		if req.Build != o.build() {
-			if req.Service == o.Service && !req.Draft {
+			if req.Service == o.Service {
 				others[req.Build] = true
 			}
 			continue

@@ -111,13 +111,6 @@ func (p *people) publish(build, commit string) {
 	})
 }
 
-// draft changes the goal, if no rollout is running, just before the order for its build does. No host ever holds it.
-func (p *people) draft(build string) {
-	sum := sha256.Sum256([]byte(build))
-	draft := &api.RegisterBuildRequest{Build: hex.EncodeToString(sum[:]), Draft: true}
-	p.send(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: draft}})
-}
-
 // build is a round of the builders' work: report new commits, and take one to build.
 func (p *people) build() {
 	t := p.w.log.current
@@ -161,7 +154,6 @@ func (w *world) keepOrdering() {
 		if w.chance(0.2) {
 			build = pick(w, p.builds)
 		}
-		p.draft(build)
 		p.publish(build, "")
 		w.after(400*ms, func() {
 			p.order(&api.Command{Kind: &api.Command_StartRollout{

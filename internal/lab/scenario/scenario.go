@@ -142,7 +142,7 @@ type Ship struct {
 
 // A Shipper is the process that ships a program.
 type Shipper struct {
-	// Read is the least that reading the program takes, as on a slow disk. From about 1.2 s there are drafts.
+	// Read is the least that reading the program takes, as on a slow disk.
 	Read Seconds `json:"read_s,omitempty"`
 	// Dies, if set, is when the process is killed. That is before it has read the program, so nothing is ordered.
 	Dies Seconds `json:"dies_s,omitempty"`

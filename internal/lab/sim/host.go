@@ -227,7 +227,7 @@ func (p *part) tendBuilds() {
 	if keeps, ok := p.Keeps(); ok && len(keeps) > 0 && !slices.Equal(keeps, p.keeps) {
 		p.keeps = keeps
 		h.bytes.Keep(func(b *swarmsim.Build) bool {
-			return h.w.builds[b.Final().ID].service != p.service || slices.Contains(keeps, b.ID)
+			return h.w.builds[b.ID].service != p.service || slices.Contains(keeps, b.ID)
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -54,8 +53,6 @@ type build struct {
 	service   string
 	behaviour scenario.Behaviour
 	confined  []string
-	// abandonAt is when the shipper of a draft stops uploading it.
-	abandonAt time.Duration
 	// gains has, by region, when its hosts came to hold the build.
 	gains map[string]*moments
 }
@@ -216,15 +213,11 @@ func (svc *service) key() string {
 	return fmt.Sprint(svc.Name, "-", svc.orders)
 }
 
-// ship does as `fleetwave ship`: it sends drafts ahead while it reads the build, registers that, and then starts the
-// rollout and the upload at once.
+// ship does as `fleetwave ship`: it reads the build, registers it, and then starts the rollout and the upload at once.
 func (svc *service) ship(b *build, shipper scenario.Shipper, then func(rollout string, refusal error)) {
 	p, start := svc.w.operator, &api.StartRolloutRequest{Service: svc.Name, Build: b.ID}
 	registerKey, startKey := svc.key(), svc.key()
 	reading := svc.w.shippersRead(b, shipper)
-	if b != svc.first { // which is on every disk already, and has nothing to send ahead
-		p.sendDrafts(b, reading, cmp.Or(shipper.Dies.Duration(), reading))
-	}
 	if shipper.Dies > 0 {
 		p.after(shipper.Dies.Duration(), func() { then("", errors.New("the shipper was killed while it read the program")) })
 		return

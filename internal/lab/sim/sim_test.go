@@ -64,7 +64,7 @@ func TestAPushIsNearItsFloorAndNeverUnderIt(t *testing.T) {
 		"the hosts' links": {"", "", 4},
 		"the WAN":          {"mbit: 100, rtt", "mbit: 10, rtt", 20}, // by two ways
 		"the racks":        {"rack_uplink_mbit: 200", "rack_uplink_mbit: 40", 10},
-		"the disks":        {"disk_mb_s: 1000", "disk_mb_s: 5", 16.6}, // to cut, and to write what no draft had
+		"the disks":        {"disk_mb_s: 1000", "disk_mb_s: 5", 20}, // to read the program, and then to write it
 	} {
 		r, _ := play(t, parse(t, strings.Replace(smallFleet, floor.old, floor.new, 1)+oneShip), Resolution{})
 		step := r.Steps[0]
@@ -74,19 +74,6 @@ func TestAPushIsNearItsFloorAndNeverUnderIt(t *testing.T) {
 		if least := min(*step.WANCopiesPerRegion, *step.CopiesPerRack, *step.HostCopies); least < 1 {
 			t.Errorf("held by %s, only %v copies crossed some link", name, least)
 		}
-	}
-}
-
-func TestDraftsHideMostOfASlowShippersReading(t *testing.T) {
-	r, _ := play(t, parse(t, smallFleet+`
-steps:
-  - ship: {service: search, content: {kind: fresh}}
-  - ship: {service: search, content: {kind: fresh}, shipper: {read_s: 2, dies_s: 1}}
-  - ship: {service: search, content: {kind: fresh}, shipper: {read_s: 1.5}}
-  - ship: {service: search, content: {kind: same}, shipper: {read_s: 1.5}}
-`), Resolution{})
-	if quick, slow := *r.Steps[0].Staged, *r.Steps[2].Staged; slow > quick+0.75 {
-		t.Errorf("1.5 s of reading turned %v s into %v", quick, slow)
 	}
 }
 

@@ -1,16 +1,11 @@
 package sim
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
-	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
-	"github.com/fleetwave/fleetwave/internal/distribution/publish"
 	storerole "github.com/fleetwave/fleetwave/internal/distribution/store"
 )
 
@@ -65,39 +60,9 @@ func (p *process) register(c *commit, then func(state.Result)) {
 }
 
 func (p *process) announce(b *build, key string, then func(state.Result)) {
-	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size, Draft: b.DraftOf != nil}
+	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size}
 	p.order(&api.Command{Key: key, Service: b.service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}, then)
 }
-
-// sendDrafts is publish.Drafts, for a build that takes so long to read, by a shipper that stops after so long.
-func (p *process) sendDrafts(b *build, reading, stopAfter time.Duration) {
-	for _, hashed := range slices.Backward(artifact.DraftEnds(b.Pieces)) {
-		took := reading * time.Duration(hashed) / time.Duration(b.Pieces)
-		if hashed == 0 || took >= stopAfter || !publish.WorthDrafting(hashed, b.Pieces, took) {
-			continue
-		}
-		part, id := *b.Build, sha256.Sum256(fmt.Append(nil, b.ID, hashed))
-		part.ID, part.DraftOf, part.Hashed = hex.EncodeToString(id[:]), b.Build, hashed
-		draft := &build{Build: &part, payload: b.payload, service: b.service, abandonAt: p.now() + stopAfter}
-		p.w.swarm.Publish(&part)
-		p.after(took, func() {
-			p.announce(draft, "", func(r state.Result) {
-				if r.Err == nil {
-					p.upload(draft, func() {})
-				}
-			})
-			p.while(publish.RenewDraftEvery, func() bool {
-				if !draft.abandoned(p.now()) {
-					p.announce(draft, "", func(state.Result) {})
-				}
-				return !draft.abandoned(p.now())
-			})
-		})
-		stopAfter = took
-	}
-}
-
-func (b *build) abandoned(now time.Duration) bool { return b.DraftOf != nil && now >= b.abandonAt }
 
 // upload puts a build into the first store that answers, and into the next if that one fails. Across regions it goes
 // at the link's rate, but neither waits for other traffic nor is counted with it.
@@ -105,7 +70,7 @@ func (p *process) upload(b *build, then func()) {
 	var to *store
 	life, done := 0, false
 	try := func() bool {
-		if done = done || b.abandoned(p.now()); done || to != nil && to.life == life && p.talks(to.process) {
+		if done || to != nil && to.life == life && p.talks(to.process) {
 			return !done
 		}
 		i := slices.IndexFunc(p.w.stores, func(s *store) bool { return p.talks(s.process) })
@@ -131,14 +96,14 @@ func (p *process) upload(b *build, then func()) {
 }
 
 func (s *store) receive(from *process, life int, b *build, first int, done func()) {
-	if from.life != life || !from.talks(s.process) || b.abandoned(s.now()) {
+	if from.life != life || !from.talks(s.process) {
 		return
 	}
 	s.bytes.Put(b.Build, 0, 0)
-	for first < b.Named() && s.bytes.Has(b.Build, first) {
+	for first < b.Pieces && s.bytes.Has(b.Build, first) {
 		first++
 	}
-	if first == b.Named() {
+	if first == b.Pieces {
 		done()
 		return
 	}
@@ -146,7 +111,7 @@ func (s *store) receive(from *process, life int, b *build, first int, done func(
 	if from.Region != s.Region {
 		rate = min(rate, s.w.Fleet.Link(from.Region, s.Region).Mbit*1e6/8)
 	}
-	end := min(b.Named(), first+max(1, int(rate*uploadStep.Seconds())/b.ChunkBytes))
+	end := min(b.Pieces, first+max(1, int(rate*uploadStep.Seconds())/b.ChunkBytes))
 	bytes := (end - first) * b.ChunkBytes
 	s.after(max(time.Duration(float64(bytes)/rate*float64(time.Second)), s.bytes.Write(bytes)), func() {
 		s.bytes.Put(b.Build, first, end)

@@ -171,14 +171,17 @@ func ship(identityDir, name, service, dir string, shipper scenario.Shipper) erro
 	go client.KeepRenewed(ctx, id)
 	c := recorded(client.New(id), name, func(e history.Event) { report(shipReport{Event: &e}) })
 
-	offer, stop := publish.Drafts(ctx, c, id, service)
-	source, err := cutSlowly(dir, shipper, offer, func() {
+	began := time.Now()
+	if shipper.Dies > 0 {
+		time.Sleep(shipper.Dies.Duration())
 		report(shipReport{State: &ShipState{Refused: true, Error: "the shipper was killed while it read the program"}})
 		syscall.Kill(os.Getpid(), syscall.SIGKILL)
-	})
-	if stop(); err != nil {
+	}
+	source, err := artifact.Cut(dir)
+	if err != nil {
 		return err
 	}
+	time.Sleep(shipper.Read.Duration() - time.Since(began)) // stands in for a slow disk
 	state := &ShipState{Build: source.Manifest.ID()}
 	report(shipReport{State: state})
 	publication, err := publish.Register(ctx, c, id, service, source)
@@ -204,24 +207,6 @@ func ship(identityDir, name, service, dir string, shipper scenario.Shipper) erro
 	}
 	report(shipReport{State: state})
 	return nil
-}
-
-// cutSlowly holds back each draft, and the build, until the shipper's disk would have read so much.
-func cutSlowly(dir string, shipper scenario.Shipper, offer func(*artifact.Source), die func()) (*artifact.Source, error) {
-	began := time.Now()
-	await := func(share float64) {
-		due := shipper.Read * scenario.Seconds(share)
-		if shipper.Dies > 0 && due > shipper.Dies {
-			time.Sleep(shipper.Dies.Duration() - time.Since(began))
-			die()
-		}
-		time.Sleep(due.Duration() - time.Since(began))
-	}
-	defer await(1)
-	return artifact.CutInDrafts(dir, func(draft *artifact.Source) {
-		await(float64(draft.Manifest.Hashed()) / float64(draft.Manifest.NumChunks()))
-		offer(draft)
-	})
 }
 
 // Order gives an order about a rollout and, while its fate is unknown, gives it again with the same key.

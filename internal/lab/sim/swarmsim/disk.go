@@ -24,16 +24,8 @@ func (m *Machine) Write(bytes int) time.Duration {
 // Keep removes the other builds from the disk.
 func (m *Machine) Keep(keep func(*Build) bool) {
 	m.do(func() {
-		var dropped []*copyOf
-		for id, c := range m.copies {
-			if id == c.ID && !keep(c.Build) {
-				dropped = append(dropped, c)
-			}
-		}
 		for _, id := range slices.Sorted(maps.Keys(m.copies)) {
-			// A draft is only a view of its build's copy, once there is one.
-			if c := m.copies[id]; !keep(m.fleet.builds[id]) || slices.Contains(dropped, c) {
-				c.names = slices.DeleteFunc(c.names, func(b *Build) bool { return b.ID == id })
+			if !keep(m.copies[id].Build) {
 				delete(m.copies, id)
 				delete(m.bases, id)
 				m.core.Closed(m.clock.now, id)
@@ -50,7 +42,7 @@ func (m *Machine) Whole() []string {
 // Holds says whether a build is whole on the disk.
 func (m *Machine) Holds(id string) bool {
 	c := m.copies[id]
-	return c != nil && c.lacks == 0 && c.ID == id
+	return c != nil && c.lacks == 0
 }
 
 // delta returns the size of a piece against the base, and when it can be sent. A store encodes each piece once. A host

@@ -1,7 +1,6 @@
 package swarmsim
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -16,21 +15,7 @@ type Build struct {
 	Pieces, ChunkBytes int
 	// DeltaBytes, if set, is the size of each piece for a machine that holds the base.
 	DeltaBytes func(base string, piece int) int
-	// DraftOf is set for a draft, which names only so many of that build's pieces.
-	DraftOf *Build
-	Hashed  int
 }
-
-// Named is how many pieces, from the first, can be had under this build's name.
-func (b *Build) Named() int {
-	if b.DraftOf != nil {
-		return b.Hashed
-	}
-	return b.Pieces
-}
-
-// Final is the build itself, or the one that it is a draft of.
-func (b *Build) Final() *Build { return cmp.Or(b.DraftOf, b) }
 
 // Bytes is the build's plain size.
 func (b *Build) Bytes() int64 { return int64(b.Pieces) * int64(b.ChunkBytes) }
@@ -61,7 +46,6 @@ type copyOf struct {
 	*Build
 	have  []uint64 // a bit for each piece
 	lacks int
-	names []*Build // a build and its drafts share one copy, as in package cache
 	// deltasAgainst is the base of the deltas that it came as, and encodedAt is when a store had made others.
 	deltasAgainst string
 	encodedAt     map[encoding]time.Duration
@@ -276,7 +260,7 @@ func (m *Machine) isLinkedTo(o *Machine) bool {
 
 func (m *Machine) open(b *Build) {
 	if m.copies[b.ID] == nil {
-		m.copies[b.ID] = m.copyFor(b)
+		m.copies[b.ID] = &copyOf{Build: b, have: make([]uint64, (b.Pieces+63)/64), lacks: b.Pieces}
 	}
 	base := ""
 	if m.Holds(m.bases[b.ID]) {
@@ -285,22 +269,12 @@ func (m *Machine) open(b *Build) {
 	m.core.Described(m.clock.now, b.ID, b.Pieces, b.ChunkBytes)
 	var have []bool
 	if c := m.copies[b.ID]; c.lacks < b.Pieces {
-		have = make([]bool, b.Named())
+		have = make([]bool, b.Pieces)
 		for piece := range have {
 			have[piece] = c.has(piece)
 		}
 	}
 	m.core.Opened(m.clock.now, b.ID, base, have)
-}
-
-func (m *Machine) copyFor(b *Build) *copyOf {
-	for _, c := range m.copies {
-		if c.Build == b.Final() {
-			c.names = append(c.names, b)
-			return c
-		}
-	}
-	return &copyOf{Build: b.Final(), have: make([]uint64, (b.Pieces+63)/64), lacks: b.Pieces, names: []*Build{b}}
 }
 
 func (m *Machine) set(c *copyOf, piece int, held bool) {
@@ -309,11 +283,7 @@ func (m *Machine) set(c *copyOf, piece int, held bool) {
 	}
 	b := c.Build
 	c.have[piece/64] ^= 1 << (piece % 64)
-	for _, name := range c.names {
-		if piece < name.Named() {
-			m.core.Holds(m.clock.now, name.ID, piece, held)
-		}
-	}
+	m.core.Holds(m.clock.now, b.ID, piece, held)
 	if !held {
 		c.lacks++
 	} else if c.lacks--; c.lacks == 0 {

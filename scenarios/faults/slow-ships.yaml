@@ -1,5 +1,5 @@
-# The shipper's disk is slow, so drafts go ahead at a ninth and a third of read_s. Something fails while they spread.
-name: drafts
+# The shipper's disk is slow. Something fails while it reads each program, or just after.
+name: slow-ships
 seed: 1
 fleet:
   regions:
@@ -34,11 +34,11 @@ faults:
   - {when: {step: 1, after_s: 1.2}, do: kill, target: {leader: true}, for_s: 4}
   - {when: {step: 2, after_s: 1.6}, do: kill, target: {role: store, region: us-east}, for_s: 4}
   - {when: {step: 3, after_s: 2.5}, do: kill, target: {role: agent, count: 4}, for_s: 1}
-  # Just as the build takes over.
+  # Just as the build begins to spread.
   - {when: {step: 4, after_s: 4.4}, do: power_loss, target: {role: host, count: 3}, for_s: 1}
   - {when: {step: 5, after_s: 3.5}, do: corrupt, target: {role: host, count: 3}}
   - {when: {step: 6, before: true}, do: lie, target: {role: host, count: 2}, for_s: 10}
-  # The drafts are out, and the order finds no majority.
+  # The majority is lost while the shipper reads, so its order is refused.
   - {when: {step: 10, after_s: 3}, do: kill, target: {role: controller, count: 2}, for_s: 15}
 readers: {count: 4, per_s: 4}
 writers: {count: 4, per_s: 4}

@@ -1,6 +1,6 @@
-# Drafts spread while a success is being undone, while another rollout is running, and beside another service's. Hosts that
-# hold them go back in time or run out of room, a store is wiped, and the shipper's region loses sight of another.
-name: drafts-and-rollbacks
+# Slow shippers read their programs while a success is being undone, while another rollout is running, and beside another
+# service's. Hosts go back to old disks or run out of room, a store is wiped, and the shipper's region loses sight of another.
+name: slow-ships-and-rollbacks
 seed: 34
 fleet:
   regions:
@@ -19,10 +19,10 @@ services:
   - {name: ads, regions: [eu-west, ap-south], front: tcp, size_mb: 6, waves_percent: [50, 100], bake_s: 1, deadline_s: 120, rollback_deadline_s: 20}
 steps:
   - ship: {service: search, content: {kind: fresh}, shipper: {read_s: 3}, expect: succeeded}
-  # Two shippers of one service, of which one dies with its drafts out.
+  # Two shippers of one service, of which one dies while it reads.
   - ship: {service: search, at_s: 0.5, content: {kind: fresh}, shipper: {read_s: 9, dies_s: 7}, expect: refused}
   - ship: {service: ads, at_s: 1, content: {kind: fresh}, shipper: {read_s: 4}, expect: succeeded}
-  # The rollback falls between this one's drafts and its build.
+  # The rollback comes while this shipper is still reading.
   - ship: {service: search, at_s: 35, content: {kind: edit, percent: 30, spots: 10, shifts: true}, shipper: {read_s: 12}, expect: succeeded}
   - rollback: {service: search, at_s: 40}
   - ship: {service: search, content: {kind: fresh}, shipper: {read_s: 5}, behaviour: {kind: crash_after, s: 1}, expect: rolled_back}
