@@ -713,9 +713,6 @@ type RegisterBuildRequest struct {
 	Service   string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Build     string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
 	SizeBytes int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	// It is a draft: the part of a build that has been hashed so far. Stores and hosts fetch it, but no rollout can name
-	// it. It is dropped when it has not been registered for 30 s.
-	Draft bool `protobuf:"varint,4,opt,name=draft,proto3" json:"draft,omitempty"`
 	// From a builder: the commit that it is the build of.
 	Commit        string `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -771,13 +768,6 @@ func (x *RegisterBuildRequest) GetSizeBytes() int64 {
 		return x.SizeBytes
 	}
 	return 0
-}
-
-func (x *RegisterBuildRequest) GetDraft() bool {
-	if x != nil {
-		return x.Draft
-	}
-	return false
 }
 
 func (x *RegisterBuildRequest) GetCommit() string {
@@ -4305,13 +4295,12 @@ const file_control_proto_rawDesc = "" +
 	"\x0ewithdrawn_with\x18\x03 \x01(\tR\rwithdrawnWith\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
-	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\x93\x01\n" +
+	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"}\n" +
 	"\x14RegisterBuildRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x14\n" +
-	"\x05draft\x18\x04 \x01(\bR\x05draft\x12\x16\n" +
+	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x16\n" +
 	"\x06commit\x18\x05 \x01(\tR\x06commit\"\x86\x01\n" +
 	"\x15RegisterBuildResponse\x12-\n" +
 	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +

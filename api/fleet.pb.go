@@ -1853,9 +1853,7 @@ type Goal struct {
 	// The builds most recently withdrawn after a success.
 	Withdrawn []string `protobuf:"bytes,10,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The service is gone: no host runs it.
-	Deleted bool `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// Drafts that were staged, and are to stay on disk until their build has taken over their chunks.
-	Drafts        []string `protobuf:"bytes,20,rep,name=drafts,proto3" json:"drafts,omitempty"`
+	Deleted       bool `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1965,13 +1963,6 @@ func (x *Goal) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
-}
-
-func (x *Goal) GetDrafts() []string {
-	if x != nil {
-		return x.Drafts
-	}
-	return nil
 }
 
 type Rollout struct {
@@ -2905,7 +2896,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
-	"\x06urgent\x18\x04 \x01(\bR\x06urgent\"\xb2\x03\n" +
+	"\x06urgent\x18\x04 \x01(\bR\x06urgent\"\x9a\x03\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -2919,8 +2910,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\x12\x16\n" +
-	"\x06drafts\x18\x14 \x03(\tR\x06drafts\"\xd4\x05\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\"\xd4\x05\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +

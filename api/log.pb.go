@@ -69,8 +69,6 @@ type Command struct {
 	//	*Command_StageNext
 	//	*Command_Depart
 	//	*Command_Rebuild
-	//	*Command_StageDraft
-	//	*Command_DropDraft
 	//	*Command_StartRollout
 	//	*Command_OpenWave
 	//	*Command_ReachWave
@@ -399,24 +397,6 @@ func (x *Command) GetRebuild() *RebuildRequest {
 	return nil
 }
 
-func (x *Command) GetStageDraft() string {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_StageDraft); ok {
-			return x.StageDraft
-		}
-	}
-	return ""
-}
-
-func (x *Command) GetDropDraft() string {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_DropDraft); ok {
-			return x.DropDraft
-		}
-	}
-	return ""
-}
-
 func (x *Command) GetStartRollout() *StartRolloutRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_StartRollout); ok {
@@ -596,16 +576,6 @@ type Command_Rebuild struct {
 	Rebuild *RebuildRequest `protobuf:"bytes,36,opt,name=rebuild,proto3,oneof"`
 }
 
-type Command_StageDraft struct {
-	// The id of the service's draft, for its hosts to fetch.
-	StageDraft string `protobuf:"bytes,38,opt,name=stage_draft,json=stageDraft,proto3,oneof"`
-}
-
-type Command_DropDraft struct {
-	// The id of a draft whose publisher has fallen silent.
-	DropDraft string `protobuf:"bytes,39,opt,name=drop_draft,json=dropDraft,proto3,oneof"`
-}
-
 type Command_StartRollout struct {
 	StartRollout *StartRolloutRequest `protobuf:"bytes,40,opt,name=start_rollout,json=startRollout,proto3,oneof"`
 }
@@ -688,10 +658,6 @@ func (*Command_StageNext) isCommand_Kind() {}
 func (*Command_Depart) isCommand_Kind() {}
 
 func (*Command_Rebuild) isCommand_Kind() {}
-
-func (*Command_StageDraft) isCommand_Kind() {}
-
-func (*Command_DropDraft) isCommand_Kind() {}
 
 func (*Command_StartRollout) isCommand_Kind() {}
 
@@ -1522,10 +1488,6 @@ type ServiceRecord struct {
 	Next *Pick `protobuf:"bytes,15,opt,name=next,proto3" json:"next,omitempty"`
 	// The newest commit at the time of the last thaw.
 	ThawedSeq uint64 `protobuf:"varint,35,opt,name=thawed_seq,json=thawedSeq,proto3" json:"thawed_seq,omitempty"`
-	// The newest draft of a build that is still being hashed. Stores fetch it.
-	Draft *Build `protobuf:"bytes,20,opt,name=draft,proto3" json:"draft,omitempty"`
-	// The drafts that hosts were told to fetch, oldest first.
-	StagedDrafts []*Build `protobuf:"bytes,21,rep,name=staged_drafts,json=stagedDrafts,proto3" json:"staged_drafts,omitempty"`
 	// The webhooks that have yet to be delivered, oldest first.
 	Outbox []*Notice `protobuf:"bytes,17,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	// Counts the changes to the run section of spec.
@@ -1685,20 +1647,6 @@ func (x *ServiceRecord) GetThawedSeq() uint64 {
 		return x.ThawedSeq
 	}
 	return 0
-}
-
-func (x *ServiceRecord) GetDraft() *Build {
-	if x != nil {
-		return x.Draft
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetStagedDrafts() []*Build {
-	if x != nil {
-		return x.StagedDrafts
-	}
-	return nil
 }
 
 func (x *ServiceRecord) GetOutbox() []*Notice {
@@ -2035,7 +1983,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xd6\x11\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\x92\x11\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -2076,11 +2024,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"stage_next\x18\" \x01(\v2\x12.fleetwave.v1.PickH\x00R\tstageNext\x12,\n" +
 	"\x06depart\x18# \x01(\v2\x12.fleetwave.v1.PickH\x00R\x06depart\x128\n" +
-	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x12!\n" +
-	"\vstage_draft\x18& \x01(\tH\x00R\n" +
-	"stageDraft\x12\x1f\n" +
-	"\n" +
-	"drop_draft\x18' \x01(\tH\x00R\tdropDraft\x12H\n" +
+	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x12H\n" +
 	"\rstart_rollout\x18( \x01(\v2!.fleetwave.v1.StartRolloutRequestH\x00R\fstartRollout\x125\n" +
 	"\topen_wave\x18) \x01(\v2\x16.fleetwave.v1.OpenWaveH\x00R\bopenWave\x128\n" +
 	"\n" +
@@ -2159,7 +2103,7 @@ const file_log_proto_rawDesc = "" +
 	" \x03(\v2\x1b.fleetwave.v1.ServiceRecordR\bservices\x126\n" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
 	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12,\n" +
-	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xac\a\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xc7\x06\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -2182,9 +2126,7 @@ const file_log_proto_rawDesc = "" +
 	"shippedSeq\x12&\n" +
 	"\x04next\x18\x0f \x01(\v2\x12.fleetwave.v1.PickR\x04next\x12\x1d\n" +
 	"\n" +
-	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12)\n" +
-	"\x05draft\x18\x14 \x01(\v2\x13.fleetwave.v1.BuildR\x05draft\x128\n" +
-	"\rstaged_drafts\x18\x15 \x03(\v2\x13.fleetwave.v1.BuildR\fstagedDrafts\x12,\n" +
+	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12,\n" +
 	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x12+\n" +
 	"\x11settings_revision\x18( \x01(\rR\x10settingsRevision\x126\n" +
 	"\x17settings_withdrawn_with\x18) \x01(\tR\x15settingsWithdrawnWith\x12.\n" +
@@ -2333,16 +2275,14 @@ var file_log_proto_depIdxs = []int32{
 	15, // 53: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
 	43, // 54: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
 	6,  // 55: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	42, // 56: fleetwave.v1.ServiceRecord.draft:type_name -> fleetwave.v1.Build
-	42, // 57: fleetwave.v1.ServiceRecord.staged_drafts:type_name -> fleetwave.v1.Build
-	14, // 58: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	13, // 59: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	37, // 60: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	14, // 56: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	13, // 57: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	37, // 58: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2376,8 +2316,6 @@ func file_log_proto_init() {
 		(*Command_StageNext)(nil),
 		(*Command_Depart)(nil),
 		(*Command_Rebuild)(nil),
-		(*Command_StageDraft)(nil),
-		(*Command_DropDraft)(nil),
 		(*Command_StartRollout)(nil),
 		(*Command_OpenWave)(nil),
 		(*Command_ReachWave)(nil),

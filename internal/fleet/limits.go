@@ -17,9 +17,6 @@ const (
 // MaxSmallRequestBytes bounds a request, once it is decompressed, from a caller that is not trusted.
 const MaxSmallRequestBytes = 16 << 10
 
-// DraftLife is how long a draft is kept after its publisher last registered it.
-const DraftLife = 30 * time.Second
-
 // MaxTroubleBytes bounds a host's account of what is wrong with it.
 const MaxTroubleBytes = 300
 

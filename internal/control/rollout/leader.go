@@ -214,23 +214,12 @@ func (l *Leader) decide(svc *state.Service, lane *lane) decision {
 	return l.orIdleWork(svc, next)
 }
 
-// orIdleWork fills an idle turn with news of which stores hold what, or else with the service's draft.
+// orIdleWork fills an idle turn with news of which stores hold what.
 func (l *Leader) orIdleWork(svc *state.Service, d decision) decision {
 	if d.command == nil {
-		d.command = cmp.Or(l.stores.news(svc), l.tendDraft(svc))
+		d.command = l.stores.news(svc)
 	}
 	return d
-}
-
-// tendDraft passes a draft on to the hosts, or drops one whose publisher has fallen silent.
-func (l *Leader) tendDraft(svc *state.Service) *api.Command {
-	switch draft := svc.Draft; {
-	case draft != nil && l.time() >= fleet.Millis(draft.Registered.FleetMs)+fleet.DraftLife:
-		return &api.Command{Kind: &api.Command_DropDraft{DropDraft: draft.Id}}
-	case svc.DraftToStage() != nil:
-		return &api.Command{Kind: &api.Command_StageDraft{StageDraft: draft.Id}}
-	}
-	return nil
 }
 
 // Order takes an operator's or a builder's command. The Proposal comes out of a later Step, unless atOnce is true, in

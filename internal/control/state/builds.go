@@ -44,9 +44,6 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 	if req.SizeBytes < 0 {
 		return reject(Invalid, "a build's size cannot be negative")
 	}
-	if req.Draft {
-		return s.registerDraft(svc, by, req)
-	}
 
 	// Registering again makes a build young again, so that it is not collected during the upload.
 	b := svc.Build(req.Build)
@@ -125,9 +122,6 @@ func (s *State) Catalogue() *api.Catalogue {
 				stage := newStage(b.Id, b.SizeBytes, svc.Base())
 				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: stage, Contender: contender})
 			}
-		}
-		if d := svc.Draft; d != nil && !staged[d.Id] {
-			rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: newStage(d.Id, d.SizeBytes, svc.Base())})
 		}
 	}
 	return &api.Catalogue{Version: s.data.Serial, Builds: append(needed, rest...)}

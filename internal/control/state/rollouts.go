@@ -95,7 +95,6 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 			fmt.Sprintf("overtaken by rollout %s, ordered by %s", r.Id, cmd.By))
 	}
 	svc.accept(r)
-	svc.Draft = nil // If it is not of this build, its publisher will register it again.
 	s.record(cmd.By, "started rollout %s of build %s to %s", r.Id, fleet.Short(build.Id), svc.Name())
 	return r, nil
 }
@@ -308,7 +307,7 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 	r := svc.Running()
 	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)
 	r.Ending, r.CountedHosts, svc.WaveHosts = ending, nil, nil
-	svc.EndedIndex, svc.StagedDrafts = s.data.Index, nil
+	svc.EndedIndex = s.data.Index
 	if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
 		svc.notify(r, "rollout.succeeded")
 	} else {

@@ -129,7 +129,7 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	svc.Deleted, svc.Good, svc.Builds, svc.FrozenBecause = true, nil, nil, ""
 	svc.Commits, svc.Head, svc.Next = nil, "", nil
 	svc.ShippedSeq, svc.ThawedSeq = 0, 0
-	svc.Outbox, svc.Draft, svc.StagedDrafts = nil, nil, nil
+	svc.Outbox = nil
 	svc.SettingsWithdrawnWith, svc.Recalls = "", nil
 	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
 }
@@ -186,10 +186,6 @@ func (svc *Service) deriveGoal() *api.Goal {
 	stage(goal.Stable.GetBuild(), goal.Stable.GetSizeBytes(), goal.Fallback)
 	next := svc.NextBuild()
 	stage(next.GetId(), next.GetSizeBytes(), cmp.Or(r.GetRelease(), goal.Stable))
-	stage(svc.stagedDraft().GetId(), svc.stagedDraft().GetSizeBytes(), goal.Stable)
-	for _, draft := range svc.StagedDrafts {
-		goal.Drafts = append(goal.Drafts, draft.Id)
-	}
 	return goal
 }
 

@@ -224,10 +224,6 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.rebuild(svc, cmd.By, kind.Rebuild)
 	case *api.Command_StageNext:
 		return nil, s.stageNext(svc, kind.StageNext)
-	case *api.Command_StageDraft:
-		return nil, svc.stageDraft(kind.StageDraft)
-	case *api.Command_DropDraft:
-		return nil, svc.dropDraft(kind.DropDraft)
 	case *api.Command_Depart:
 		return s.depart(svc, kind.Depart)
 	case *api.Command_StartRollout:

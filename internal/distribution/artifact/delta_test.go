@@ -30,7 +30,7 @@ func table(shift uint64) (b []byte) {
 }
 
 func cutWith(t testing.TB, chunkBytes int, files map[string][]byte) *Source {
-	s, err := cut(writeTree(t, files), os.Open, func(int64) int { return chunkBytes }, nil)
+	s, err := cut(writeTree(t, files), os.Open, func(int64) int { return chunkBytes })
 	check(t, err)
 	return s
 }

@@ -9,10 +9,10 @@ import (
 // differ holds the buffers for encoding one delta.
 type differ struct {
 	aligner
-	hits    []hit
-	draft   []byte
-	packed  []byte
-	streams [numStreams][]byte
+	hits      []hit
+	predicted []byte
+	packed    []byte
+	streams   [numStreams][]byte
 }
 
 var differs freeList[differ]
@@ -86,18 +86,18 @@ func (d *differ) fillStreams() bool {
 		at, from = c.at+c.length, c.from+c.length
 	}
 	literals = append(literals, d.plain[at:]...)
-	d.draft = slices.Grow(d.draft[:0], len(d.plain))[:len(d.plain)]
-	assemble(d.draft, d.old, copies, literals)
+	d.predicted = slices.Grow(d.predicted[:0], len(d.plain))[:len(d.plain)]
+	assemble(d.predicted, d.old, copies, literals)
 
 	gaps, digits := d.streams[streamGaps][:0], d.streams[streamDigits][:0]
 	for at := 0; ; at++ {
-		gap := commonPrefix(d.plain[at:], d.draft[at:])
+		gap := commonPrefix(d.plain[at:], d.predicted[at:])
 		if at += gap; at == len(d.plain) {
 			break
 		}
-		digit := d.plain[at] - d.draft[at]
+		digit := d.plain[at] - d.predicted[at]
 		gaps, digits = binary.AppendUvarint(gaps, uint64(gap)), append(digits, digit)
-		add(d.draft[at:], digit)
+		add(d.predicted[at:], digit)
 	}
 	d.streams = [...][]byte{streamCopies: copies, streamGaps: gaps, streamDigits: digits, streamLiterals: literals}
 	return max(len(copies), len(gaps)) <= len(d.plain)

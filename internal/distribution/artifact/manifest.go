@@ -66,7 +66,6 @@ type Manifest struct {
 	id      string
 	encoded []byte
 	hashes  []byte // the tail of encoded
-	hashed  int
 }
 
 // ID is the build's name: the SHA-256 of Bytes, in hex.
@@ -136,9 +135,7 @@ func parseManifest(b []byte) (*Manifest, error) {
 		return nil, errors.New("it is not in canonical form")
 	}
 	id := sha256.Sum256(b)
-	return &Manifest{
-		Files: files, layout: l, id: hex.EncodeToString(id[:]), encoded: b, hashes: r.rest, hashed: countHashed(r.rest),
-	}, nil
+	return &Manifest{Files: files, layout: l, id: hex.EncodeToString(id[:]), encoded: b, hashes: r.rest}, nil
 }
 
 // appendHeader encodes all of a manifest that comes before the chunks' hashes.

@@ -24,7 +24,7 @@ type Source struct {
 }
 
 // Cut hashes the file or the tree at path, on all cores. A single file keeps its name inside the build's folder.
-func Cut(path string) (*Source, error) { return cutThrough(path, os.Open, nil) }
+func Cut(path string) (*Source, error) { return cutThrough(path, os.Open) }
 
 // CutInside is Cut for a path in a folder that somebody less trusted can change. Whatever they swap for a link, and
 // whenever, no byte or name is read from outside the folder, which must be named by its real, absolute path.
@@ -37,19 +37,18 @@ func CutInside(folder, path string) (*Source, error) {
 		defer root.Close()
 		// Without O_NONBLOCK, a file that was swapped for a named pipe would keep the caller waiting for ever.
 		return root.OpenFile("."+strings.TrimPrefix(file, folder), os.O_RDONLY|unix.O_NONBLOCK, 0)
-	}, nil)
+	})
 }
 
-func cutThrough(path string, open func(string) (*os.File, error), drafted func(*Source)) (*Source, error) {
-	s, err := cut(path, open, ChunkBytesFor, drafted)
+func cutThrough(path string, open func(string) (*os.File, error)) (*Source, error) {
+	s, err := cut(path, open, ChunkBytesFor)
 	if err != nil {
 		return nil, fmt.Errorf("cannot make a build of %s: %w", path, err)
 	}
 	return s, nil
 }
 
-func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(size int64) int,
-	drafted func(*Source)) (*Source, error) {
+func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(size int64) int) (*Source, error) {
 	root, files, err := list(path, open)
 	if err != nil {
 		return nil, err
@@ -66,33 +65,21 @@ func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(si
 		return nil, fmt.Errorf("its manifest would be over the limit of %d bytes", MaxManifestBytes)
 	}
 	s := &Source{Manifest: &Manifest{Files: files, layout: l}, root: root, open: open, sums: make([]Checksum, l.NumChunks())}
-	hashes, hashed := make([]byte, l.NumChunks()*sha256.Size), 0
-	hashUpTo := func(end int) (*Source, error) {
-		err := l.eachChunkIn(hashed, end, runtime.GOMAXPROCS(0), func(i int, buf []byte) error {
-			if _, err := s.ReadAt(buf, l.ChunkOffset(i)); err != nil {
-				return err
-			}
-			hash := sha256.Sum256(buf)
-			copy(hashes[i*sha256.Size:], hash[:])
-			s.sums[i] = Sum(buf)
-			return nil
-		})
-		if hashed = end; err != nil {
-			return nil, err
+	hashes := make([]byte, l.NumChunks()*sha256.Size)
+	err = l.EachChunk(runtime.GOMAXPROCS(0), func(i int, buf []byte) error {
+		if _, err := s.ReadAt(buf, l.ChunkOffset(i)); err != nil {
+			return err
 		}
-		m, err := parseManifest(append(appendHeader(nil, files, l.chunkBytes), hashes...))
-		return &Source{Manifest: m, root: root, open: open, sums: s.sums[:end]}, err
+		hash := sha256.Sum256(buf)
+		copy(hashes[i*sha256.Size:], hash[:])
+		s.sums[i] = Sum(buf)
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	for _, end := range DraftEnds(l.NumChunks()) {
-		if drafted != nil && end > hashed {
-			draft, err := hashUpTo(end)
-			if err != nil {
-				return nil, err
-			}
-			drafted(draft)
-		}
-	}
-	return hashUpTo(l.NumChunks())
+	s.Manifest, err = parseManifest(append(appendHeader(nil, files, l.chunkBytes), hashes...))
+	return s, err
 }
 
 // list gives the entries of the build at path, and the folder that their paths start from.
@@ -201,14 +188,10 @@ func (s *Source) ReadAt(p []byte, offset int64) (int, error) {
 // EachChunk calls do for every chunk, roughly in order, on up to workers goroutines, with scratch space of that
 // chunk's length. It stops at the first error.
 func (l *layout) EachChunk(workers int, do func(i int, buf []byte) error) error {
-	return l.eachChunkIn(0, l.NumChunks(), workers, do)
-}
-
-func (l *layout) eachChunkIn(first, end, workers int, do func(i int, buf []byte) error) error {
+	end := l.NumChunks()
 	var group errgroup.Group
 	var next atomic.Int64
-	next.Store(int64(first))
-	for range min(workers, end-first) {
+	for range min(workers, end) {
 		group.Go(func() error {
 			buf := make([]byte, l.chunkBytes)
 			for i := int(next.Add(1) - 1); i < end; i = int(next.Add(1) - 1) {

@@ -25,7 +25,7 @@ func (c *Copy) begin(base string) error {
 	c.mu.Unlock()
 	c.cache.warm(c.cache.peek(base))
 	c.resume()
-	if c.IsWhole() || c.home() != c {
+	if c.IsWhole() {
 		return nil
 	}
 	if err := c.mend(); err != nil {
@@ -57,7 +57,7 @@ func (c *Copy) resume() {
 		_ = c.mend()
 		_ = c.manifest.EachChunk(c.cache.workers, func(i int, buf []byte) error {
 			c.cache.haste.giveWay(c)
-			if i < c.manifest.Hashed() && c.readAt(buf, c.manifest.ChunkOffset(i)) == nil && c.manifest.Matches(i, buf) {
+			if c.readAt(buf, c.manifest.ChunkOffset(i)) == nil && c.manifest.Matches(i, buf) {
 				c.set(i, true, artifact.Sum(buf))
 			}
 			return nil
@@ -102,7 +102,7 @@ func (c *Copy) unallocatedBytes() (need int64) {
 func (c *Copy) unwrittenBytes() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.begun || c.home() != c {
+	if !c.begun {
 		return 0
 	}
 	return c.manifest.Size() - c.heldBytes

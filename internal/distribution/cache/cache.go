@@ -150,28 +150,22 @@ func (d *Cache) admit(m *artifact.Manifest, signature *api.Signed) (*Copy, error
 	}
 	c := newCopy(d, m, signature)
 	c.begun = true
-	if heir, draft := d.kin(c); heir != nil {
-		c.follow(heir)
-	} else if draft == nil || !c.inherit(draft) {
-		if err := d.makeRoom(c); err != nil {
-			return nil, err
-		}
+	if err := d.makeRoom(c); err != nil {
+		return nil, err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.copies[m.ID()] = c; !m.IsDraft() {
-		d.recent = slices.Insert(d.recent[:min(len(d.recent), maxDonors)], 0, m.ID())
-	}
+	d.copies[m.ID()] = c
+	d.recent = slices.Insert(d.recent[:min(len(d.recent), maxDonors)], 0, m.ID())
 	return c, nil
 }
 
-// makeRoom gives up drafts and caches if a new build needs their room. A new draft takes only what is free.
+// makeRoom gives up caches if a new build needs their room.
 func (d *Cache) makeRoom(c *Copy) error {
 	need := c.unallocatedBytes()
 	err := d.checkSpace(need)
-	if errors.Is(err, ErrNoSpace) && !c.manifest.IsDraft() {
+	if errors.Is(err, ErrNoSpace) {
 		_ = d.EmptyTrash() // If it fails, the space is still lacking, and that is the error to report.
-		d.discardDrafts()
 		d.discardCaches()
 		err = d.checkSpace(need)
 	}

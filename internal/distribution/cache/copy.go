@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -30,7 +29,6 @@ type Copy struct {
 	dir       string
 	tree      string
 	pieces    pieceCache
-	heir      atomic.Pointer[Copy] // of a draft, once its files are another copy's; set under shape
 
 	encodingAhead sync.Mutex      // held by the one pass that makes deltas before they are asked for
 	encoding      [256]sync.Mutex // by chunk, so that peers who ask at once share one encoding
@@ -54,7 +52,6 @@ type Copy struct {
 	baseless  map[int]bool // chunks whose delta this disk's base could not decode
 	watchers  []*func(i int)
 	verified  []imprint // of the files, as the last Verify to pass began
-	unfollow  func()    // ends a draft's watch on its heir
 }
 
 func newCopy(d *Cache, m *artifact.Manifest, signature *api.Signed) *Copy {
@@ -183,8 +180,6 @@ func (c *Copy) ReadChunk(i int, buf []byte) ([]byte, error) {
 		return buf, nil
 	case errors.Is(err, unix.EMFILE), errors.Is(err, unix.ENFILE), errors.Is(err, unix.ENOMEM):
 		return nil, err // says nothing about the chunk
-	case c.home() != c:
-		return c.home().ReadChunk(i, buf)
 	}
 	c.drop(i, i+1)
 	return nil, errors.Join(c.missing(i), err)
@@ -221,9 +216,6 @@ func (c *Copy) store(i int, plain []byte, sum artifact.Checksum) error {
 			err = c.write(i, plain, sum)
 		}
 	}
-	if errors.Is(err, errInherited) {
-		return c.home().store(i, plain, sum)
-	}
 	if err == nil {
 		err = c.settle()
 	}
@@ -244,8 +236,6 @@ func (c *Copy) write(i int, plain []byte, sum artifact.Checksum) error {
 	switch {
 	case collected:
 		return ErrCollected
-	case c.home() != c:
-		return errInherited
 	case held:
 		return nil
 	case !shaped:
@@ -268,12 +258,8 @@ func (c *Copy) retire() {
 	c.mu.Lock()
 	c.collected = true
 	c.unwhole()
-	unfollow := c.unfollow
 	c.mu.Unlock()
 	c.shape.Unlock()
-	if unfollow != nil {
-		unfollow()
-	}
 	c.pieces.close()
 	c.drop(0, c.manifest.NumChunks())
 }

@@ -23,8 +23,6 @@ func (c *Copy) mend() error {
 	c.mu.Unlock()
 	if collected {
 		return ErrCollected
-	} else if c.home() != c {
-		return nil
 	}
 	changed, err := c.mendAll()
 	if changed || !shaped {

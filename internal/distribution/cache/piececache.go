@@ -90,21 +90,6 @@ func (p *pieceCache) put(key pieceKey, piece []byte) {
 	p.expiry.Reset(cacheLife)
 }
 
-// passTo moves the cache to an empty one, if move succeeds in moving its file there.
-func (p *pieceCache) passTo(heir *pieceCache, move func() error) error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if err := move(); err != nil {
-		return err
-	}
-	if p.slots != nil {
-		heir.slots, heir.end, heir.expiry = p.slots, p.end, time.AfterFunc(cacheLife, heir.discard)
-	}
-	p.closed = true
-	p.empty()
-	return nil
-}
-
 // discard gives the cache's memory and disk space back.
 func (p *pieceCache) discard() {
 	p.mu.Lock()

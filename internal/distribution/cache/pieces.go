@@ -47,7 +47,7 @@ func (c *Copy) PutPiece(i int, piece []byte) error {
 		return err
 	}
 	// Cached first, because storing announces the chunk and the first request follows at once.
-	c.home().pieces.put(pieceKey{i, base}, piece)
+	c.pieces.put(pieceKey{i, base}, piece)
 	return c.store(i, plain, artifact.Sum(plain))
 }
 
@@ -100,7 +100,7 @@ func (c *Copy) BaseFor(i int) string {
 // Piece returns the smallest piece of chunk i that is at hand for a peer that holds base, which may be empty. It is
 // in buf, if that has the capacity for the chunk. The error is ErrMissing if the chunk is not held, or was damaged.
 func (c *Copy) Piece(i int, base string, buf []byte) ([]byte, error) {
-	if c = c.home(); !c.Has(i) {
+	if !c.Has(i) {
 		return nil, c.missing(i)
 	}
 	if base != "" {
@@ -136,7 +136,7 @@ func (c *Copy) delta(i int, base string, buf []byte) []byte {
 		go func() {
 			defer c.encodingAhead.Unlock()
 			_ = c.manifest.EachChunk((c.cache.workers+1)/2, func(i int, buf []byte) error {
-				if c.home() == c && c.Has(i) && !c.pieces.knows(pieceKey{i, base}) {
+				if c.Has(i) && !c.pieces.knows(pieceKey{i, base}) {
 					encode(i, buf)
 				}
 				return nil

@@ -60,7 +60,7 @@ type Progress struct {
 func Register(ctx context.Context, registry Registry, id *identity.Identity, service string,
 	source *artifact.Source) (*Publication, error) {
 	m := source.Manifest
-	answer, err := registry.RegisterBuild(ctx, registration(service, m))
+	answer, err := registry.RegisterBuild(ctx, &api.RegisterBuildRequest{Service: service, Build: m.ID(), SizeBytes: m.Size()})
 	if err != nil {
 		return nil, fmt.Errorf("registering build %s: %w", fleet.Short(m.ID()), err)
 	}
@@ -71,10 +71,6 @@ func Register(ctx context.Context, registry Registry, id *identity.Identity, ser
 		Build: m.ID(), registry: registry, id: id, source: source, stores: nearestFirst(ctx, id, answer.Stores),
 		offer: &api.Offer{Signature: answer.Signature, Manifest: m.Bytes(), Base: answer.Base},
 	}, nil
-}
-
-func registration(service string, m *artifact.Manifest) *api.RegisterBuildRequest {
-	return &api.RegisterBuildRequest{Service: service, Build: m.ID(), SizeBytes: m.Size(), Draft: m.IsDraft()}
 }
 
 // Upload returns nil once the build is whole, verified and synced in one store. If a store fails it goes to the next,

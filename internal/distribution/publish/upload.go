@@ -97,8 +97,8 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 func (u *upload) deliver(ctx context.Context, chunks []uint32) error {
 	m := u.source.Manifest
 	for _, i := range chunks {
-		if int(i) >= m.Hashed() {
-			return fmt.Errorf("it asked for chunk %d of %d", i, m.Hashed())
+		if int(i) >= m.NumChunks() {
+			return fmt.Errorf("it asked for chunk %d of %d", i, m.NumChunks())
 		}
 	}
 	readers, ctx := errgroup.WithContext(ctx)

@@ -72,10 +72,6 @@ func (s *store) keep(ctx context.Context, build string) {
 	if c == nil {
 		return
 	}
-	if c.Manifest().IsDraft() {
-		<-ctx.Done() // It will never be whole, and has no place in a remote bucket.
-		return
-	}
 	var changed wait.Signal
 	defer c.Watch(func(int) { changed.Fire() })()
 	var copier *mirror

@@ -77,10 +77,7 @@ func (s *store) serveUpload(ctx context.Context, conn *wire.Conn) {
 		case err := <-result:
 			last := &api.Receipt{DoneBytes: u.doneBytes(), Stored: err == nil}
 			if err != nil {
-				// A publisher hangs up on a draft as soon as it has the next.
-				if c := u.copy.Load(); c == nil || !c.Manifest().IsDraft() {
-					s.log.Warn("an upload failed", "publisher", conn.Peer().Name, "err", err)
-				}
+				s.log.Warn("an upload failed", "publisher", conn.Peer().Name, "err", err)
 				last.Failure, last.Rejected = err.Error(), errors.As(err, new(rejection))
 			}
 			sendReceipt(conn, last)
@@ -110,7 +107,7 @@ func (u *upload) doneBytes() int64 {
 	return 0
 }
 
-// take returns nil once the offered build is in the inventory, or the offered draft has all the chunks that it names.
+// take returns nil once the offered build is in the inventory.
 func (s *store) take(ctx context.Context, u *upload) error {
 	offer := new(api.Offer)
 	if err := u.receive(offer, artifact.MaxManifestBytes+envelopeBytes); err != nil {
@@ -143,9 +140,6 @@ func (s *store) take(ctx context.Context, u *upload) error {
 				return err
 			}
 			continue
-		}
-		if m.IsDraft() {
-			return nil
 		}
 		select {
 		case <-changed:
@@ -195,7 +189,7 @@ func (s *store) pin(ctx context.Context, build string) (release func()) {
 }
 
 func lacking(c *cache.Copy) (chunks []uint32) {
-	for i, held := range c.Have()[:c.Manifest().Hashed()] {
+	for i, held := range c.Have() {
 		if !held {
 			chunks = append(chunks, uint32(i))
 		}

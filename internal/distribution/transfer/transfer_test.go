@@ -3,13 +3,11 @@ package transfer
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 )
 
@@ -149,39 +147,4 @@ func TestAHostWithNoNeighboursTurnsToTheStores(t *testing.T) {
 	store.putAll(b)
 	want(b, host)
 	f.await(b, host)
-}
-
-// Hosts hear of a new goal at different times, so some still ask for a draft when others have moved on to its build.
-func TestADraftSpreadsAndItsBuildCarriesOn(t *testing.T) {
-	f := newFleet(t)
-	store, hosts := f.addStore("east"), f.addHosts("east", "r0", 4)
-	f.arrange(hosts...)
-	b := f.newBuild(30 * artifact.MinChunkBytes)
-	path := filepath.Join(t.TempDir(), "program")
-	if err := os.WriteFile(path, b.content, 0o755); err != nil {
-		t.Fatal(err)
-	}
-	draft := &testBuild{}
-	must(artifact.CutInDrafts(path, func(s *artifact.Source) { draft.Source = s }))
-	draft.signature, draft.stage = f.Sign(&api.BuildSignature{Build: draft.Manifest.ID()}), &api.Stage{Build: draft.Manifest.ID()}
-	awaitDraft := func(members ...*member) {
-		want(draft, members...)
-		for _, m := range members {
-			eventually(t, m.node.Name+" to have the draft", func() bool { return m.held(draft) == 10*artifact.MinChunkBytes })
-		}
-	}
-
-	store.put(draft, 0, 10)
-	awaitDraft(hosts[:3]...)
-	store.put(b, 10, 30)
-	want(b, hosts[:3]...)
-	f.await(b, hosts[:3]...)
-	awaitDraft(hosts[3])
-
-	// With no peer left to serve them, the first chunks can only be the draft's.
-	for _, m := range append(hosts[:3:3], store) {
-		m.stop()
-	}
-	hosts[3].put(b, 10, 30)
-	f.await(b, hosts[3])
 }

@@ -142,7 +142,6 @@ func (m *Machine) Keeps() (builds []string, ok bool) {
 	}
 	if fleet.Member(m.goal, m.Host) {
 		builds = append(builds, m.goal.Candidate.GetBuild(), m.goal.Stable.GetBuild(), m.goal.Fallback.GetBuild())
-		builds = append(builds, m.goal.Drafts...)
 	}
 	for _, p := range m.supervisor.Programs {
 		builds = append(builds, p.GetRelease().GetBuild())

@@ -108,7 +108,7 @@ func (w *world) say(format string, args ...any) {
 func (w *world) do(words []string) {
 	verb, args := words[0], append(words[1:], "", "")
 	switch verb {
-	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [drafts=A,B] [withdrawn=A] [deleted]
+	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [withdrawn=A] [deleted]
 		goal := parseGoal(words[1:])
 		if body, _ := proto.Marshal(goal); !w.m.Goal(&api.Signed{Body: body}, goal) {
 			w.say("(ignored)")
@@ -228,8 +228,6 @@ func parseGoal(words []string) *api.Goal {
 			goal.Deleted = true
 		case "withdrawn":
 			goal.Withdrawn = strings.Split(value, ",")
-		case "drafts":
-			goal.Drafts = strings.Split(value, ",")
 		case "stage":
 			for build := range strings.SplitSeq(value, ",") {
 				goal.Stage = append(goal.Stage, &api.Stage{Build: build})

@@ -60,7 +60,7 @@ func (a *app) planCommand() *cobra.Command {
 			}
 			p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
 			if len(args) > 1 {
-				source, err := cut(args[1], nil)
+				source, err := cut(args[1])
 				if err != nil {
 					return err
 				}

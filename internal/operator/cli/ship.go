@@ -87,9 +87,8 @@ func (a *app) lacking() string {
 // register makes the program at path known to the fleet, and returns its name and the way to upload it.
 func (a *app) register(ctx context.Context, service, path string, view *progress) (build string,
 	upload func(context.Context) error, err error) {
-	offer, stop := publish.Drafts(ctx, a.client, a.id, service)
-	source, err := cut(path, offer)
-	if stop(); err != nil {
+	source, err := cut(path)
+	if err != nil {
 		return "", nil, err
 	}
 	for _, warning := range source.Warnings() {
@@ -112,8 +111,8 @@ func (a *app) register(ctx context.Context, service, path string, view *progress
 	}, nil
 }
 
-func cut(path string, drafted func(*artifact.Source)) (*artifact.Source, error) {
-	source, err := artifact.CutInDrafts(path, drafted)
+func cut(path string) (*artifact.Source, error) {
+	source, err := artifact.Cut(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: PATH is the file or folder that your build left", err)
 	}
