@@ -180,8 +180,7 @@ type RelayToHost struct {
 	// How many hosts the relay has. The more there are, the longer each should hesitate before it leaves.
 	FanIn uint32 `protobuf:"varint,7,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"`
 	// Comes with the member list, and holds for the connection.
-	TakesRepeats  bool           `protobuf:"varint,8,opt,name=takes_repeats,json=takesRepeats,proto3" json:"takes_repeats,omitempty"`
-	Forewarnings  []*Forewarning `protobuf:"bytes,12,rep,name=forewarnings,proto3" json:"forewarnings,omitempty"`
+	TakesRepeats  bool `protobuf:"varint,8,opt,name=takes_repeats,json=takesRepeats,proto3" json:"takes_repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,13 +269,6 @@ func (x *RelayToHost) GetTakesRepeats() bool {
 		return x.TakesRepeats
 	}
 	return false
-}
-
-func (x *RelayToHost) GetForewarnings() []*Forewarning {
-	if x != nil {
-		return x.Forewarnings
-	}
-	return nil
 }
 
 // Everything that a host has to say. It replaces the one before, and expires.
@@ -725,78 +717,6 @@ func (x *Permit) GetPath() [][]byte {
 	return nil
 }
 
-// Says when a wave is expected to open, so that its hosts can have read the build back by then. It is not signed and
-// permits nothing: one that is lost, wrong or forged costs only time.
-type Forewarning struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Build   string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
-	// From when it was sent.
-	OpensInMs int64 `protobuf:"varint,3,opt,name=opens_in_ms,json=opensInMs,proto3" json:"opens_in_ms,omitempty"`
-	// Whom it is for. A relay leaves this out.
-	Hosts         []byte `protobuf:"bytes,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Forewarning) Reset() {
-	*x = Forewarning{}
-	mi := &file_link_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Forewarning) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Forewarning) ProtoMessage() {}
-
-func (x *Forewarning) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Forewarning.ProtoReflect.Descriptor instead.
-func (*Forewarning) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Forewarning) GetService() string {
-	if x != nil {
-		return x.Service
-	}
-	return ""
-}
-
-func (x *Forewarning) GetBuild() string {
-	if x != nil {
-		return x.Build
-	}
-	return ""
-}
-
-func (x *Forewarning) GetOpensInMs() int64 {
-	if x != nil {
-		return x.OpensInMs
-	}
-	return 0
-}
-
-func (x *Forewarning) GetHosts() []byte {
-	if x != nil {
-		return x.Hosts
-	}
-	return nil
-}
-
 // The leader's call for proofs, before it commits a success.
 type Challenge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -810,7 +730,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +742,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +755,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Challenge) GetService() string {
@@ -878,7 +798,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +810,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +823,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Proof) GetNonce() []byte {
@@ -935,7 +855,7 @@ type ToLeader struct {
 
 func (x *ToLeader) Reset() {
 	*x = ToLeader{}
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +867,7 @@ func (x *ToLeader) String() string {
 func (*ToLeader) ProtoMessage() {}
 
 func (x *ToLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +880,7 @@ func (x *ToLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToLeader.ProtoReflect.Descriptor instead.
 func (*ToLeader) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{12}
+	return file_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ToLeader) GetGreeting() *Greeting {
@@ -1008,7 +928,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +940,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +953,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{13}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Greeting) GetDirectoryVersion() uint64 {
@@ -1059,16 +979,14 @@ type FromLeader struct {
 	Challenges []*Challenge     `protobuf:"bytes,7,rep,name=challenges,proto3" json:"challenges,omitempty"`
 	Statuses   []*ServiceStatus `protobuf:"bytes,8,rep,name=statuses,proto3" json:"statuses,omitempty"`
 	// To stores only.
-	Catalogue *Catalogue `protobuf:"bytes,9,opt,name=catalogue,proto3" json:"catalogue,omitempty"`
-	// To relays only.
-	Forewarnings  []*Forewarning `protobuf:"bytes,12,rep,name=forewarnings,proto3" json:"forewarnings,omitempty"`
+	Catalogue     *Catalogue `protobuf:"bytes,9,opt,name=catalogue,proto3" json:"catalogue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FromLeader) Reset() {
 	*x = FromLeader{}
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +998,7 @@ func (x *FromLeader) String() string {
 func (*FromLeader) ProtoMessage() {}
 
 func (x *FromLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1011,7 @@ func (x *FromLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromLeader.ProtoReflect.Descriptor instead.
 func (*FromLeader) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{14}
+	return file_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FromLeader) GetTerm() uint64 {
@@ -1159,13 +1077,6 @@ func (x *FromLeader) GetCatalogue() *Catalogue {
 	return nil
 }
 
-func (x *FromLeader) GetForewarnings() []*Forewarning {
-	if x != nil {
-		return x.Forewarnings
-	}
-	return nil
-}
-
 // The sum of a relay's fresh reports. The first on a connection has everything, and later ones what has changed.
 type Summary struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1178,7 +1089,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1101,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1114,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Summary) GetPresentHosts() []byte {
@@ -1233,7 +1144,7 @@ type Aggregate struct {
 
 func (x *Aggregate) Reset() {
 	*x = Aggregate{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1156,7 @@ func (x *Aggregate) String() string {
 func (*Aggregate) ProtoMessage() {}
 
 func (x *Aggregate) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1169,7 @@ func (x *Aggregate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aggregate.ProtoReflect.Descriptor instead.
 func (*Aggregate) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Aggregate) GetService() string {
@@ -1299,7 +1210,7 @@ type FactSet struct {
 
 func (x *FactSet) Reset() {
 	*x = FactSet{}
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1222,7 @@ func (x *FactSet) String() string {
 func (*FactSet) ProtoMessage() {}
 
 func (x *FactSet) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1235,7 @@ func (x *FactSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FactSet.ProtoReflect.Descriptor instead.
 func (*FactSet) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{17}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FactSet) GetFact() *Fact {
@@ -1351,7 +1262,7 @@ type AskBatch struct {
 
 func (x *AskBatch) Reset() {
 	*x = AskBatch{}
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1274,7 @@ func (x *AskBatch) String() string {
 func (*AskBatch) ProtoMessage() {}
 
 func (x *AskBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1287,7 @@ func (x *AskBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskBatch.ProtoReflect.Descriptor instead.
 func (*AskBatch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{18}
+	return file_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AskBatch) GetRoot() []byte {
@@ -1403,7 +1314,7 @@ type GrantReply struct {
 
 func (x *GrantReply) Reset() {
 	*x = GrantReply{}
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1326,7 @@ func (x *GrantReply) String() string {
 func (*GrantReply) ProtoMessage() {}
 
 func (x *GrantReply) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1339,7 @@ func (x *GrantReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantReply.ProtoReflect.Descriptor instead.
 func (*GrantReply) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{19}
+	return file_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GrantReply) GetRoot() []byte {
@@ -1457,7 +1368,7 @@ type ProofBatch struct {
 
 func (x *ProofBatch) Reset() {
 	*x = ProofBatch{}
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1380,7 @@ func (x *ProofBatch) String() string {
 func (*ProofBatch) ProtoMessage() {}
 
 func (x *ProofBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1393,7 @@ func (x *ProofBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofBatch.ProtoReflect.Descriptor instead.
 func (*ProofBatch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{20}
+	return file_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProofBatch) GetNonce() []byte {
@@ -1517,7 +1428,7 @@ type Catalogue struct {
 
 func (x *Catalogue) Reset() {
 	*x = Catalogue{}
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1440,7 @@ func (x *Catalogue) String() string {
 func (*Catalogue) ProtoMessage() {}
 
 func (x *Catalogue) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1453,7 @@ func (x *Catalogue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalogue.ProtoReflect.Descriptor instead.
 func (*Catalogue) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{21}
+	return file_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Catalogue) GetVersion() uint64 {
@@ -1571,7 +1482,7 @@ type CatalogueEntry struct {
 
 func (x *CatalogueEntry) Reset() {
 	*x = CatalogueEntry{}
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1494,7 @@ func (x *CatalogueEntry) String() string {
 func (*CatalogueEntry) ProtoMessage() {}
 
 func (x *CatalogueEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1507,7 @@ func (x *CatalogueEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogueEntry.ProtoReflect.Descriptor instead.
 func (*CatalogueEntry) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{22}
+	return file_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CatalogueEntry) GetService() string {
@@ -1630,7 +1541,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1553,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1566,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{23}
+	return file_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Inventory) GetBuilds() []string {
@@ -1675,7 +1586,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06report\x18\x01 \x01(\v2\x14.fleetwave.v1.ReportR\x06report\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x11.fleetwave.v1.AskR\x03ask\x12)\n" +
 	"\x05proof\x18\x03 \x01(\v2\x13.fleetwave.v1.ProofR\x05proof\x12\x16\n" +
-	"\x06repeat\x18\x04 \x01(\bR\x06repeat\"\xb5\x03\n" +
+	"\x06repeat\x18\x04 \x01(\bR\x06repeat\"\xf6\x02\n" +
 	"\vRelayToHost\x125\n" +
 	"\vmember_list\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12*\n" +
@@ -1687,8 +1598,7 @@ const file_link_proto_rawDesc = "" +
 	"leaderless\x18\x06 \x01(\bR\n" +
 	"leaderless\x12\x15\n" +
 	"\x06fan_in\x18\a \x01(\rR\x05fanIn\x12#\n" +
-	"\rtakes_repeats\x18\b \x01(\bR\ftakesRepeats\x12=\n" +
-	"\fforewarnings\x18\f \x03(\v2\x19.fleetwave.v1.ForewarningR\fforewarnings\"Y\n" +
+	"\rtakes_repeats\x18\b \x01(\bR\ftakesRepeats\"Y\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x127\n" +
 	"\bservices\x18\x02 \x03(\v2\x1b.fleetwave.v1.ServiceReportR\bservices\"\xad\x01\n" +
@@ -1732,12 +1642,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"s\n" +
-	"\vForewarning\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
-	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1e\n" +
-	"\vopens_in_ms\x18\x03 \x01(\x03R\topensInMs\x12\x14\n" +
-	"\x05hosts\x18\x04 \x01(\fR\x05hosts\"{\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"{\n" +
 	"\tChallenge\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -1753,7 +1658,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06proofs\x18\x04 \x03(\v2\x18.fleetwave.v1.ProofBatchR\x06proofs\x125\n" +
 	"\tinventory\x18\x05 \x01(\v2\x17.fleetwave.v1.InventoryR\tinventory\"7\n" +
 	"\bGreeting\x12+\n" +
-	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\"\x88\x04\n" +
+	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\"\xc9\x03\n" +
 	"\n" +
 	"FromLeader\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x125\n" +
@@ -1767,8 +1672,7 @@ const file_link_proto_rawDesc = "" +
 	"challenges\x18\a \x03(\v2\x17.fleetwave.v1.ChallengeR\n" +
 	"challenges\x127\n" +
 	"\bstatuses\x18\b \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bstatuses\x125\n" +
-	"\tcatalogue\x18\t \x01(\v2\x17.fleetwave.v1.CatalogueR\tcatalogue\x12=\n" +
-	"\fforewarnings\x18\f \x03(\v2\x19.fleetwave.v1.ForewarningR\fforewarningsB\x0f\n" +
+	"\tcatalogue\x18\t \x01(\v2\x17.fleetwave.v1.CatalogueR\tcatalogueB\x0f\n" +
 	"\r_absent_hosts\"~\n" +
 	"\aSummary\x12(\n" +
 	"\rpresent_hosts\x18\x01 \x01(\fH\x00R\fpresentHosts\x88\x01\x01\x127\n" +
@@ -1822,7 +1726,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_link_proto_goTypes = []any{
 	(Fact_Kind)(0),         // 0: fleetwave.v1.Fact.Kind
 	(*HostToRelay)(nil),    // 1: fleetwave.v1.HostToRelay
@@ -1834,74 +1738,71 @@ var file_link_proto_goTypes = []any{
 	(*Activation)(nil),     // 7: fleetwave.v1.Activation
 	(*Grant)(nil),          // 8: fleetwave.v1.Grant
 	(*Permit)(nil),         // 9: fleetwave.v1.Permit
-	(*Forewarning)(nil),    // 10: fleetwave.v1.Forewarning
-	(*Challenge)(nil),      // 11: fleetwave.v1.Challenge
-	(*Proof)(nil),          // 12: fleetwave.v1.Proof
-	(*ToLeader)(nil),       // 13: fleetwave.v1.ToLeader
-	(*Greeting)(nil),       // 14: fleetwave.v1.Greeting
-	(*FromLeader)(nil),     // 15: fleetwave.v1.FromLeader
-	(*Summary)(nil),        // 16: fleetwave.v1.Summary
-	(*Aggregate)(nil),      // 17: fleetwave.v1.Aggregate
-	(*FactSet)(nil),        // 18: fleetwave.v1.FactSet
-	(*AskBatch)(nil),       // 19: fleetwave.v1.AskBatch
-	(*GrantReply)(nil),     // 20: fleetwave.v1.GrantReply
-	(*ProofBatch)(nil),     // 21: fleetwave.v1.ProofBatch
-	(*Catalogue)(nil),      // 22: fleetwave.v1.Catalogue
-	(*CatalogueEntry)(nil), // 23: fleetwave.v1.CatalogueEntry
-	(*Inventory)(nil),      // 24: fleetwave.v1.Inventory
-	nil,                    // 25: fleetwave.v1.Aggregate.TroublesEntry
-	(*Signed)(nil),         // 26: fleetwave.v1.Signed
-	(*Neighbourhood)(nil),  // 27: fleetwave.v1.Neighbourhood
-	(*Flow)(nil),           // 28: fleetwave.v1.Flow
-	(*Node)(nil),           // 29: fleetwave.v1.Node
-	(*ServiceStatus)(nil),  // 30: fleetwave.v1.ServiceStatus
-	(*Stage)(nil),          // 31: fleetwave.v1.Stage
+	(*Challenge)(nil),      // 10: fleetwave.v1.Challenge
+	(*Proof)(nil),          // 11: fleetwave.v1.Proof
+	(*ToLeader)(nil),       // 12: fleetwave.v1.ToLeader
+	(*Greeting)(nil),       // 13: fleetwave.v1.Greeting
+	(*FromLeader)(nil),     // 14: fleetwave.v1.FromLeader
+	(*Summary)(nil),        // 15: fleetwave.v1.Summary
+	(*Aggregate)(nil),      // 16: fleetwave.v1.Aggregate
+	(*FactSet)(nil),        // 17: fleetwave.v1.FactSet
+	(*AskBatch)(nil),       // 18: fleetwave.v1.AskBatch
+	(*GrantReply)(nil),     // 19: fleetwave.v1.GrantReply
+	(*ProofBatch)(nil),     // 20: fleetwave.v1.ProofBatch
+	(*Catalogue)(nil),      // 21: fleetwave.v1.Catalogue
+	(*CatalogueEntry)(nil), // 22: fleetwave.v1.CatalogueEntry
+	(*Inventory)(nil),      // 23: fleetwave.v1.Inventory
+	nil,                    // 24: fleetwave.v1.Aggregate.TroublesEntry
+	(*Signed)(nil),         // 25: fleetwave.v1.Signed
+	(*Neighbourhood)(nil),  // 26: fleetwave.v1.Neighbourhood
+	(*Flow)(nil),           // 27: fleetwave.v1.Flow
+	(*Node)(nil),           // 28: fleetwave.v1.Node
+	(*ServiceStatus)(nil),  // 29: fleetwave.v1.ServiceStatus
+	(*Stage)(nil),          // 30: fleetwave.v1.Stage
 }
 var file_link_proto_depIdxs = []int32{
 	3,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
 	6,  // 1: fleetwave.v1.HostToRelay.ask:type_name -> fleetwave.v1.Ask
-	12, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
-	26, // 3: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
-	26, // 4: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
-	27, // 5: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
+	11, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
+	25, // 3: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
+	25, // 4: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
+	26, // 5: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
 	9,  // 6: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
-	11, // 7: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
-	10, // 8: fleetwave.v1.RelayToHost.forewarnings:type_name -> fleetwave.v1.Forewarning
-	4,  // 9: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
-	5,  // 10: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
-	28, // 11: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
-	0,  // 12: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
-	7,  // 13: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
-	7,  // 14: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
-	7,  // 15: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
-	26, // 16: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
-	14, // 17: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
-	16, // 18: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
-	19, // 19: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
-	21, // 20: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
-	24, // 21: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	26, // 22: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	29, // 23: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	26, // 24: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	20, // 25: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	11, // 26: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	30, // 27: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	22, // 28: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	10, // 29: fleetwave.v1.FromLeader.forewarnings:type_name -> fleetwave.v1.Forewarning
-	17, // 30: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	18, // 31: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	25, // 32: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	28, // 33: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	5,  // 34: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	7,  // 35: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	26, // 36: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	23, // 37: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	31, // 38: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	10, // 7: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
+	4,  // 8: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
+	5,  // 9: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
+	27, // 10: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
+	0,  // 11: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
+	7,  // 12: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
+	7,  // 13: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
+	7,  // 14: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
+	25, // 15: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	13, // 16: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
+	15, // 17: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
+	18, // 18: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
+	20, // 19: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
+	23, // 20: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
+	25, // 21: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	28, // 22: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	25, // 23: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	19, // 24: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	10, // 25: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	29, // 26: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	21, // 27: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	16, // 28: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	17, // 29: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	24, // 30: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	27, // 31: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	5,  // 32: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	7,  // 33: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	25, // 34: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	22, // 35: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	30, // 36: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -1912,15 +1813,15 @@ func file_link_proto_init() {
 	file_fleet_proto_init()
 	file_control_proto_init()
 	file_swarm_proto_init()
+	file_link_proto_msgTypes[13].OneofWrappers = []any{}
 	file_link_proto_msgTypes[14].OneofWrappers = []any{}
-	file_link_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,15 +34,14 @@ type link struct {
 	asks chan struct{}
 
 	// The rest is under the machine's lock.
-	term         *term
-	summary      *api.Summary // all that has come since the last step
-	edition      uint64
-	memberList   *api.Signed
-	directory    uint64
-	hostsLeft    []*api.Node
-	grants       []*api.GrantReply
-	challenges   []*api.Challenge
-	forewarnings []*api.Forewarning
+	term       *term
+	summary    *api.Summary // all that has come since the last step
+	edition    uint64
+	memberList *api.Signed
+	directory  uint64
+	hostsLeft  []*api.Node
+	grants     []*api.GrantReply
+	challenges []*api.Challenge
 }
 
 func (l *link) name() string  { return l.conn.Peer().Name }
@@ -139,7 +138,7 @@ func (l *link) nextMessage(t *term) (*api.FromLeader, error) {
 		t.attach(l)
 	}
 
-	m := &api.FromLeader{Term: t.raft.Number, Grants: l.grants, Challenges: l.challenges, Forewarnings: l.forewarnings}
+	m := &api.FromLeader{Term: t.raft.Number, Grants: l.grants, Challenges: l.challenges}
 	if memberList := t.Identity.SignedMemberList(); memberList != l.memberList {
 		m.MemberList, l.memberList = memberList, memberList
 	}
@@ -149,7 +148,7 @@ func (l *link) nextMessage(t *term) (*api.FromLeader, error) {
 	} else {
 		t.bulletin.forStore(m, l.edition)
 	}
-	l.edition, l.grants, l.challenges, l.forewarnings = t.bulletin.edition, nil, nil, nil
+	l.edition, l.grants, l.challenges = t.bulletin.edition, nil, nil
 	return m, nil
 }
 
@@ -166,12 +165,11 @@ func (l *link) nextHosts(t *term) []*api.Node {
 
 // queueForHosts needs the lock, and reports whether there is now something to send.
 func (l *link) queueForHosts(effects rollout.Effects) bool {
-	if !l.isRelay() || len(l.challenges)+len(l.forewarnings) >= maxQueuedForHosts {
+	if !l.isRelay() || len(l.challenges) >= maxQueuedForHosts {
 		return false
 	}
 	l.challenges = append(l.challenges, effects.Challenges...)
-	l.forewarnings = append(l.forewarnings, effects.Forewarnings...)
-	return len(effects.Challenges)+len(effects.Forewarnings) > 0
+	return len(effects.Challenges) > 0
 }
 
 // attach needs the lock. A peer's new connection replaces its old one.

@@ -110,11 +110,10 @@ func assigns(goal *api.Goal, release string) bool {
 
 // A decision is a command, or else the reason why there is none yet.
 type decision struct {
-	command     *api.Command
-	challenge   *api.Challenge
-	forewarning *api.Forewarning
-	analyses    []*Analysis
-	wait        wait
+	command   *api.Command
+	challenge *api.Challenge
+	analyses  []*Analysis
+	wait      wait
 }
 
 // A wait says what a service is waiting for, and when that ends at the latest.

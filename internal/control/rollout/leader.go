@@ -61,8 +61,6 @@ type Effects struct {
 	// Goals are to be signed and sent to every relay.
 	Goals      []*api.Goal
 	Challenges []*api.Challenge
-	// Forewarnings go to every relay too, and may be lost.
-	Forewarnings []*api.Forewarning
 	// Analyses are comparisons to make. Answer each with Found.
 	Analyses []*Analysis
 }
@@ -156,9 +154,6 @@ func (l *Leader) stepService(out *Effects, svc *state.Service, lane *lane) {
 	lane.waiting, lane.held = next.wait, nil
 	if next.challenge != nil {
 		out.Challenges = append(out.Challenges, next.challenge)
-	}
-	if next.forewarning != nil {
-		out.Forewarnings = append(out.Forewarnings, next.forewarning)
 	}
 	out.Analyses = append(out.Analyses, next.analyses...)
 

@@ -27,8 +27,6 @@ type rig struct {
 	leader *rollout.Leader
 	hosts  []*host
 	goal   *api.Goal
-	// forewarned hears each forewarning.
-	forewarned func(*api.Forewarning)
 
 	// crashes says whether a build fails on a host, and kills whether it takes the host down.
 	crashes, kills func(h *host, build string) bool
@@ -124,11 +122,6 @@ func (r *rig) step() {
 	}
 	for _, challenge := range effects.Challenges {
 		r.answer(challenge)
-	}
-	for _, f := range effects.Forewarnings {
-		if r.forewarned != nil {
-			r.forewarned(f)
-		}
 	}
 	for _, analysis := range effects.Analyses {
 		r.leader.Found(analysis, r.compare(analysis))

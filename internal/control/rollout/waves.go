@@ -42,7 +42,6 @@ type progress struct {
 	staged       bool
 	suppliedAt   time.Duration // when the build was last known to be within the hosts' reach
 	nextStaged   uint64
-	foretold     foretold
 	mostHealthy  int
 	lastProgress time.Duration
 	readings     []reading
@@ -127,7 +126,7 @@ func (l *Leader) advance(svc *state.Service, r *api.Rollout, lane *lane) decisio
 	}
 
 	d := l.nextMove(v)
-	d.analyses, d.forewarning = l.inquire(v), l.forewarn(v)
+	d.analyses = l.inquire(v)
 	if d.wait.what != "" && d.wait.ends == 0 {
 		d.wait.ends = state.GiveUpAt(r)
 	}

@@ -234,7 +234,9 @@ func TestBytesWrittenAfterAReadingAheadNeverRun(t *testing.T) {
 	watch := must(syscall.InotifyInit1(syscall.IN_CLOEXEC | syscall.IN_NONBLOCK))
 	defer syscall.Close(watch)
 	must(syscall.InotifyAddWatch(watch, path, syscall.IN_CLOSE_NOWRITE))
-	r.relay.send(&api.RelayToHost{Forewarnings: []*api.Forewarning{{Service: "web", Build: v2.Build, OpensInMs: 50}}})
+	staging = r.nextGoal(v1, nil)
+	staging.Stage = []*api.Stage{{Build: v2.Build, SizeBytes: 1e9}} // only a large build is read ahead
+	r.relay.send(&api.RelayToHost{Goals: []*api.Signed{r.fleet.Sign(staging)}})
 	supervisortest.Eventually(r, "the build is read", func() bool {
 		n, _ := syscall.Read(watch, make([]byte, 1024))
 		return n > 0

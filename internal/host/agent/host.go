@@ -195,11 +195,6 @@ func (c *control) hear(m *api.RelayToHost) error {
 			c.Payload.SetNeighbourhood(n)
 		}
 	}
-	for _, f := range m.Forewarnings {
-		if s := c.service(f.Service); s != nil {
-			s.stir().Forewarned(clock.Boot(), f)
-		}
-	}
 	if m.Permit != nil {
 		grant := new(api.Grant)
 		if err := c.Identity.Open(m.Permit.Grant, grant); err != nil {

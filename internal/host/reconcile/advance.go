@@ -109,7 +109,7 @@ func (m *Machine) start() {
 	// there is a permit, or a host that is cut off would read its disk for ever.
 	ends, permitted := m.mayActivate(r)
 	c := m.check(r.Build)
-	if c == nil || c.err != nil || c.running || m.now-c.ended > verifiedFor {
+	if c == nil || c.err != nil || c.running || m.now > c.expires {
 		if c == nil || permitted {
 			m.verify(r.Build, "it is about to be started")
 		}

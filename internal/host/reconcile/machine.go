@@ -5,7 +5,7 @@
 // The invariants:
 //
 //  1. A goal is on disk before a program is started or switched for it, and a lower epoch is never taken.
-//  2. A program is started only just after its build was verified, once for each start.
+//  2. A program is started only after its build was verified, once for each start. See verify.go for how long before.
 //  3. A start or a switch carries the end of a permit for this very goal. The one exception is the last good build, on a
 //     host that has had a permit before, has nothing healthy, and can get no permit from any region.
 //  4. Every failure is counted. One counts against a release only if the program ran, and either nothing is wrong with the
@@ -87,10 +87,8 @@ type Machine struct {
 	lastProgram     uint64
 	supervisorInUse bool
 
-	checks      []*check
-	readTakes   time.Duration // as the last sound verification did
-	forewarning forewarning
-	readsAhead  int // under this goal
+	checks    []*check
+	readTakes time.Duration // how long the last verification that passed took
 
 	permits    permits
 	failedAt   map[string]time.Duration // by rollout
@@ -124,7 +122,7 @@ func (m *Machine) Goal(signed *api.Signed, goal *api.Goal) bool {
 		return false
 	}
 	m.goal, m.assigned = goal, fleet.Assign(goal, m.Host)
-	m.memory.Goal, m.disk.dirty, m.readsAhead = signed, true, 0
+	m.memory.Goal, m.disk.dirty = signed, true
 	return true
 }
 

@@ -4,25 +4,29 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
-	// verifiedFor is how long a verification may wait for its start.
+	// verifiedFor is how long a verification stays valid, if the build was read because it was about to be started.
 	verifiedFor = 2 * time.Second
-	// maxReadsAhead is for each goal. Without it a relay could keep the disk busy.
-	maxReadsAhead = 3
+
+	// A staged build of at least readAheadBytes is verified as soon as it has arrived, because reading it would hold up
+	// every wave. That verification stays valid for readAheadFor, provided that the files are not written to. Only damage
+	// that bypasses the file system can go unseen for that long. Smaller builds are quick to read, and do not take this risk.
+	readAheadBytes = 1e9
+	readAheadFor   = 5 * time.Minute
 )
 
 // A check is the latest verification of one build.
 type check struct {
-	build        string
-	running      bool
-	began, ended time.Duration
-	err          error
-	retryAt      time.Duration
-	// ahead means that it began before the host was told to start the build.
+	build   string
+	running bool
+	began   time.Duration
+	expires time.Duration // when a verification that passed stops being valid
+	err     error
+	retryAt time.Duration
+	// ahead means that the build was read before it was needed, and its files have not been rechecked since.
 	ahead bool
 }
 
@@ -59,9 +63,13 @@ func (m *Machine) verify(build, why string) {
 // Verified takes the result of a Verify.
 func (m *Machine) Verified(now time.Duration, build string, err error) {
 	if c := m.check(build); c != nil {
-		c.running, c.ended, c.err = false, now, err
+		c.running, c.err = false, err
+		c.expires = now + verifiedFor
+		if c.ahead {
+			c.expires = now + readAheadFor
+		}
 		if err == nil {
-			m.readTakes = c.ended - c.began
+			m.readTakes = now - c.began
 		}
 		// Damage is waited out by fetching the chunks again. Any other failure would be repeated at once, for ever.
 		if err != nil && m.Holding(build).Whole {
@@ -70,41 +78,31 @@ func (m *Machine) Verified(now time.Duration, build string, err error) {
 	}
 }
 
-// A forewarning says when the host is likely to be told to start a build.
-type forewarning struct {
-	build   string
-	opensAt time.Duration
-}
-
-// Forewarned takes word of when this host's wave will open. Nobody has signed that, so it decides only when to read.
-func (m *Machine) Forewarned(now time.Duration, f *api.Forewarning) {
-	m.forewarning = forewarning{f.Build, now + fleet.Millis(f.OpensInMs)}
-}
-
-// readAhead verifies a staged build so as to finish just as the wave opens, going by how long the last reading took. One
-// that ends too soon goes stale like any other, and is done again.
+// readAhead verifies each large staged build once, when it has arrived. It leaves the disk alone while nothing healthy
+// is serving, and skips the builds that the host has already run or is about to start.
 func (m *Machine) readAhead() {
-	f := m.forewarning
-	staged := slices.ContainsFunc(m.goal.Stage, func(s *api.Stage) bool { return s.Build == f.build })
-	if !staged || m.now > f.opensAt+verifiedFor || m.readsAhead == maxReadsAhead || f.build == m.want.GetBuild() ||
-		!m.served() || !m.Holding(f.build).Whole {
+	if !m.served() {
 		return
 	}
-	if margin := min(m.readTakes/8, verifiedFor/4); m.reached(f.opensAt - m.readTakes - margin) {
-		m.readsAhead, m.forewarning = m.readsAhead+1, forewarning{}
-		m.verify(f.build, "its wave is about to open")
-		m.check(f.build).ahead = true
+	for _, stage := range m.goal.Stage {
+		build := stage.Build
+		inUse := build == m.want.GetBuild() || build == m.serving().Release.Build || build == m.goal.Stable.GetBuild()
+		if stage.SizeBytes >= readAheadBytes && !inUse && m.check(build) == nil && m.Holding(build).Whole {
+			m.verify(build, "it is large, and is staged for a later wave")
+			m.check(build).ahead = true
+		}
 	}
 }
 
-// mustRecheck is the last thing before a start. If the build was read ahead, it has the driver make sure that nothing
-// has been written to it since. That makes the verification no younger.
+// mustRecheck is the last step before a start. If the build was read ahead, it has the driver make sure that nothing
+// has been written to it since. The start must then follow as promptly as it would after an ordinary verification.
 func (m *Machine) mustRecheck(build string) bool {
 	c := m.check(build)
 	if c == nil || !c.ahead {
 		return false
 	}
 	c.running, c.ahead = true, false
+	c.expires = min(c.expires, m.now+verifiedFor)
 	m.act(Action{Recheck: build, Why: "make sure that build " + fleet.Short(build) + " is untouched since it was read"})
 	return true
 }

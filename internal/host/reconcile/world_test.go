@@ -108,7 +108,7 @@ func (w *world) say(format string, args ...any) {
 func (w *world) do(words []string) {
 	verb, args := words[0], append(words[1:], "", "")
 	switch verb {
-	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [withdrawn=A] [deleted]
+	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [stage-large=A] [withdrawn=A] [deleted]
 		goal := parseGoal(words[1:])
 		if body, _ := proto.Marshal(goal); !w.m.Goal(&api.Signed{Body: body}, goal) {
 			w.say("(ignored)")
@@ -123,8 +123,6 @@ func (w *world) do(words []string) {
 		w.damaged[args[0]] = true
 	case "touch":
 		w.touched[args[0]] = true
-	case "forewarn": // BUILD DURATION
-		w.m.Forewarned(w.now, &api.Forewarning{Build: args[0], OpensInMs: w.duration(args[1]).Milliseconds()})
 	case "reads-take": // DURATION, all of which passes in the event that sets one off
 		w.readTakes = w.duration(args[0])
 	case "habit": // BUILD is slow | crashes | never-ready | port-in-use | loses-port | fine, when it is started
@@ -228,6 +226,8 @@ func parseGoal(words []string) *api.Goal {
 			goal.Deleted = true
 		case "withdrawn":
 			goal.Withdrawn = strings.Split(value, ",")
+		case "stage-large":
+			goal.Stage = append(goal.Stage, &api.Stage{Build: value, SizeBytes: readAheadBytes})
 		case "stage":
 			for build := range strings.SplitSeq(value, ",") {
 				goal.Stage = append(goal.Stage, &api.Stage{Build: build})

@@ -263,9 +263,6 @@ func (h *host) hear(from *hostLink, m *api.RelayToHost) {
 			a.grantedAt = h.w.now
 			a.permits.answered(h.w.now, m.Permit.Nonce, grant, a.goal)
 		}
-		for _, f := range m.Forewarnings {
-			a.switcher.Forewarned(a.boot(), f)
-		}
 		if m.Challenge != nil {
 			a.switcher.Challenge(m.Challenge)
 		}

@@ -104,13 +104,13 @@ func (t *term) step() {
 	for _, p := range effects.Proposals {
 		t.propose(p)
 	}
-	news := &api.FromLeader{Challenges: effects.Challenges, Forewarnings: effects.Forewarnings}
+	news := &api.FromLeader{Challenges: effects.Challenges}
 	for _, goal := range effects.Goals {
 		t.w.judge.goalShown(goal)
 		t.goal = sign(goal)
 		news.Goals = append(news.Goals, t.goal)
 	}
-	if len(news.Goals)+len(news.Challenges)+len(news.Forewarnings) > 0 {
+	if len(news.Goals)+len(news.Challenges) > 0 {
 		t.tell(news)
 	}
 	if svc := t.state.Services()[0]; t.leader.MayShow(svc) {

@@ -13,7 +13,7 @@ var Bugs = []Bug{
 	{
 		Name: "skip-the-hash", Promise: "P2", What: "a build that is on disk is started without being read back",
 		Edits: []Edit{{
-			"internal/host/reconcile/advance.go", "if c == nil || c.err != nil || c.running || m.now-c.ended > verifiedFor {",
+			"internal/host/reconcile/advance.go", "if c == nil || c.err != nil || c.running || m.now > c.expires {",
 			"if false {",
 		}},
 		Check: scenario("liars"),

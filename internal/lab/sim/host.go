@@ -139,11 +139,6 @@ func (h *host) hear(m *api.RelayToHost) {
 				p.do(func() { p.Goal(signed, goal) })
 			}
 		}
-		for _, f := range m.Forewarnings {
-			if f.Service == p.service {
-				p.do(func() { p.Forewarned(h.now(), f) })
-			}
-		}
 		if m.Permit != nil {
 			grant := &api.Grant{}
 			must(open(m.Permit.Grant, grant))

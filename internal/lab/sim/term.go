@@ -133,12 +133,12 @@ func (t *term) step() {
 	for _, p := range effects.Proposals {
 		t.propose(p)
 	}
-	news := &api.FromLeader{Challenges: effects.Challenges, Forewarnings: effects.Forewarnings}
+	news := &api.FromLeader{Challenges: effects.Challenges}
 	for _, goal := range effects.Goals {
 		t.goals[goal.Service] = sign(goal)
 		news.Goals = append(news.Goals, t.goals[goal.Service])
 	}
-	if len(news.Goals)+len(news.Challenges)+len(news.Forewarnings) > 0 {
+	if len(news.Goals)+len(news.Challenges) > 0 {
 		t.tell(news)
 	}
 	for _, svc := range t.w.services {

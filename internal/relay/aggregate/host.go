@@ -34,12 +34,11 @@ type part struct {
 	member  bool
 	said    *api.ServiceReport // as it stands in the service's sum
 
-	sentEpoch       uint64
-	sentInWave      bool
-	sentChallenge   *challenge
-	sentForewarning *forewarning
-	place           placeID            // of the newest neighbourhood, sent or not
-	unsentPlace     *api.Neighbourhood // nil once sent
+	sentEpoch     uint64
+	sentInWave    bool
+	sentChallenge *challenge
+	place         placeID            // of the newest neighbourhood, sent or not
+	unsentPlace   *api.Neighbourhood // nil once sent
 }
 
 func (h *Host) part(s *service) *part {
@@ -148,8 +147,7 @@ func (r *Relay) takeReport(now time.Duration, h *Host, m *api.HostToRelay) error
 	if h.reportedAt == now && h.report != h.newest {
 		r.count(h, h.newest)
 	}
-	h.unanswered = h.unanswered || now >= h.quietUntil || !r.hearsLeader(now) ||
-		slices.ContainsFunc(h.parts, func(p *part) bool { return h.needsForewarning(now, p) })
+	h.unanswered = h.unanswered || now >= h.quietUntil || !r.hearsLeader(now)
 	if h.unanswered || slices.ContainsFunc(h.parts, h.needsGoal) {
 		r.wake(h)
 	}
@@ -197,7 +195,6 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 		h.woken = false
 		return nil
 	}
-	m.Forewarnings = h.nextForewarnings(now)
 	m.Leaderless = h.unanswered && !r.hearsLeader(now)
 	m.FanIn, h.unanswered, h.quietUntil = uint32(len(r.hosts)), false, 0
 	if h.fanIn = max(h.fanIn, m.FanIn); fleet.Reassures(m) {

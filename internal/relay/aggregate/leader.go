@@ -105,9 +105,6 @@ func (r *Relay) FromLeader(now time.Duration, l *Leader, m *api.FromLeader) erro
 		for _, c := range m.Challenges {
 			r.takeChallenge(now, l, c)
 		}
-		for _, f := range m.Forewarnings {
-			problems = append(problems, r.takeForewarning(now, f))
-		}
 	}
 	return errors.Join(problems...)
 }

@@ -54,11 +54,10 @@ type Relay struct {
 
 // A service is a goal, and the sum of what the hosts here say about it.
 type service struct {
-	goal        *api.Goal
-	signed      *api.Signed
-	sum         sum
-	challenge   *challenge   // the newest
-	forewarning *forewarning // likewise
+	goal      *api.Goal
+	signed    *api.Signed
+	sum       sum
+	challenge *challenge // the newest
 
 	// Every goal since the one of epoch widenedFrom has only added hosts to an early wave, which is now this.
 	widenedFrom uint64
