@@ -8,79 +8,89 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/relay/aggregate"
-	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/relay/relaydriver"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
+// A host that sends more than this is read more slowly, so that it cannot keep the relay from serving the others.
 const (
-	// hostTimeout is how long a host may say nothing, or take nothing, before the relay hangs up. Its report has
-	// expired long before, however large the fan-in.
-	hostTimeout = 4 * fleet.ReportLife
-
-	// A host that says more than this is read more slowly, so that it cannot keep the relay from the others.
 	hostMessagesPerSecond = 200
 	hostMessageBurst      = 1000
 )
 
-// serveHost reads from one host until it goes.
+// A hostConn is the relaydriver.HostConn of one host. It has one reader, and at most one writer: none while it is idle.
+type hostConn struct {
+	relay *relay
+	conn  *wire.Conn
+
+	// The rest is under the relay's lock.
+	link *relaydriver.HostLink
+	// receiving is set while the reader hands a message to the driver. If that wakes this same host, woken is set and the
+	// reader does the writing. Most events are a report and its answer, and a goroutine for each would be much of their cost.
+	receiving, woken bool
+}
+
+func (h *hostConn) Close() { h.conn.Close() }
+
+func (h *hostConn) Wake() {
+	if h.receiving {
+		h.woken = true
+	} else {
+		h.relay.running.Go(h.flush)
+	}
+}
+
+// serveHost reads from one host until its connection ends.
 func (r *relay) serveHost(ctx context.Context, conn *wire.Conn) {
 	defer conn.Close()
-
-	var refused error
-	if r.update(func(time.Duration) { refused = r.core.Admit(conn.Peer()) }); refused != nil {
-		r.log.Warn("turning a host away", "host", conn.Peer().Name, "reason", refused)
+	h := &hostConn{relay: r, conn: conn}
+	var err error
+	r.locked(func(time.Duration) { h.link, err = r.driver.AttachHost(conn.Peer(), h) })
+	if err != nil {
+		r.log.Warn("refusing a host", "host", conn.Peer().Name, "reason", err)
 		return
 	}
-	var h *aggregate.Host
-	r.update(func(time.Duration) {
-		var replaced *aggregate.Host
-		h, replaced = r.core.Join(conn.Peer())
-		r.hosts[h] = conn
-		if old := r.hosts[replaced]; old != nil {
-			old.Close()
-		}
-	})
-	defer r.update(func(time.Duration) {
-		r.core.Leave(h)
-		delete(r.hosts, h)
-	})
+	defer r.locked(func(time.Duration) { h.link.Close() })
 
 	pace := rate.NewLimiter(hostMessagesPerSecond, hostMessageBurst)
 	for pace.Wait(ctx) == nil {
 		m := &api.HostToRelay{}
-		_ = conn.SetReadDeadline(time.Now().Add(hostTimeout))
-		err := conn.Receive(m, fleet.MaxHostToRelayBytes)
-		if err != nil {
+		_ = conn.SetReadDeadline(time.Now().Add(relaydriver.HostTimeout))
+		if err := conn.Receive(m, fleet.MaxHostToRelayBytes); err != nil {
 			r.log.Debug("a host left", "host", conn.Peer().Name, "reason", err)
 			return
 		}
-		if r.updateFor(h, func(now time.Duration) { err = r.core.FromHost(now, h, m) }) {
-			r.tell(h, conn)
-		}
-		if err != nil {
-			r.log.Warn("hanging up on a host", "host", conn.Peer().Name, "reason", err)
+		if err := h.receive(m); err != nil {
+			r.log.Warn("disconnecting a host", "host", conn.Peer().Name, "reason", err)
 			return
 		}
 	}
 }
 
-// tell writes to one host until it has been told everything. The core wakes a host only once for each such run, so
-// there is one writer at most, and an idle host has none.
-func (r *relay) tell(h *aggregate.Host, conn *wire.Conn) {
+func (h *hostConn) receive(m *api.HostToRelay) (err error) {
+	var woken bool
+	h.relay.locked(func(now time.Duration) {
+		h.receiving, h.woken = true, false
+		err = h.link.Receive(now, m)
+		h.receiving, woken = false, h.woken
+	})
+	if woken {
+		h.flush()
+	}
+	return err
+}
+
+// flush writes to the host until it has been sent everything.
+func (h *hostConn) flush() {
 	for {
-		r.mu.Lock()
-		m := r.core.ToHost(clock.Boot(), h)
-		if m.GetPermit() != nil {
-			r.permits++
-		}
-		r.mu.Unlock()
+		var m *api.RelayToHost
+		h.relay.locked(func(now time.Duration) { m = h.link.Next(now) })
 		if m == nil {
 			return
 		}
-		_ = conn.SetWriteDeadline(time.Now().Add(hostTimeout))
-		if err := conn.Send(m); err != nil {
-			conn.Close() // and the reader does the rest
+		_ = h.conn.SetWriteDeadline(time.Now().Add(relaydriver.HostTimeout))
+		if err := h.conn.Send(m); err != nil {
+			h.conn.Close() // The reader then fails, and closes the link.
 			return
 		}
 	}

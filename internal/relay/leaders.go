@@ -8,62 +8,57 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/relay/aggregate"
+	"github.com/fleetwave/fleetwave/internal/relay/relaydriver"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/transport/uplink"
 )
 
-// A session is the alarm that tells a leader's writer when to write. The relay's lock guards it.
-type session struct {
-	alarm *time.Timer
-	at    time.Duration // aggregate.Never while the alarm is not set
+// A leaderConn is the relaydriver.LeaderConn of one term.
+type leaderConn struct {
+	relay   *relay
+	session *uplink.Session
+	link    *relaydriver.LeaderLink
+	// due fires when there is something to send.
+	due *time.Timer
 }
 
-func (s *session) sendBy(due time.Duration) {
-	if due < s.at {
-		s.at = due
-		s.alarm.Reset(due - clock.Boot())
-	}
-}
+func (l *leaderConn) WakeAt(at time.Duration) { l.due.Reset(at - clock.Boot()) }
 
 // follow serves one controller for as long as it leads.
-func (r *relay) follow(ctx context.Context, link *uplink.Session) error {
-	s := &session{alarm: time.NewTimer(aggregate.Never), at: aggregate.Never}
-	var l *aggregate.Leader
-	r.update(func(time.Duration) {
-		l = r.core.Link()
-		r.sessions[l] = s
-	})
-	defer r.update(func(time.Duration) {
-		r.core.Unlink(l)
-		delete(r.sessions, l)
-	})
+func (r *relay) follow(ctx context.Context, session *uplink.Session) error {
+	l := &leaderConn{relay: r, session: session, due: time.NewTimer(aggregate.Never)}
+	r.locked(func(time.Duration) { l.link = r.driver.AttachLeader(l) })
+	defer r.locked(func(time.Duration) { l.link.Detach() })
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.hear(ctx, link, l) })
-	group.Go(func() error { return r.report(ctx, link, l, s) })
+	group.Go(func() error { return l.keepReceiving(ctx) })
+	group.Go(func() error { return l.keepSending(ctx) })
 	return group.Wait()
 }
 
-func (r *relay) hear(ctx context.Context, link *uplink.Session, l *aggregate.Leader) error {
+func (l *leaderConn) keepReceiving(ctx context.Context) error {
+	r := l.relay
 	for first := true; ; first = false {
 		var m *api.FromLeader
 		select {
 		case <-ctx.Done():
-		case m = <-link.Messages:
+		case m = <-l.session.Messages:
 		}
 		if m == nil {
 			return context.Canceled
 		}
 
 		if m.MemberList != nil {
-			m.MemberList = r.id.SignedMemberList() // Only the identity knows which keys signed it, and may have refused it.
+			// The identity has checked the list's signature and may have rejected it, so pass on the list that it holds.
+			m.MemberList = r.id.SignedMemberList()
 		}
 		var err error
-		r.update(func(now time.Duration) {
-			if err = r.core.FromLeader(now, l, m); r.core.Deposed(l) {
+		r.locked(func(now time.Duration) {
+			err = l.link.Receive(now, m)
+			if l.link.Deposed() {
 				return
 			}
-			// Under the lock, so that a deposed leader's last word cannot land after its successor's first.
+			// The board is updated under the lock, so that a deposed leader's statuses cannot overwrite its successor's.
 			if first {
 				r.board.Reset(m.Statuses)
 			} else {
@@ -72,24 +67,24 @@ func (r *relay) hear(ctx context.Context, link *uplink.Session, l *aggregate.Lea
 			r.board.Heard()
 		})
 		if err != nil {
-			r.log.Error("ignoring part of the leader's message", "leader", link.Controller.Name, "reason", err)
+			r.log.Error("ignoring part of the leader's message", "leader", l.session.Controller.Name, "reason", err)
 		}
 	}
 }
 
-func (r *relay) report(ctx context.Context, link *uplink.Session, l *aggregate.Leader, s *session) error {
+func (l *leaderConn) keepSending(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-s.alarm.C:
+		case <-l.due.C:
 		}
 		var m *api.ToLeader
-		r.update(func(now time.Duration) { m, s.at = r.core.ToLeader(now, l), aggregate.Never })
+		l.relay.locked(func(now time.Duration) { m = l.link.Next(now) })
 		if m == nil {
 			continue
 		}
-		if err := link.Send(m); err != nil {
+		if err := l.session.Send(m); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
-// Package relay stands between a region's hosts and the leader: goals and permits go down, and reports come up as sums.
-// It keeps nothing, so a host may use any relay, and one that restarts has lost nothing. What to say is decided in
-// package aggregate; here that is joined to sockets.
+// Package relay stands between a region's hosts and the leader. Goals and permits go down to the hosts, and their reports
+// come up as aggregates. A relay stores nothing, so a host may use any relay, and one that restarts has lost nothing.
+//
+// Package aggregate decides what to send and package relaydriver carries that out. This package adds the sockets.
 package relay
 
 import (
@@ -18,6 +19,7 @@ import (
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/relay/aggregate"
+	"github.com/fleetwave/fleetwave/internal/relay/relaydriver"
 	"github.com/fleetwave/fleetwave/internal/relay/statusapi"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
@@ -48,11 +50,8 @@ type relay struct {
 	board   *statusapi.Board
 	running sync.WaitGroup
 
-	mu       sync.Mutex
-	core     *aggregate.Relay
-	hosts    map[*aggregate.Host]*wire.Conn
-	sessions map[*aggregate.Leader]*session
-	permits  uint64
+	mu     sync.Mutex
+	driver *relaydriver.Relay
 }
 
 // Run listens, and serves until ctx ends.
@@ -66,20 +65,14 @@ func Run(ctx context.Context, cfg Config) error {
 
 // Serve is Run on a server that is already listening. It closes the server.
 func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
-	r := &relay{
-		id:       cfg.Identity,
-		log:      cfg.Log,
-		board:    statusapi.New(),
-		core:     aggregate.New(cfg.Identity.Open),
-		hosts:    map[*aggregate.Host]*wire.Conn{},
-		sessions: map[*aggregate.Leader]*session{},
-	}
+	core := aggregate.New(cfg.Identity.Open)
+	r := &relay{id: cfg.Identity, log: cfg.Log, board: statusapi.New(), driver: relaydriver.New(core)}
 	ctx, cancel := context.WithCancel(ctx)
 	defer r.running.Wait()
 	defer cancel()
 	defer server.Close()
 	if memberList := cfg.Identity.SignedMemberList(); memberList != nil {
-		if err := r.core.AdoptMemberList(memberList); err != nil {
+		if err := core.AdoptMemberList(memberList); err != nil {
 			return fmt.Errorf("relay: %w", err)
 		}
 	}
@@ -97,33 +90,18 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	return err
 }
 
-// update runs one event through the core, and then sets going whichever connections have something new to send.
-// Its clock runs on while the process is frozen, so that reports expire meanwhile.
-func (r *relay) update(event func(now time.Duration)) { r.updateFor(nil, event) }
-
-// updateFor leaves it to the caller to tell one host, if that was woken. Most events are a report and its answer, and
-// starting a goroutine for each is a good part of their cost.
-func (r *relay) updateFor(own *aggregate.Host, event func(now time.Duration)) (woken bool) {
+// locked runs one event under the lock. It uses the boot clock, which runs on while the process is frozen, so that reports
+// expire meanwhile.
+func (r *relay) locked(event func(now time.Duration)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	event(clock.Boot())
-	for _, h := range r.core.Woken() {
-		if conn := r.hosts[h]; h == own {
-			woken = true
-		} else if conn != nil {
-			r.running.Go(func() { r.tell(h, conn) })
-		}
-	}
-	for l, s := range r.sessions {
-		s.sendBy(r.core.Due(l))
-	}
-	return woken
 }
 
 func (r *relay) directoryVersion() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.core.DirectoryVersion()
+	return r.driver.DirectoryVersion()
 }
 
 func (r *relay) accept(ctx context.Context, hosts *wire.Listener) {
@@ -138,7 +116,7 @@ func (r *relay) accept(ctx context.Context, hosts *wire.Listener) {
 
 func (r *relay) expire(ctx context.Context) {
 	for wait.Sleep(ctx, aggregate.ExpireEvery) {
-		r.update(r.core.Expire)
+		r.locked(r.driver.Expire)
 	}
 }
 
@@ -147,9 +125,9 @@ func (r *relay) plan(ctx context.Context) {
 	for gap := planGap; wait.Sleep(ctx, gap); {
 		began := time.Now()
 		var survey *aggregate.Survey
-		r.update(func(time.Duration) { survey = r.core.Survey() })
+		r.locked(func(time.Duration) { survey = r.driver.Survey() })
 		placements := planner.Plan(survey)
-		r.update(func(time.Duration) { r.core.Place(placements) })
+		r.locked(func(time.Duration) { r.driver.Place(placements) })
 		gap = min(max(planGap, time.Since(began)*(planShare-1)), maxPlanGap)
 	}
 }

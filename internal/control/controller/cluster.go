@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/consensus"
+	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -98,7 +99,7 @@ func (c control) Restore(ctx context.Context, in *connect.ClientStream[api.Backu
 	response := &api.RestoreResponse{}
 	return response, c.onRecord(ctx, what, reason, func() (err error) {
 		// Even if every log and every mark is gone, the member list's version tells how far epochs had come.
-		response.Voters, err = c.raft.Restore(backup, c.Identity.MemberList().GetVersion()/serialsPerTerm)
+		response.Voters, err = c.raft.Restore(backup, c.Identity.MemberList().GetVersion()/leaderdriver.SerialsPerTerm)
 		return err
 	})
 }

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -37,7 +35,7 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 	defer c.machine.Unlock()
 	d.HostCount = uint32(c.machine.state.AllHosts().GetCardinality())
 	if t != nil {
-		d.Linked, d.PresentHostCount = slices.Sorted(maps.Keys(t.links)), uint32(t.leader.Present().GetCardinality())
+		d.Linked, d.PresentHostCount = t.driver.Linked(), uint32(t.leader.Present().GetCardinality())
 	}
 	return d, nil
 }

@@ -93,11 +93,11 @@ func (c *controller) measure(p *metrics.Scrape) {
 	p.Gauge("hosts", hosts, float64(t.state.AllHosts().GetCardinality()), "state", "enrolled")
 	p.Gauge("hosts", hosts, float64(t.leader.Present().GetCardinality()), "state", "present")
 	const permits = "Permits that relays asked for. A permit is held back while the goal is about to change."
-	p.Counter("permits_total", permits, t.granted, "result", "granted")
-	p.Counter("permits_total", permits, t.heldBack, "result", "held_back")
+	p.Counter("permits_total", permits, t.driver.Granted, "result", "granted")
+	p.Counter("permits_total", permits, t.driver.HeldBack, "result", "held_back")
 	t.measureServers(p)
 	for _, svc := range t.state.Services() {
-		if s := t.bulletin.statuses[svc.Name()]; s != nil && !svc.Deleted {
+		if s := t.statuses.byService[svc.Name()]; s != nil && !svc.Deleted {
 			t.measureService(p, svc, s.value)
 		}
 	}
@@ -109,9 +109,9 @@ func (t *term) measureServers(p *metrics.Scrape) {
 		if n.Role == api.Role_ROLE_CONTROLLER {
 			continue
 		}
-		p.Gauge("server_linked", "Whether a relay or a store is connected to the leader.", metrics.Bool(t.links[n.Name] != nil),
+		p.Gauge("server_linked", "Whether a relay or a store is connected to the leader.", metrics.Bool(slices.Contains(t.driver.Linked(), n.Name)),
 			"server", n.Name, "kind", fleet.RoleName(n.Role))
-		if n.Role == api.Role_ROLE_STORE && t.links[n.Name] != nil {
+		if n.Role == api.Role_ROLE_STORE && slices.Contains(t.driver.Linked(), n.Name) {
 			stores = append(stores, n.Name)
 		}
 	}

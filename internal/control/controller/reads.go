@@ -207,7 +207,7 @@ func (control) ListAudit(ctx context.Context, req *api.ListAuditRequest) (*api.L
 type statusService struct{}
 
 func (statusService) GetStatus(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
-	return termOf(ctx).bulletin.board.GetStatus(ctx, req)
+	return termOf(ctx).statuses.board.GetStatus(ctx, req)
 }
 
 func (statusService) WatchStatus(
@@ -217,5 +217,5 @@ func (statusService) WatchStatus(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
-	return t.bulletin.board.WatchStatus(ctx, req, stream)
+	return t.statuses.board.WatchStatus(ctx, req, stream)
 }

@@ -11,10 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/consensus"
+	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
-	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -37,20 +36,20 @@ func (t *term) order(ctx context.Context, cmd *api.Command) (state.Result, error
 		return state.Result{}, refusal(err)
 	}
 	out := t.submit(cmd)
-	if errors.Is(out.err, consensus.ErrNotProposed) {
-		return state.Result{}, refusal(out.err)
+	if out.Err != nil && !out.InDoubt {
+		return state.Result{}, refusal(out.Err)
 	}
-	if out.err == nil {
-		out.err = t.awaitDurable(ctx, func() bool { return t.durable >= out.index })
+	if out.Err == nil {
+		out.Err = t.awaitDurable(ctx, func() bool { return t.driver.Durable() >= out.Index })
 	}
-	if out.err != nil {
+	if out.Err != nil {
 		return state.Result{}, connect.NewError(connect.CodeUnavailable,
-			fmt.Errorf("the order may or may not be carried out (%w): repeating it with the same key is safe", out.err))
+			fmt.Errorf("the order may or may not be carried out (%w): repeating it with the same key is safe", out.Err))
 	}
-	if out.result.Err != nil {
-		return out.result, refusal(out.result.Err)
+	if out.Result.Err != nil {
+		return out.Result, refusal(out.Result.Err)
 	}
-	return out.result, nil
+	return out.Result, nil
 }
 
 // admit is all that comes before the log, so whatever fails here is refused for certain.
@@ -76,7 +75,7 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 		err = t.raft.Confirm(ctx)
 	}
 	if err = cmp.Or(err, denied); err == nil && introduce {
-		err = t.submit(&api.Command{Stranger: who, Kind: &api.Command_Introduce{Introduce: who}}).err
+		err = t.submit(&api.Command{Stranger: who, Kind: &api.Command_Introduce{Introduce: who}}).Err
 	}
 	if cmd.By == "" {
 		cmd.By = who.GetName()
@@ -85,41 +84,11 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 }
 
 // submit hands a command to the leader, and waits for it to be applied or for the term to end.
-func (t *term) submit(cmd *api.Command) outcome {
-	done := make(chan outcome, 1)
-	t.machine.Lock()
-	p, atOnce, err := t.leader.Order(t.machine.now(), cmd)
-	if err == nil && !atOnce {
-		t.orders[p] = done
-	}
-	t.machine.Unlock()
-	switch {
-	case err != nil:
-		return outcome{err: notProposed{err}}
-	case atOnce:
-		return t.commit(p)
-	}
-
-	wait.Nudge(t.step)
-	select {
-	case out := <-done:
-		return out
-	case <-t.ctx.Done():
-	}
-	t.machine.Lock()
-	queued := t.orders[p] != nil
-	delete(t.orders, p)
-	t.machine.Unlock()
-	if queued {
-		// Even if one last step launches it, nothing is appended in a term that is over.
-		return outcome{err: notProposed{consensus.ErrDeposed}}
-	}
+func (t *term) submit(cmd *api.Command) leaderdriver.Outcome {
+	done := make(chan leaderdriver.Outcome, 1)
+	t.locked(func() { t.driver.Order(cmd, func(out leaderdriver.Outcome) { done <- out }) })
 	return <-done
 }
-
-type notProposed struct{ error }
-
-func (e notProposed) Unwrap() []error { return []error{e.error, consensus.ErrNotProposed} }
 
 func (t *term) awaitDurable(ctx context.Context, ready func() bool) error {
 	bounded, cancel := context.WithTimeout(ctx, settleTimeout)
@@ -155,7 +124,7 @@ func peek[T any](ctx context.Context, look func(*term) (*T, uint64, error)) (*T,
 			answer, restsOn, lookErr = look(t)
 			looked = true
 		}
-		return t.durable >= restsOn
+		return t.driver.Durable() >= restsOn
 	})
 	switch {
 	case err != nil:

@@ -14,91 +14,75 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/analysis"
 	"github.com/fleetwave/fleetwave/internal/control/consensus"
+	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 const (
-	// serialsPerTerm ties epochs to Raft's terms, which leap after an overruling or a restore.
-	serialsPerTerm = 1000
-	// A step is followed by a rest of stepGap, and as long again as it took, so that a flood of reports cannot hold the
-	// replicated state's lock all the time.
+	// After each step the term rests for stepGap plus the time that the step took, so that a flood of reports cannot keep
+	// the replicated state locked all the time.
 	stepGap = time.Millisecond
-	// makeDurableRetry follows a failure that did not end the term.
+	// makeDurableRetry is the pause after a failure to make entries durable.
 	makeDurableRetry = 100 * time.Millisecond
 )
 
-// A term is one spell of leading. It drives a rollout.Leader, and tells the links what that decides.
+// A term is one period of leadership. It runs a leaderdriver.Term on Raft, goroutines and the real clock.
 type term struct {
 	*controller
 	raft *consensus.Term
 	ctx  context.Context
 	work sync.WaitGroup
 
-	// step and secure wake the two loops.
-	step, makeDurable chan struct{}
-	enrolments        chan *enrolment
+	// step wakes the loop in run.
+	step       chan struct{}
+	enrolments chan *enrolment
 	// changingControllers keeps one order from giving back the vote that another is taking away.
 	changingControllers sync.Mutex
 
 	// The rest is under the machine's lock.
 	state    *state.State
+	driver   *leaderdriver.Term
 	leader   *rollout.Leader
-	orders   map[*rollout.Proposal]chan<- outcome
-	bulletin *bulletin
-	links    map[string]*link
+	statuses *statuses
 	moves    map[string]*rate.Limiter // by node
-	durable  uint64
-	// moved fires whenever more has been durable.
+	// moved fires whenever more of the log has become durable.
 	moved wait.Signal
-	// A majority last stored an entry of this term at backedAt, and that entry set out at proposedAt.
+	// A majority last stored an entry of this term at backedAt. That entry was proposed at proposedAt.
 	backedAt, proposedAt time.Time
 
-	totals            map[string]*totals
-	granted, heldBack uint64
-}
-
-// An outcome is what became of a proposal.
-type outcome struct {
-	result state.Result
-	index  uint64
-	err    error
+	totals map[string]*totals
 }
 
 func newTerm(c *controller, elected *consensus.Term) *term {
 	c.machine.Lock()
 	defer c.machine.Unlock()
 	c.machine.leading = elected.Context()
-	var memberList *api.MemberList
+	begin := &api.BeginTerm{LostEntries: elected.LostEntries, Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER)}
 	if elected.LostEntries {
-		memberList = c.Identity.MemberList()
+		begin.MemberList = c.Identity.MemberList()
 	}
-	leader := rollout.NewLeader(c.machine.state, c.machine.now(), rollout.Config{
-		Begin: &api.BeginTerm{
-			LostEntries: elected.LostEntries, MinSerial: elected.Number * serialsPerTerm,
-			Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER), MemberList: memberList,
-		},
-		Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader,
-	})
-	return &term{
-		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.state, leader: leader,
-		step: make(chan struct{}, 1), makeDurable: make(chan struct{}, 1), enrolments: make(chan *enrolment),
-		orders: map[*rollout.Proposal]chan<- outcome{}, bulletin: newBulletin(c.Identity),
-		links: map[string]*link{}, moves: map[string]*rate.Limiter{}, totals: startTotals(c.machine.state),
+	t := &term{
+		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.state,
+		step: make(chan struct{}, 1), enrolments: make(chan *enrolment), statuses: newStatuses(),
+		moves: map[string]*rate.Limiter{}, totals: startTotals(c.machine.state),
 	}
+	t.driver = leaderdriver.New(environment{t}, elected.Number, t.state,
+		rollout.Config{Begin: begin, Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader})
+	t.leader = t.driver.Leader
+	return t
 }
 
 // run returns when the controller has been deposed.
 func (t *term) run() {
-	t.work.Go(t.keepMakingDurable)
 	t.work.Go(t.keepEnrolling)
 	t.work.Go(t.keepNotifying)
 	tick := time.NewTicker(rollout.StepEvery)
 	defer tick.Stop()
 	for t.ctx.Err() == nil {
 		began := time.Now()
-		t.takeStep()
+		t.locked(t.takeStep)
 		time.Sleep(min(stepGap+time.Since(began), rollout.StepEvery))
 		select {
 		case <-t.ctx.Done():
@@ -106,119 +90,101 @@ func (t *term) run() {
 		case <-t.step:
 		}
 	}
+	t.locked(t.driver.End)
 	t.work.Wait()
 }
 
 func (t *term) takeStep() {
+	t.driver.Step()
+	if t.leader.Begun() {
+		t.statuses.update(t.state, t.driver)
+	}
+}
+
+func (t *term) locked(do func()) {
 	t.machine.Lock()
 	defer t.machine.Unlock()
-	t.takeSummaries()
-	effects := t.leader.Step(t.machine.now())
-	for _, p := range effects.Proposals {
-		waiter := t.orders[p]
-		delete(t.orders, p)
-		t.work.Go(func() {
-			if out := t.commit(p); waiter != nil {
-				waiter <- out
+	do()
+}
+
+// environment is a term's leaderdriver.Environment. Its methods are called under the machine's lock, so whatever blocks
+// runs on a goroutine, which takes the lock again to call back.
+type environment struct{ *term }
+
+func (e environment) Now() *api.Stamp                  { return e.machine.now() }
+func (e environment) Wake()                            { wait.Nudge(e.step) }
+func (e environment) Sign(m proto.Message) *api.Signed { return e.Identity.Authority().Sign(m) }
+func (e environment) MemberList() *api.Signed          { return e.Identity.SignedMemberList() }
+
+func (e environment) Compare(request *rollout.Analysis, done func(rollout.Finding)) {
+	e.work.Go(func() {
+		finding := analysis.Run(e.ctx, request, e.Identity.Dir(), e.DataDir)
+		e.locked(func() { done(finding) })
+	})
+}
+
+func (e environment) Confirm(done func(backed bool)) {
+	e.work.Go(func() {
+		err := e.raft.Confirm(e.ctx)
+		e.locked(func() { done(err == nil) })
+	})
+}
+
+func (e environment) Commit(cmd *api.Command, done func(leaderdriver.Outcome)) {
+	e.work.Go(func() {
+		proposedAt := time.Now()
+		out := e.appendToLog(cmd)
+		e.locked(func() {
+			if out.Err == nil {
+				e.backedAt, e.proposedAt = time.Now(), proposedAt
+				e.logDecision(cmd, out.Result)
 			}
+			done(out)
 		})
-	}
-	for _, p := range effects.Refused {
-		if waiter := t.orders[p]; waiter != nil {
-			waiter <- outcome{err: notProposed{rollout.ErrStuck}}
-		}
-		delete(t.orders, p)
-	}
-	for _, request := range effects.Analyses {
-		t.work.Go(func() { t.compare(request) })
-	}
-	if !t.leader.Begun() {
-		return
-	}
-	news := t.bulletin.update(t.state, t.leader, effects.Goals)
-	for _, l := range t.links {
-		if l.queueForHosts(effects) || news {
-			wait.Nudge(l.wake)
-		}
-	}
+	})
 }
 
-func (t *term) compare(request *rollout.Analysis) {
-	finding := analysis.Run(t.ctx, request, t.Identity.Dir(), t.DataDir)
-	t.machine.Lock()
-	defer t.machine.Unlock()
-	t.leader.Found(request, finding)
-	wait.Nudge(t.step)
-}
-
-// commit puts a proposal in the log. It gives up only with the term, because the permits that are being held back for
-// it must not flow again while its fate is open.
-func (t *term) commit(p *rollout.Proposal) outcome {
-	var out outcome
-	proposedAt := time.Now()
-	data, err := proto.Marshal(p.Command)
+func (t *term) appendToLog(cmd *api.Command) leaderdriver.Outcome {
+	data, err := proto.Marshal(cmd)
 	// An entry that this version cannot read would stop every controller.
-	if err = cmp.Or(err, state.CheckKnown(p.Command)); err != nil {
-		out.err = errors.Join(consensus.ErrNotProposed, err)
-	} else {
-		var result any
-		result, out.index, out.err = t.raft.Commit(t.ctx, data)
-		out.result, _ = result.(state.Result)
+	if err = cmp.Or(err, state.CheckKnown(cmd)); err != nil {
+		return leaderdriver.Outcome{Err: err}
 	}
-	if out.err != nil && !errors.Is(out.err, consensus.ErrNotProposed) {
-		return out
+	applied, index, err := t.raft.Commit(t.ctx, data)
+	result, _ := applied.(state.Result)
+	return leaderdriver.Outcome{
+		Result: result, Index: index, Err: err, InDoubt: err != nil && !errors.Is(err, consensus.ErrNotProposed),
 	}
-
-	t.machine.Lock()
-	if out.err == nil {
-		t.backedAt, t.proposedAt = time.Now(), proposedAt
-		t.logDecision(p.Command, out.result)
-	}
-	t.leader.Settled(p, out.err == nil)
-	t.machine.Unlock()
-	wait.Nudge(t.makeDurable)
-	wait.Nudge(t.step)
-	return out
 }
 
-// keepMakingDurable follows the log with the knowledge of how much of it may be shown.
-func (t *term) keepMakingDurable() {
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-t.makeDurable:
-		}
-		t.machine.Lock()
-		index, memberList := t.state.Index(), t.state.MemberList()
-		t.machine.Unlock()
-
-		if err := t.raft.MakeDurable(t.ctx, index); err != nil {
-			time.AfterFunc(makeDurableRetry, func() { wait.Nudge(t.makeDurable) })
-			continue
-		}
-		if memberList.Version > t.Identity.MemberList().GetVersion() {
-			if err := t.Identity.IssueMemberList(memberList); err != nil {
-				t.Log.Error("cannot save the member list", "err", err)
+// MakeDurable also issues the member list as of that index, since only a durable one may be signed.
+func (e environment) MakeDurable(index uint64, done func()) {
+	memberList := e.state.MemberList()
+	e.work.Go(func() {
+		for e.raft.MakeDurable(e.ctx, index) != nil {
+			if !wait.Sleep(e.ctx, makeDurableRetry) {
+				return
 			}
 		}
-
-		t.machine.Lock()
-		t.durable = index
-		t.leader.SetSecrets(t.secrets())
-		t.leader.Durable(t.machine.now(), index)
-		t.moved.Fire()
-		t.machine.Unlock()
-		wait.Nudge(t.step)
-	}
+		if memberList.Version > e.Identity.MemberList().GetVersion() {
+			if err := e.Identity.IssueMemberList(memberList); err != nil {
+				e.Log.Error("cannot save the member list", "err", err)
+			}
+		}
+		e.locked(func() {
+			e.leader.SetSecrets(e.secrets())
+			done()
+			e.moved.Fire()
+		})
+	})
 }
 
-// await waits until ready, which is called under the lock, is true. It is tried again whenever more has been durable,
-// and every so often for what depends on the time.
+// await waits until ready returns true. It calls ready under the lock whenever more of the log has become durable, and
+// also at intervals, for conditions that depend on the time.
 func (t *term) await(ctx context.Context, ready func() bool) error {
 	tick := time.NewTicker(5 * rollout.StepEvery)
 	defer tick.Stop()
-	// net/http outlives a handler's panic, and the lock must too.
+	// The unlock is deferred because net/http survives a handler's panic.
 	look := func() (bool, <-chan struct{}) {
 		t.machine.Lock()
 		defer t.machine.Unlock()
@@ -227,7 +193,7 @@ func (t *term) await(ctx context.Context, ready func() bool) error {
 	for {
 		ok, moved := look()
 		if t.ctx.Err() != nil {
-			// What was seen may be of a later term, whose entries this one knows nothing about.
+			// The state may already hold entries of a later term, and this one does not know whether those are durable.
 			return consensus.ErrDeposed
 		}
 		if ok {

@@ -68,7 +68,7 @@ func (t *term) deliver(svc *state.Service, notice *api.Notice) {
 		}
 		err := t.post(notice, body)
 		if err == nil {
-			err = t.submit(&api.Command{Service: svc.Name(), Kind: &api.Command_Notified{Notified: notice.Id}}).err
+			err = t.submit(&api.Command{Service: svc.Name(), Kind: &api.Command_Notified{Notified: notice.Id}}).Err
 		}
 		if err == nil {
 			return

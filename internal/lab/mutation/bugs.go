@@ -86,7 +86,7 @@ var Bugs = []Bug{
 	{
 		Name: "refuse-in-doubt", Promise: "P8", What: "an order that may be in the log is reported as refused",
 		Edits: []Edit{
-			{"internal/control/controller/requests.go", "if errors.Is(out.err, consensus.ErrNotProposed) {", "if out.err != nil {"},
+			{"internal/control/controller/requests.go", "if out.Err != nil && !out.InDoubt {", "if out.Err != nil {"},
 			{"internal/control/controller/forward.go", "if connected.Load() {", "if false {"},
 		},
 		Check: scenario("orders-in-flight"),

@@ -1,4 +1,4 @@
-package controller
+package leaderdriver
 
 import (
 	"testing"
@@ -18,7 +18,7 @@ func TestSummariesThatWaitTogetherLoseOnlyWhatWasOvertaken(t *testing.T) {
 		{PresentHosts: []byte("second")},
 		{Aggregates: []*api.Aggregate{aggregate("a", "new")}},
 	} {
-		got = overlay(got, next)
+		got = mergeSummaries(got, next)
 	}
 	want := &api.Summary{PresentHosts: []byte("second"), Aggregates: []*api.Aggregate{aggregate("b", "only"), aggregate("a", "new")}}
 	if !proto.Equal(got, want) {

@@ -1,0 +1,109 @@
+package leaderdriver
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// Every relay plans the swarm again when the set of absent hosts changes. That costs more in a larger fleet, so there
+// the set is published less often.
+const (
+	minAbsentGap     = 250 * time.Millisecond
+	absentGapPerHost = 40 * time.Microsecond
+)
+
+// The broadcast state is the latest value of everything that the leader tells relays and stores. Each item records the
+// version in which it last changed, and each link records the version that it has been sent. Nothing queues up for a
+// slow link, which simply skips the values that it was too slow for.
+type broadcast struct {
+	// version is zero until the term has begun, and rises with every change.
+	version uint64
+
+	goals     byService[*api.Signed]
+	statuses  byService[*api.ServiceStatus]
+	absent    item[[]byte]
+	catalogue item[*api.Catalogue]
+
+	// serial is that of the replicated state when the catalogue was last compared with it.
+	serial uint64
+	// absentAt is when the absent hosts were last looked up, on the fleet's clock.
+	absentAt time.Duration
+}
+
+type item[T any] struct {
+	value   T
+	version uint64
+}
+
+// byService has one item for each service, in the order in which they were first set.
+type byService[T any] struct {
+	items []item[T]
+	index map[string]int
+}
+
+func (s *byService[T]) set(service string, value T, version uint64) {
+	if s.index == nil {
+		s.index = map[string]int{}
+	}
+	if _, ok := s.index[service]; !ok {
+		s.index[service] = len(s.items)
+		s.items = append(s.items, item[T]{})
+	}
+	s.items[s.index[service]] = item[T]{value, version}
+}
+
+func (s *byService[T]) since(version uint64) (changed []T) {
+	for _, item := range s.items {
+		if item.version > version {
+			changed = append(changed, item.value)
+		}
+	}
+	return changed
+}
+
+func (b *broadcast) nextVersion() uint64 {
+	b.version++
+	return b.version
+}
+
+func (t *Term) updateBroadcast(goals []*api.Goal) {
+	b := &t.broadcast
+	for _, goal := range goals {
+		b.goals.set(goal.Service, t.env.Sign(goal), b.nextVersion())
+	}
+
+	if serial := t.state.Serial(); serial != b.serial {
+		// The version rises even if the catalogue is the same, since relays may have new hosts to hear of.
+		b.serial = serial
+		version, catalogue := b.nextVersion(), t.state.Catalogue()
+		same := func(a, b *api.CatalogueEntry) bool { return proto.Equal(a, b) }
+		if b.catalogue.value == nil || !slices.EqualFunc(catalogue.Builds, b.catalogue.value.Builds, same) {
+			b.catalogue = item[*api.Catalogue]{proto.CloneOf(catalogue), version}
+		}
+	}
+
+	now := fleet.Millis(t.env.Now().FleetMs)
+	if now-b.absentAt < max(minAbsentGap, absentGapPerHost*time.Duration(t.state.AllHosts().GetCardinality())) {
+		return
+	}
+	b.absentAt = now
+	if absent := t.Leader.Absent(); absent != nil {
+		if encoded := fleet.EncodeHosts(absent); !bytes.Equal(encoded, b.absent.value) {
+			b.absent = item[[]byte]{encoded, b.nextVersion()}
+		}
+	}
+}
+
+// PublishStatus sends a service's status to the relays, which serve it to operators.
+func (t *Term) PublishStatus(status *api.ServiceStatus) {
+	t.broadcast.statuses.set(status.Service, status, t.broadcast.nextVersion())
+	for _, l := range t.links {
+		l.wakeIfBehind()
+	}
+}
