@@ -61,6 +61,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [switchover](switchover.md) | When a host blames a build, gives up, and comes back. |
 | [containment](containment.md) | Stopping all that a program started, and keeping it from writing to its build. |
 | [supervisor](supervisor.md) | Starting inside a permit, and switching without losing a request. |
+| [drain](drain.md) | What freezing an idle program saves, and two timeouts that ran at different speeds. |
 | [stop-first](stop-first.md) | Replacing a program that must not run twice at once, and what a host does when it then has nothing. |
 
 ## Trust

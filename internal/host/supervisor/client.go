@@ -36,22 +36,22 @@ var errNoSupervisor = errors.New("no supervisor is running")
 // A Client is the agent's end of one service's supervisor. It adopts the supervisor that is running, and starts one when there
 // is a program to start. While there is none it answers as an empty supervisor would.
 type Client struct {
-	dir    string
-	tell   func(*api.SupervisorState)
-	orders chan *api.SupervisorOrder
-	sent   uint64
+	dir     string
+	onState func(*api.SupervisorState)
+	orders  chan *api.SupervisorOrder
+	sent    uint64 // the number of the last order taken from the queue
 }
 
-// Connect returns the client of the supervisor in dir. Until the context ends, tell is called with each new state, one call
+// Connect returns the client of the supervisor in dir. Until the context ends, onState is called with each new state, one call
 // at a time and the first as soon as it is known. The supervisor and its programs outlive the context.
-func Connect(ctx context.Context, dir string, tell func(*api.SupervisorState)) *Client {
-	c := &Client{dir: dir, tell: tell, orders: make(chan *api.SupervisorOrder, maxQueuedOrders)}
+func Connect(ctx context.Context, dir string, onState func(*api.SupervisorState)) *Client {
+	c := &Client{dir: dir, onState: onState, orders: make(chan *api.SupervisorOrder, maxQueuedOrders)}
 	go c.run(ctx)
 	return c
 }
 
-// Send queues an order, and never blocks. An order can be lost, but then a later state shows it as done and without
-// effect.
+// Send queues an order, and never blocks. If the queue is full the oldest order is dropped, and a later state shows
+// that order as done although it had no effect.
 func (c *Client) Send(order *api.SupervisorOrder) {
 	for {
 		select {
@@ -70,21 +70,22 @@ func (c *Client) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		switch conn, err := dial(c.dir); {
 		case err == nil:
-			c.converse(ctx, conn, nil)
+			c.exchange(ctx, conn, nil)
 		case errors.Is(err, errNoSupervisor):
-			c.standIn(ctx)
+			c.answerWhileAbsent(ctx)
 			continue
 		}
 		wait.Sleep(ctx, redialPause)
 	}
 }
 
-// standIn answers for a supervisor that does not exist, until one has been started and has ended again.
-func (c *Client) standIn(ctx context.Context) {
+// answerWhileAbsent reports an empty state for as long as no supervisor runs. It starts one when it is ordered to start
+// a program, and returns when the connection to that supervisor ends.
+func (c *Client) answerWhileAbsent(ctx context.Context) {
 	var failed []*api.Program
 	left := c.sweep(ctx)
 	for {
-		c.tell(&api.SupervisorState{Done: c.sent, AtNs: int64(clock.Boot()), Programs: slices.Concat(left, failed)})
+		c.onState(&api.SupervisorState{Done: c.sent, AtNs: int64(clock.Boot()), Programs: slices.Concat(left, failed)})
 		var sweepAgain <-chan time.Time
 		if left != nil {
 			sweepAgain = time.After(sweepWait)
@@ -102,7 +103,7 @@ func (c *Client) standIn(ctx context.Context) {
 			}
 			conn, err := spawn(c.dir)
 			if err == nil {
-				if c.converse(ctx, conn, order) {
+				if c.exchange(ctx, conn, order) {
 					return
 				}
 				left = c.sweep(ctx)
@@ -110,7 +111,7 @@ func (c *Client) standIn(ctx context.Context) {
 			}
 			failed = []*api.Program{{
 				Id: start.Program, Release: start.Release, Phase: api.Program_PHASE_ENDED, Fault: api.Program_FAULT_HOST,
-				Why: "was not started, for want of a supervisor: " + err.Error(),
+				Why: "was not started, because no supervisor could be started: " + err.Error(),
 			}}
 		}
 	}
@@ -127,14 +128,14 @@ func (c *Client) sweep(ctx context.Context) []*api.Program {
 	return nil
 }
 
-// converse passes orders and states until the connection or the context ends. It reports whether the supervisor spoke.
-func (c *Client) converse(ctx context.Context, conn *net.UnixConn, first *api.SupervisorOrder) (heard bool) {
+// exchange passes orders and states until the connection or the context ends. It reports whether any state arrived.
+func (c *Client) exchange(ctx context.Context, conn *net.UnixConn, first *api.SupervisorOrder) (answered bool) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	// Whatever was sent on an earlier connection has taken effect by now, or never will.
-	settled := c.sent
+	done := c.sent
 	if first != nil {
-		settled--
+		done--
 	}
 	states, ping, ended := make(chan *api.SupervisorState), make(chan struct{}, 1), make(chan struct{})
 	go func() {
@@ -143,12 +144,12 @@ func (c *Client) converse(ctx context.Context, conn *net.UnixConn, first *api.Su
 	}()
 	go func() {
 		defer close(states)
-		for in := bufio.NewReader(conn); ; heard = true {
+		for in := bufio.NewReader(conn); ; answered = true {
 			state := new(api.SupervisorState)
-			if err := (protodelim.UnmarshalOptions{MaxSize: maxMessageBytes}).UnmarshalFrom(in, state); err != nil {
+			if readMessage(in, state) != nil {
 				return
 			}
-			state.Done = max(state.Done, settled)
+			state.Done = max(state.Done, done)
 			states <- state
 		}
 	}()
@@ -164,7 +165,7 @@ func (c *Client) converse(ctx context.Context, conn *net.UnixConn, first *api.Su
 		case <-ping:
 			order = &api.SupervisorOrder{Number: c.sent}
 		case <-ended:
-			return heard
+			return answered
 		}
 	}
 }
@@ -246,7 +247,7 @@ func Stop(ctx context.Context, dir string) error {
 		if errors.Is(err, errNoSupervisor) {
 			return contain.Sweep(ctx, dir)
 		} else if err == nil {
-			err = evict(ctx, conn)
+			err = orderExit(ctx, conn)
 		}
 		if !wait.Sleep(ctx, redialPause) {
 			return fmt.Errorf("the supervisor in %s has not stopped: %w", dir, errors.Join(err, ctx.Err()))
@@ -254,7 +255,7 @@ func Stop(ctx context.Context, dir string) error {
 	}
 }
 
-func evict(ctx context.Context, conn *net.UnixConn) error {
+func orderExit(ctx context.Context, conn *net.UnixConn) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	if _, err := protodelim.MarshalTo(conn, &api.SupervisorOrder{Order: &api.SupervisorOrder_Exit{Exit: true}}); err != nil {

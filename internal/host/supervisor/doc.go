@@ -1,8 +1,8 @@
-// Package supervisor is the small process that stands between a service's clients and its programs. It holds the listening
-// socket, starts programs, checks their health, moves the traffic from one to the next and stops the old one. It
-// decides nothing and never starts a program unasked: the agent does that, through a Client. The supervisor has a session
-// of its own, so the agent can die or be upgraded while the program serves on.
+// Package supervisor is the small process that runs one service's programs on a host. It starts them, checks their
+// health, moves the traffic from one to the next through package proxy, and stops the old one. It makes no decisions
+// and never starts a program by itself: the agent gives it orders through a Client. It runs in its own Unix session, so
+// the agent can die or be upgraded while the program goes on serving.
 //
-// A start and a switch each carry the end of a permit, on the boot clock, and neither happens after it: see launch.go
-// and (*supervisor).switchTo.
+// An order to start or to switch carries the time at which its permit ends, on the boot clock, and is never carried out
+// after that time: see launch.go and (*supervisor).switchTo. A program's life is told in (*supervisor).run.
 package supervisor

@@ -1,54 +1,46 @@
 package supervisor
 
 import (
-	"bufio"
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"net"
-	"net/http"
-	"os"
 	"slices"
-	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/health"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 const (
-	// A starting program is checked often at first, then less so: the wait never adds more than 2% to its start-up.
+	// A starting program is checked every firstPoll at first, and then less often: the pause is 2% of the time so far.
 	firstPoll    = 4 * time.Millisecond
 	pollFraction = 50
-
-	maxCheckBytes = 64 << 10
 )
 
 // awaitReady returns nil once the program may have the traffic.
-func (k *supervisor) awaitReady(ctx context.Context, p *program) error {
+func (s *supervisor) awaitReady(ctx context.Context, p *program) error {
 	limit := fleet.Millis(p.order.GetStartTimeoutMs())
-	ctx, cancel := patience(ctx, limit)
+	ctx, cancel := withRunningTimeout(ctx, limit)
 	defer cancel()
 	interval := fleet.Millis(p.run.GetHealth().GetIntervalMs())
 
 	switch {
 	case p.inherits():
-		if !p.notifier.awaitReady(ctx, p.template) {
+		if !p.notifier.AwaitReady(ctx, p.template.uid()) {
 			return fmt.Errorf("did not say READY=1 within %v", limit)
 		}
-	case p.port == nil && len(p.run.GetHealth().GetCommand()) == 0:
-		// There is nothing to check but that it lives, and every program does so for a moment.
+	case len(s.checksFor(p)) == 0:
+		// The only sign of health is that the program keeps running, so it has to do that for a while.
 		wait.Sleep(ctx, min(interval, limit/2))
 	}
 
 	why := errors.New("its check did not finish")
-	for began := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, min(max(time.Since(began)/pollFraction, firstPoll), interval)) {
-		err := k.check(ctx, p)
+	for began := time.Now(); ctx.Err() == nil; {
+		err := s.check(ctx, p)
 		if err == nil && p.port != nil && !p.port.heldBy(p.process.container) {
 			err = errors.New("its port is not held by its own processes")
 			if p.port.heldByOther(p.process.container) {
@@ -58,39 +50,46 @@ func (k *supervisor) awaitReady(ctx context.Context, p *program) error {
 		if ctx.Err() != nil {
 			break
 		}
-		if why = err; err == nil {
-			k.update(func() {
-				if !p.draining() {
-					p.passedAt = k.now()
-					p.status.Phase, p.status.Healthy, p.status.ReadyNs = api.Program_PHASE_READY, true, int64(p.passedAt)
-				}
-			})
+		if err == nil {
+			s.update(func() { p.markReady(s.now()) })
 			return nil
 		}
+		why = err
+		wait.Sleep(ctx, min(max(time.Since(began)/pollFraction, firstPoll), interval))
 	}
 	return fmt.Errorf("was not ready within %v: %w", limit, why)
 }
 
+func (p *program) markReady(now time.Duration) {
+	if p.draining() {
+		return
+	}
+	p.passedAt = now
+	p.status.Phase = api.Program_PHASE_READY
+	p.status.Healthy = true
+	p.status.ReadyNs = int64(now)
+}
+
 // monitor checks a ready program until the context ends.
-func (k *supervisor) monitor(ctx context.Context, p *program) {
+func (s *supervisor) monitor(ctx context.Context, p *program) {
 	for wait.Sleep(ctx, fleet.Millis(p.run.GetHealth().GetIntervalMs())) {
-		err := k.check(ctx, p)
-		k.mu.Lock()
-		fell := ctx.Err() == nil && k.record(p, err)
-		k.mu.Unlock()
-		if fell {
-			k.note(p, "is unhealthy: %v", err)
+		err := s.check(ctx, p)
+		s.mu.Lock()
+		becameUnhealthy := ctx.Err() == nil && s.recordCheck(p, err)
+		s.mu.Unlock()
+		if becameUnhealthy {
+			s.logf(p, "is unhealthy: %v", err)
 		}
 	}
 }
 
-// record takes in the result of a check, and reports whether it made the program unhealthy.
-func (k *supervisor) record(p *program, err error) (fell bool) {
-	now := k.now()
+// recordCheck counts the result of a check, and reports whether the program has become unhealthy.
+func (s *supervisor) recordCheck(p *program, err error) (becameUnhealthy bool) {
+	now := s.now()
 	if err == nil {
-		if !p.status.Healthy || p.unwatched(now) {
+		if !p.status.Healthy || p.checkIsStale(now) {
 			p.healthySince, p.status.Healthy = now, true
-			k.announce()
+			s.notifyAgent()
 		}
 		p.failures, p.passedAt = 0, now
 		return false
@@ -100,86 +99,71 @@ func (k *supervisor) record(p *program, err error) (fell bool) {
 		return false
 	}
 	p.status.Healthy = false
-	k.blame(p, api.Program_FAULT_UNHEALTHY, fmt.Sprintf("failed %d checks in a row: %v", p.failures, err))
-	k.announce()
+	s.recordFault(p, api.Program_FAULT_UNHEALTHY, fmt.Sprintf("failed %d checks in a row: %v", p.failures, err))
+	s.notifyAgent()
 	return true
 }
 
-// unwatched reports whether the last passed check is so old that the host must have been frozen. That is no fault of
-// the program's, but it is not health either.
-func (p *program) unwatched(now time.Duration) bool {
+// checkIsStale reports whether the last passed check is so old that the host must have been frozen. The program is not
+// at fault, but the time since then does not count as healthy.
+func (p *program) checkIsStale(now time.Duration) bool {
 	return now-p.passedAt > fleet.Millis(p.run.GetHealth().GetIntervalMs())+fleet.ReportLife
 }
 
-// check runs the program's health check once.
-func (k *supervisor) check(ctx context.Context, p *program) error {
-	health := p.run.GetHealth()
-	ctx, cancel := patience(ctx, fleet.Millis(health.GetTimeoutMs()))
-	defer cancel()
-
-	var err error
-	switch {
+// checksFor returns the checks that the program's settings ask for. All must pass for it to be healthy.
+func (s *supervisor) checksFor(p *program) (checks []health.Check) {
+	settings := p.run.GetHealth()
+	switch path := settings.GetHttpPath(); {
+	case path != "" && p.inherits():
+		checks = append(checks, s.whenAlone(p, health.HTTP(p.backend.Dial, p.backend.Address, path)))
+	case path != "" && p.port != nil:
+		checks = append(checks, health.HTTP(p.backend.Dial, p.backend.Address, path))
 	case p.port != nil:
-		err = p.checkSocket(ctx, health.GetHttpPath())
-	case p.inherits() && health.GetHttpPath() != "" && k.alone(p):
-		// While two programs share the socket either may answer, and one's failure must not be laid on the other.
-		if err = p.checkSocket(ctx, health.GetHttpPath()); !k.alone(p) {
-			err = nil
+		checks = append(checks, health.TCP(p.backend.Dial))
+	}
+	if command := settings.GetCommand(); len(command) > 0 {
+		checks = append(checks, func(ctx context.Context) error { return s.runHealthCommand(ctx, p.template.command(command)) })
+	}
+	return checks
+}
+
+// check runs the program's checks once, within one timeout for them all.
+func (s *supervisor) check(ctx context.Context, p *program) error {
+	ctx, cancel := withRunningTimeout(ctx, fleet.Millis(p.run.GetHealth().GetTimeoutMs()))
+	defer cancel()
+	for _, check := range s.checksFor(p) {
+		if err := check(ctx); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
 		}
-	}
-	if err == nil && len(health.GetCommand()) > 0 {
-		err = k.checkCommand(ctx, p.template.command(health.GetCommand()))
-	}
-	if err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
-}
-
-// alone reports whether nothing but the program accepts from its socket.
-func (k *supervisor) alone(p *program) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return !slices.ContainsFunc(k.programs, func(q *program) bool {
-		return q != p && q.front == p.front && q.status.Phase != api.Program_PHASE_ENDED
-	})
-}
-
-// checkSocket connects and, if there is a path, asks for it.
-func (p *program) checkSocket(ctx context.Context, path string) error {
-	conn, err := p.dial(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	if path == "" {
-		return nil
-	}
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-
-	request, err := http.NewRequest(http.MethodGet, "http://"+p.address+path, nil)
-	if err != nil {
-		return err
-	}
-	request.Close = true
-	request.Header.Set("User-Agent", "fleetwave-health")
-	if err := request.Write(conn); err != nil {
-		return fmt.Errorf("GET %s: %w", path, err)
-	}
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxCheckBytes)), request)
-	if err != nil {
-		return fmt.Errorf("GET %s: %w", path, err)
-	}
-	// Some servers log an error if the client hangs up before the end.
-	_, _ = io.Copy(io.Discard, response.Body)
-	if response.StatusCode < 200 || response.StatusCode >= 400 {
-		return fmt.Errorf("GET %s answered %d", path, response.StatusCode)
 	}
 	return nil
 }
 
-func (k *supervisor) checkCommand(ctx context.Context, s spec) error {
-	command, err := startProcess(k.containers, s, nil, io.Discard)
+// whenAlone skips a check while another program shares the socket. Either could answer then, and one program must not
+// be blamed for the other's failure.
+func (s *supervisor) whenAlone(p *program, check health.Check) health.Check {
+	return func(ctx context.Context) error {
+		if !s.alone(p) {
+			return nil
+		}
+		if err := check(ctx); s.alone(p) {
+			return err
+		}
+		return nil
+	}
+}
+
+// alone reports whether nothing but the program accepts from its socket.
+func (s *supervisor) alone(p *program) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !slices.ContainsFunc(s.programs, func(q *program) bool {
+		return q != p && q.front == p.front && q.status.Phase != api.Program_PHASE_ENDED
+	})
+}
+
+func (s *supervisor) runHealthCommand(ctx context.Context, launch spec) error {
+	command, err := startProcess(s.containers, launch, nil, io.Discard)
 	if err != nil {
 		return fmt.Errorf("the health command %w", err)
 	}
@@ -190,62 +174,7 @@ func (k *supervisor) checkCommand(ctx context.Context, s spec) error {
 	case <-command.exited.Done():
 	}
 	if command.err != nil {
-		return fmt.Errorf("the health command %w", command.obituary())
+		return fmt.Errorf("the health command %w", command.exitError())
 	}
 	return nil
-}
-
-// A notifier is the socket of sd_notify(3). It has an abstract name, so that any user can reach it.
-type notifier struct {
-	name string
-	conn *net.UnixConn
-}
-
-func newNotifier() (*notifier, error) {
-	name := "@fleetwave/notify/" + rand.Text()
-	conn, err := net.ListenUnixgram("unixgram", &net.UnixAddr{Name: name})
-	if err != nil {
-		return nil, fmt.Errorf("was not started: %w", err)
-	}
-	nameSenders := func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PASSCRED, 1) }
-	if err := withFD(conn, nameSenders); err != nil {
-		conn.Close()
-		return nil, fmt.Errorf("was not started: %w", err)
-	}
-	return &notifier{name: name, conn: conn}, nil
-}
-
-// awaitReady reports whether the program's user said READY=1 before the context ended. Messages are read until the
-// socket is closed, since a program that goes on sending them would block otherwise.
-func (n *notifier) awaitReady(ctx context.Context, s spec) bool {
-	uid := uint32(os.Geteuid())
-	if s.User != nil {
-		uid = s.User.Uid
-	}
-	ready, markReady := context.WithCancel(ctx)
-	go func() {
-		defer markReady()
-		message, control := make([]byte, 4096), make([]byte, unix.CmsgSpace(unix.SizeofUcred))
-		for {
-			size, controlSize, _, _, err := n.conn.ReadMsgUnix(message, control)
-			if err != nil {
-				return
-			}
-			if sentBy(control[:controlSize], uid) && slices.Contains(strings.Split(string(message[:size]), "\n"), "READY=1") {
-				markReady()
-			}
-		}
-	}()
-	<-ready.Done()
-	return ctx.Err() == nil
-}
-
-func sentBy(control []byte, uid uint32) bool {
-	messages, err := unix.ParseSocketControlMessage(control)
-	if err != nil || len(messages) == 0 {
-		return false
-	}
-	sender, err := unix.ParseUnixCredentials(&messages[0])
-	// A program started as root may have become another user by now.
-	return err == nil && (sender.Uid == uid || uid == 0)
 }

@@ -20,14 +20,15 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
-// The launcher is this binary once more, for the moment between fork and exec. A process can be frozen between checking
-// its permit and calling exec, for any length of time. So the launcher has the kernel kill it when the permit ends; exec
-// deletes the timer. A program therefore starts within its permit or not at all.
+// The launcher is a second run of this binary, which prepares a process and then executes the program in it. A process
+// can be frozen for any length of time between checking its permit and calling exec. So the launcher sets a timer that
+// makes the kernel kill it when the permit ends. A successful exec deletes the timer. A program therefore starts within
+// its permit or not at all.
 
-// What a launcher inherits.
+// The file descriptors that a launcher inherits.
 const (
 	listenFD  = 3 // where the systemd convention puts the first socket
-	controlFD = 4 // the spec comes in, and words go out; exec closes it
+	controlFD = 4 // carries the spec in and each launcherStatus out; exec closes it
 )
 
 // A spec is everything that the launcher needs. It is not passed in arguments, which any user can read.
@@ -39,14 +40,14 @@ type spec struct {
 	PermitEnds time.Duration // on the boot clock; zero for a health command, which needs no permit
 }
 
-// A word is what the launcher tells the supervisor: that it is about to call exec, or why it cannot.
-type word struct {
-	Executing  bool
-	Why        string
-	HostsFault bool
+// A launcherStatus tells the supervisor that the launcher is about to call exec, or why it cannot.
+type launcherStatus struct {
+	Executing bool
+	Why       string
+	HostFault bool
 }
 
-// A hostError is a failure that says nothing about the build.
+// A hostError is a failure that the host caused, and that does not count against the build.
 type hostError struct{ error }
 
 var errPermitEnded = hostError{errors.New("was not started: its permit ran out first")}
@@ -77,7 +78,7 @@ func (s *spec) runAs(name string, env map[string]string) error {
 	if account.Uid == strconv.Itoa(os.Geteuid()) {
 		return nil
 	}
-	groups, _ := account.GroupIds() // without them it has less, never more
+	groups, _ := account.GroupIds() // if this fails, the program has fewer rights, which is safe
 	var ids []uint32
 	for _, text := range append([]string{account.Uid, account.Gid}, groups...) {
 		id, err := strconv.ParseUint(text, 10, 32)
@@ -90,6 +91,14 @@ func (s *spec) runAs(name string, env map[string]string) error {
 	return nil
 }
 
+// uid returns the user that the command runs as.
+func (s spec) uid() uint32 {
+	if s.User != nil {
+		return s.User.Uid
+	}
+	return uint32(os.Geteuid())
+}
+
 func launcherMain() int {
 	syscall.CloseOnExec(controlFD)
 	control := os.NewFile(controlFD, "control")
@@ -98,13 +107,13 @@ func launcherMain() int {
 		fmt.Fprintln(os.Stderr, "fleetwave supervisor: only a supervisor can launch a program:", err)
 		return 1
 	}
-	say := json.NewEncoder(control).Encode
-	err := s.exec(func() { _ = say(word{Executing: true}) })
-	_ = say(word{Why: err.Error(), HostsFault: errors.As(err, new(hostError))})
+	send := json.NewEncoder(control).Encode
+	err := s.exec(func() { _ = send(launcherStatus{Executing: true}) })
+	_ = send(launcherStatus{Why: err.Error(), HostFault: errors.As(err, new(hostError))})
 	return 1
 }
 
-// exec returns only if it fails.
+// exec replaces this process with the command, and calls announce just before. It returns only if it fails.
 func (s spec) exec(announce func()) error {
 	if err := contain.ViewReadOnly(s.Dir); errors.Is(err, contain.ErrNoView) {
 		// Only file modes protect the build now, and Python gets round those: it replaces a stale cache by renaming.
@@ -116,7 +125,7 @@ func (s spec) exec(announce func()) error {
 	if err := os.Chdir(s.Dir); err != nil {
 		return hostError{fmt.Errorf("was not started: %w", err)}
 	}
-	if err := become(s.User); err != nil {
+	if err := setUser(s.User); err != nil {
 		return hostError{fmt.Errorf("could not change to run.user: %w; the agent must run as root for that", err)}
 	}
 	path, err := s.lookPath()
@@ -146,7 +155,7 @@ func (s spec) exec(announce func()) error {
 	return err
 }
 
-func become(user *syscall.Credential) error {
+func setUser(user *syscall.Credential) error {
 	if user == nil {
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxLogBytes is the size at which a service's log is set aside. One older file is kept.
+	// MaxLogBytes is the size at which a service's log is rotated. One older file is kept.
 	MaxLogBytes = 4 << 20
 	olderSuffix = ".1"
 )

@@ -1,14 +1,9 @@
 package supervisor
 
 import (
-	"bytes"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
-	"slices"
 	"strconv"
 	"syscall"
 
@@ -17,11 +12,11 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 )
 
-// A program binds its $PORT some time after the supervisor chose it, and three things keep it free meanwhile. The ports lie
-// above those that Linux hands out by default. Supervisors keep clear of each other's by holding a lock named after the
-// port. And before a program counts as ready, the socket that answered must belong to it.
+// A program binds its $PORT some time after the supervisor has chosen it, so another process could take it first. To
+// make that rare, the ports lie above the range that Linux hands out, and each supervisor holds a lock that is named
+// after the port. To make it harmless, a program is ready only if the socket that listens on the port is its own.
 //
-// Any process can take those ports or their locks, so a start depends on neither. Only the last check is needed for safety.
+// Any process can take these ports or their locks. If none is free, the kernel chooses the port.
 const (
 	firstPort    = 61000
 	lastPort     = 65535
@@ -82,15 +77,15 @@ func (p *port) release() {
 	}
 }
 
-// heldBy reports whether the port has listeners, all of them in the container. Under a kernel that cannot list them, the
-// lock has to do.
+// heldBy reports whether the port has listeners, and all of them are in the container. It returns true if the kernel
+// cannot list sockets, which leaves the lock as the only protection.
 func (p *port) heldBy(c contain.Container) bool {
 	sockets, err := p.listeners()
 	return err != nil || len(sockets) > 0 && holdsAll(c, sockets)
 }
 
-// heldByOther reports whether something outside the container listens on the port. It looks twice, because the
-// container's own sockets seem to be nobody's while its processes die.
+// heldByOther reports whether something outside the container listens on the port. It lists the sockets twice, because
+// the container's own sockets seem to have no owner while its processes are exiting.
 func (p *port) heldByOther(c contain.Container) bool {
 	sockets, _ := p.listeners()
 	if len(sockets) == 0 || holdsAll(c, sockets) {
@@ -109,74 +104,9 @@ func (p *port) listeners() (map[string]bool, error) {
 	return socketsOn(p.number, 1<<unix.BPF_TCP_LISTEN)
 }
 
-// socketsOn returns a port's sockets that are in a set of states, named as in /proc/PID/fd. It asks through sock_diag(7):
-// /proc/net/tcp walks the table of all the machine's connections, which doubled the time that a start takes.
-func socketsOn(port int, states uint32) (map[string]bool, error) {
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
-	if err != nil {
-		return nil, err
-	}
-	defer unix.Close(fd)
-	sockets := map[string]bool{}
-	err = socketsOf(fd, unix.AF_INET, port, states, sockets)
-	_ = socketsOf(fd, unix.AF_INET6, port, states, sockets) // a kernel need not have IPv6
-	return sockets, err
-}
-
-func socketsOf(fd int, family uint8, port int, states uint32, sockets map[string]bool) error {
-	// These are struct inet_diag_req_v2, and where the inode is in struct inet_diag_msg.
-	request := struct {
-		header           unix.NlMsghdr
-		family, protocol uint8
-		_                uint16
-		states           uint32
-		port             [2]byte
-		_                [46]byte
-	}{family: family, protocol: unix.IPPROTO_TCP, states: states}
-	const inodeAt = 68
-	request.header = unix.NlMsghdr{
-		Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP,
-	}
-	binary.BigEndian.PutUint16(request.port[:], uint16(port))
-	buffer, _ := binary.Append(make([]byte, 0, 32<<10), binary.NativeEndian, request)
-	if _, err := unix.Write(fd, buffer); err != nil {
-		return err
-	}
-	for {
-		size, err := unix.Read(fd, buffer[:cap(buffer)])
-		if err != nil {
-			return err
-		}
-		messages, err := syscall.ParseNetlinkMessage(buffer[:size])
-		if err != nil {
-			return err
-		}
-		for _, m := range messages {
-			switch {
-			case m.Header.Type == unix.SOCK_DIAG_BY_FAMILY && len(m.Data) >= inodeAt+4:
-				sockets[fmt.Sprintf("socket:[%d]", binary.NativeEndian.Uint32(m.Data[inodeAt:]))] = true
-			case m.Header.Type == unix.NLMSG_DONE && bytes.Equal(m.Data, make([]byte, 4)):
-				return nil
-			default:
-				return errors.ErrUnsupported
-			}
-		}
-	}
-}
-
 // holdsAll reports whether each of the sockets is open in some process of the container.
 func holdsAll(c contain.Container, sockets map[string]bool) bool {
-	found := map[string]bool{}
-	search := func(pid int) bool {
-		dir := fmt.Sprintf("/proc/%d/fd/", pid)
-		entries, err := os.ReadDir(dir)
-		for _, entry := range entries {
-			if target, _ := os.Readlink(dir + entry.Name()); sockets[target] {
-				found[target] = true
-			}
-		}
-		// A program can hide its files from a supervisor that is not root. It must still be able to run.
-		return len(found) == len(sockets) || os.IsPermission(err)
-	}
-	return slices.ContainsFunc(c.Processes(), search)
+	held, hidden := countHeld(c.Processes(), sockets)
+	// A program can hide its open files from a supervisor that is not root, and must still be able to run.
+	return held == len(sockets) || hidden
 }

@@ -25,12 +25,12 @@ import (
 const selfPath = "/proc/self/exe"
 
 const (
-	// lastWordsWait bounds the wait for a dead process's output, which its children may be keeping open.
-	lastWordsWait = 20 * time.Millisecond
+	// lastOutputWait bounds the wait for a dead process's output, which its children may be keeping open.
+	lastOutputWait = 20 * time.Millisecond
 	// dyingTime is the longest that a killed launcher takes from closing its files to being reaped.
 	dyingTime = 10 * time.Second
 
-	// emptyPoll is how often a container is looked at while processes outlive its first.
+	// emptyPoll is how often a container is checked for processes that have outlived its first one.
 	emptyPoll = 10 * time.Millisecond
 
 	// How much of a process's output is kept to explain its failure, and how much of that is quoted.
@@ -42,11 +42,11 @@ type process struct {
 	pid       int
 	output    tail.Buffer
 	container contain.Container
-	cutTether func()
+	untether  func()
 
-	exited context.Context // done once the first process has exited
-	err    error           // why; nil for status 0
-	silent context.Context // done once nothing is left that could write to its output
+	exited       context.Context // done once the first process has exited
+	err          error           // why it exited; nil for status 0
+	outputClosed context.Context // done once nothing is left that could write to its output
 }
 
 func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Writer) (*process, error) {
@@ -82,7 +82,7 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 
 	p := &process{pid: launcher.Process.Pid, container: container, output: tail.Buffer{MaxBytes: tailBytes}}
 	// The launcher waits for its spec, so it starts nothing that is not contained and tethered.
-	if p.cutTether, err = tether(p.pid); err != nil {
+	if p.untether, err = tether(p.pid); err != nil {
 		_ = container.Stop(context.Background())
 		_ = launcher.Wait()
 		control.Close()
@@ -90,30 +90,30 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 		return nil, fmt.Errorf("was not started: %w", err)
 	}
 
-	var markExited, markSilent context.CancelFunc
+	var markExited, markOutputClosed context.CancelFunc
 	p.exited, markExited = context.WithCancel(context.Background())
-	p.silent, markSilent = context.WithCancel(context.Background())
+	p.outputClosed, markOutputClosed = context.WithCancel(context.Background())
 	go func() {
 		_, _ = io.Copy(io.MultiWriter(&p.output, log), output)
 		output.Close()
-		markSilent()
+		markOutputClosed()
 	}()
 	s.Inherits = socket != nil
 	go func() {
-		p.err = see(launcher.Process, control, s)
+		p.err = awaitExit(launcher.Process, control, s)
 		markExited()
 	}()
 	return p, nil
 }
 
-// see gives the launcher its spec, waits for the process to exit, and returns why it did.
-func see(child *os.Process, control *os.File, s spec) error {
+// awaitExit gives the launcher its spec, waits for the process to exit, and returns why it did.
+func awaitExit(child *os.Process, control *os.File, s spec) error {
 	_ = json.NewEncoder(control).Encode(s)
-	var said word
-	for words := json.NewDecoder(control); words.Decode(&said) == nil; {
+	var last launcherStatus
+	for in := json.NewDecoder(control); in.Decode(&last) == nil; {
 	}
 	control.Close()
-	// Both exec and the permit's timer close the connection. If it closed in time, it was not the timer.
+	// Both exec and the permit's timer close the connection. If it closed before the permit ended, exec did.
 	late := s.PermitEnds != 0 && clock.Boot() >= s.PermitEnds
 	closedAt := time.Now()
 
@@ -123,13 +123,13 @@ func see(child *os.Process, control *os.File, s spec) error {
 	}
 	status := state.Sys().(syscall.WaitStatus)
 	switch {
-	case said.HostsFault:
-		return hostError{errors.New(said.Why)}
-	case said.Why != "":
-		return errors.New(said.Why)
+	case last.HostFault:
+		return hostError{errors.New(last.Why)}
+	case last.Why != "":
+		return errors.New(last.Why)
 	case late && status.Signal() == syscall.SIGKILL && time.Since(closedAt) < dyingTime:
 		return errPermitEnded
-	case !said.Executing:
+	case !last.Executing:
 		return hostError{fmt.Errorf("was not started: its launcher ended with %v", state)}
 	case status.Signaled():
 		return fmt.Errorf("was killed by %s", unix.SignalName(status.Signal()))
@@ -139,13 +139,13 @@ func see(child *os.Process, control *os.File, s spec) error {
 	return nil
 }
 
-// obituary says how the process ended, and with what last words.
-func (p *process) obituary() error {
+// exitError says how the process ended, and quotes its last line of output.
+func (p *process) exitError() error {
 	err := p.err
 	if err == nil {
 		err = errors.New("exited with status 0")
 	}
-	wait.Sleep(p.silent, lastWordsWait)
+	wait.Sleep(p.outputClosed, lastOutputWait)
 	if line := fleet.Clip(p.output.LastLine(), lastLineBytes); line != "" {
 		return fmt.Errorf("%w, after writing %q", err, line)
 	}
@@ -172,9 +172,9 @@ func (p *process) awaitGone(ctx context.Context) bool {
 // kill kills all the processes in the container, and returns once they are gone, however long that takes.
 func (p *process) kill() {
 	_ = p.container.Stop(context.Background())
-	p.cutTether()
+	p.untether()
 	<-p.exited.Done()
-	wait.Sleep(p.silent, lastWordsWait)
+	wait.Sleep(p.outputClosed, lastOutputWait)
 }
 
 // killWithin is kill, but goes on in the background if the context ends. A health command that hangs on a dead disk must
@@ -191,10 +191,9 @@ func (p *process) killWithin(ctx context.Context) {
 	}
 }
 
-// tether ties a process group's life to a pipe whose two ends only the supervisor holds. When either end closes, the kernel
-// tells the other's owner, the group, and the signal that it uses is SIGKILL. So the group dies with the supervisor, however
-// the supervisor dies, and even if no agent is there to stop the rest of the container. PR_SET_PDEATHSIG would spare the
-// program's children.
+// tether makes a process group die with the supervisor, even if the supervisor is killed and no agent is running. It
+// opens a pipe, both ends of which only the supervisor holds, and asks the kernel to send the group SIGKILL when either
+// end closes. PR_SET_PDEATHSIG would not reach the program's children.
 func tether(group int) (cut func(), err error) {
 	var ends [2]int
 	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {

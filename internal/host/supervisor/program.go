@@ -5,51 +5,42 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"os"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/health"
+	"github.com/fleetwave/fleetwave/internal/host/proxy"
 )
-
-// unreadyGrace is the time that a program which shares the socket gets if it is stopped before it was ready. It may
-// have accepted a client already.
-const unreadyGrace = 500 * time.Millisecond
 
 // A program is one start of one release.
 type program struct {
 	order *api.StartProgram
 	run   *api.Run
-	front *front // nil if it serves no clients
+	front *proxy.Front // nil if it serves no clients
 
-	wanted   context.Context
+	wanted   context.Context // ends when the program is told to stop
 	retire   context.CancelFunc
-	grace    context.Context
+	grace    context.Context // ends if the program's drain is cut short
 	endGrace context.CancelFunc
 
-	// Fixed before it is ready.
-	address   string // where the supervisor reaches it
-	port      *port
-	notifier  *notifier
-	process   *process
-	transport *http.Transport
-	template  spec // how its command and its health command are run
-
-	// clients counts the requests or connections that it is serving through the front.
-	clients sync.WaitGroup
+	// These are set by launch, before the program is ready, and do not change afterwards.
+	process  *process
+	template spec             // how its command and its health command are run
+	backend  *proxy.Backend   // nil if it serves no clients
+	port     *port            // nil unless the supervisor passes clients to it
+	notifier *health.Notifier // nil unless it inherits the socket
 
 	// Guarded by supervisor.mu.
 	status       *api.Program
-	failures     uint32 // checks in a row
+	failures     uint32 // how many checks in a row have failed
 	passedAt     time.Duration
 	healthySince time.Duration
 }
@@ -62,7 +53,6 @@ func newProgram(order *api.StartProgram, now time.Duration) *program {
 			Id: order.GetProgram(), Release: order.GetRelease(), Phase: api.Program_PHASE_STARTING, StartedNs: int64(now),
 		},
 	}
-	p.transport = p.newTransport()
 	p.wanted, p.retire = context.WithCancel(context.Background())
 	p.grace, p.endGrace = context.WithCancel(context.Background())
 	return p
@@ -71,34 +61,35 @@ func newProgram(order *api.StartProgram, now time.Duration) *program {
 func (p *program) draining() bool { return p.status.Phase == api.Program_PHASE_DRAINING }
 func (p *program) inherits() bool { return p.run.GetFront() == api.Run_FRONT_INHERIT }
 
-// run is a program's whole life.
-func (k *supervisor) run(p *program) {
-	defer k.end(p)
-	if err := k.launch(p); err != nil {
-		k.update(func() { k.blame(p, api.Program_FAULT_HOST, err.Error()) })
+// run starts a program, waits until it is ready, and checks it until it fails or is told to stop.
+func (s *supervisor) run(p *program) {
+	defer s.end(p)
+	if err := s.launch(p); err != nil {
+		s.update(func() { s.recordFault(p, api.Program_FAULT_HOST, err.Error()) })
 		return
 	}
-	k.note(p, "started as process %d", p.process.pid)
+	s.logf(p, "started as process %d", p.process.pid)
 
 	ctx, cancel := context.WithCancel(p.wanted)
 	defer cancel()
 	defer context.AfterFunc(p.process.exited, cancel)()
-	notReady := k.awaitReady(ctx, p)
+	notReady := s.awaitReady(ctx, p)
 	if notReady == nil {
-		k.monitor(ctx, p)
+		s.monitor(ctx, p)
 	}
 
 	switch {
 	case p.wanted.Err() != nil:
 		p.drain(notReady == nil)
 	case p.process.exited.Err() != nil:
-		k.fail(p, api.Program_FAULT_CRASHED, p.obituary())
+		s.fail(p, api.Program_FAULT_CRASHED, p.exitError())
 	default:
-		k.fail(p, api.Program_FAULT_NEVER_READY, notReady)
+		s.fail(p, api.Program_FAULT_NEVER_READY, notReady)
 	}
 }
 
-func (k *supervisor) launch(p *program) (err error) {
+// launch starts the program's process. Any error is the host's fault.
+func (s *supervisor) launch(p *program) (err error) {
 	env := map[string]string{"PATH": os.Getenv("PATH")}
 	p.template.Dir = p.order.GetDir()
 	if err := p.template.runAs(p.run.GetUser(), env); err != nil {
@@ -113,35 +104,37 @@ func (k *supervisor) launch(p *program) (err error) {
 		if p.port, err = reservePort(); err != nil {
 			return err
 		}
-		p.address, env["PORT"] = p.port.address(), strconv.Itoa(p.port.number)
+		p.backend = proxy.NewBackend(p.port.address(), p.run)
+		env["PORT"] = strconv.Itoa(p.port.number)
 	case api.Run_FRONT_INHERIT:
-		if p.notifier, err = newNotifier(); err != nil {
-			return err
+		if p.notifier, err = health.NewNotifier(); err != nil {
+			return fmt.Errorf("was not started: %w", err)
 		}
-		if socket, err = p.front.file(); err != nil {
+		if socket, err = p.front.File(); err != nil {
 			return err
 		}
 		defer socket.Close()
-		p.address, env["PORT"] = p.front.local.String(), strconv.Itoa(p.front.local.Port)
-		env["NOTIFY_SOCKET"] = p.notifier.name
+		p.backend = proxy.NewBackend(p.front.Addr.String(), p.run)
+		env["PORT"] = strconv.Itoa(p.front.Addr.Port)
+		env["NOTIFY_SOCKET"] = p.notifier.Name
 	}
 	p.template.Port = env["PORT"]
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		p.template.Env = append(p.template.Env, name+"="+expandPort(env[name], p.template.Port))
 	}
 
-	s := p.template.command(p.run.GetCommand())
-	s.PermitEnds = time.Duration(p.order.GetByNs())
-	if p.process, err = startProcess(k.containers, s, socket, k.log); err != nil {
+	command := p.template.command(p.run.GetCommand())
+	command.PermitEnds = time.Duration(p.order.GetByNs())
+	if p.process, err = startProcess(s.containers, command, socket, s.log); err != nil {
 		return err
 	}
-	k.update(func() { p.status.Pid = int32(p.process.pid) })
+	s.update(func() { p.status.Pid = int32(p.process.pid) })
 	return nil
 }
 
 var portVariable = regexp.MustCompile(`\$PORT\b|\$\{PORT\}`)
 
-// expandPort leaves every other $ alone: it may be meant for a shell.
+// expandPort replaces $PORT and ${PORT}. Any other $ is left alone, because it may be meant for a shell.
 func expandPort(text, port string) string {
 	if port == "" {
 		return text
@@ -150,13 +143,13 @@ func expandPort(text, port string) string {
 }
 
 // fail takes a program out of service, blaming the host if that is where the cause lies.
-func (k *supervisor) fail(p *program, fault api.Program_Fault, cause error) {
-	if excuse := p.excuse(cause); excuse != nil {
-		fault, cause = api.Program_FAULT_HOST, excuse
+func (s *supervisor) fail(p *program, fault api.Program_Fault, cause error) {
+	if hostCause := p.hostCause(cause); hostCause != nil {
+		fault, cause = api.Program_FAULT_HOST, hostCause
 	}
-	k.note(p, "%v", cause)
-	k.update(func() {
-		k.blame(p, fault, cause.Error())
+	s.logf(p, "%v", cause)
+	s.update(func() {
+		s.recordFault(p, fault, cause.Error())
 		p.status.Ran = !errors.As(cause, new(hostError))
 		p.status.Healthy = false
 	})
@@ -164,14 +157,15 @@ func (k *supervisor) fail(p *program, fault api.Program_Fault, cause error) {
 
 var errDaemon = errors.New("exited with status 0 and left processes in the background: make it stay in the foreground")
 
-func (p *program) obituary() error {
+func (p *program) exitError() error {
 	if p.process.err == nil && len(p.process.container.Processes()) > 0 {
 		return errDaemon
 	}
-	return p.process.obituary()
+	return p.process.exitError()
 }
 
-func (p *program) excuse(cause error) error {
+// hostCause returns what is wrong with the host, if that may explain the program's failure.
+func (p *program) hostCause(cause error) error {
 	if cause == errDaemon {
 		return nil
 	}
@@ -193,8 +187,8 @@ func (p *program) excuse(cause error) error {
 	return nil
 }
 
-// outOfThreads reports whether the machine is within a tenth of its limit. A count above the limit means that the limit
-// is only this container's, and says nothing.
+// outOfThreads reports whether the machine has used nine tenths of its process ids. If there are more threads than the
+// limit, the limit belongs to a container and the count to the whole machine, so they cannot be compared.
 func outOfThreads(loadavg, pidMax string) bool {
 	var threads, limit int
 	_, counts, _ := strings.Cut(loadavg, "/")
@@ -203,64 +197,27 @@ func outOfThreads(loadavg, pidMax string) bool {
 	return threads > limit-limit/10 && threads <= limit
 }
 
-// drain lets a program finish. Its clients get the first half of the time, because an unmodified program may drop them
-// when it is signalled; the program gets the rest.
-func (p *program) drain(wasReady bool) {
-	limit := fleet.Millis(p.run.GetDrainMs())
-	if !wasReady {
-		if !p.inherits() {
-			return
-		}
-		limit = min(limit, unreadyGrace)
-	}
-	whole, cancelWhole := patience(p.grace, limit)
-	defer cancelWhole()
-	gone := make(chan bool, 1)
-	go func() {
-		defer cancelWhole()
-		gone <- p.process.awaitGone(whole)
-	}()
-
-	half, cancelHalf := patience(whole, limit/2)
-	go func() {
-		p.clients.Wait()
-		cancelHalf()
-	}()
-	<-half.Done()
-
-	p.transport.CloseIdleConnections()
-	p.process.signal(stopSignal(p.run.GetStopSignal()))
-	if !<-gone && p.inherits() {
-		p.awaitLull()
-	}
-}
-
-func stopSignal(name string) syscall.Signal {
-	if signal := unix.SignalNum("SIG" + strings.TrimPrefix(strings.ToUpper(name), "SIG")); signal != 0 {
-		return signal
-	}
-	return syscall.SIGTERM
-}
-
 // end kills whatever is left of a program, and gives back what it held. The program is reported as ended, or is
 // forgotten, only when all of its processes are gone.
-func (k *supervisor) end(p *program) {
+func (s *supervisor) end(p *program) {
 	if p.process != nil {
 		p.process.kill()
-		k.note(p, "stopped")
+		s.logf(p, "stopped")
 	}
-	k.update(func() {
+	s.update(func() {
 		if p.draining() {
-			k.forget(p)
+			s.forget(p)
 		} else {
-			k.withdraw(p, api.Program_PHASE_ENDED)
+			s.takeOutOfService(p, api.Program_PHASE_ENDED)
 		}
 	})
-	p.transport.CloseIdleConnections()
+	if p.backend != nil {
+		p.backend.CloseIdleConnections()
+	}
 	if p.port != nil {
 		p.port.release()
 	}
 	if p.notifier != nil {
-		p.notifier.conn.Close()
+		p.notifier.Close()
 	}
 }

@@ -35,7 +35,7 @@ func TestMain(m *testing.M) {
 				time.Sleep(supervisortest.Patience) // the signal may take a moment to reach this thread
 			}
 		}
-		// A test chooses the runtime by leaving its name in the supervisor's folder.
+		// A test chooses the runtime by exiting its name in the supervisor's folder.
 		openRuntime = func(dir string) contain.Runtime {
 			for name, open := range runtimes {
 				if _, err := os.Stat(filepath.Join(dir, name)); err == nil {

@@ -13,12 +13,14 @@ import (
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 )
 
-// What a supervisor inherits from the agent that starts it. The socket already listens, so the agent need not wait for it.
+// The file descriptors that a supervisor inherits from the agent. The socket is already listening, so the agent can
+// connect at once.
 const (
 	socketFD = 3
 	lockFD   = 4
@@ -62,35 +64,35 @@ func serve(dir string) error {
 	terminated := make(chan os.Signal, 1)
 	signal.Notify(terminated, syscall.SIGTERM, syscall.SIGINT)
 
-	k := newSupervisor(dir)
-	k.containers = openRuntime(dir)
-	go k.acceptAgents(listener.(*net.UnixListener))
+	s := newSupervisor(dir)
+	s.containers = openRuntime(dir)
+	go s.acceptAgents(listener.(*net.UnixListener))
 
 	orphanCheck := time.NewTicker(orphanCheckEvery)
 	defer orphanCheck.Stop()
 	for {
 		select {
-		case <-k.finished.Done():
+		case <-s.finished.Done():
 			return nil
 		case <-terminated:
-			k.update(k.shutDown)
+			s.update(s.shutDown)
 		case <-orphanCheck.C:
 			// With its folder gone no agent can ever reach this supervisor, and it would hold the service's port for good.
 			if _, err := os.Lstat(filepath.Join(dir, socketName)); os.IsNotExist(err) {
-				k.update(k.shutDown)
+				s.update(s.shutDown)
 			}
 		}
 	}
 }
 
-// A session is one agent's connection. Only the newest counts.
+// A session is one agent's connection. A new session replaces the previous one.
 type session struct {
 	conn    net.Conn
-	done    uint64 // guarded by supervisor.mu
-	changed chan struct{}
+	done    uint64        // the number of the last order carried out; guarded by supervisor.mu
+	changed chan struct{} // wakes writeStates
 }
 
-func (k *supervisor) acceptAgents(listener *net.UnixListener) {
+func (s *supervisor) acceptAgents(listener *net.UnixListener) {
 	for {
 		conn, err := listener.AcceptUnix()
 		if err != nil {
@@ -101,67 +103,62 @@ func (k *supervisor) acceptAgents(listener *net.UnixListener) {
 			conn.Close()
 			continue
 		}
-		s := &session{conn: conn, changed: make(chan struct{}, 1)}
-		k.mu.Lock()
-		if old := k.agent; old != nil {
+		agent := &session{conn: conn, changed: make(chan struct{}, 1)}
+		s.mu.Lock()
+		if old := s.agent; old != nil {
 			old.conn.Close()
 			close(old.changed)
 		}
-		k.agent = s
-		k.announce()
-		k.mu.Unlock()
-		go k.readOrders(s)
-		go k.writeStates(s)
+		s.agent = agent
+		s.notifyAgent()
+		s.mu.Unlock()
+		go s.readOrders(agent)
+		go s.writeStates(agent)
 	}
 }
 
-func (k *supervisor) readOrders(s *session) {
-	defer s.conn.Close()
-	in := bufio.NewReader(s.conn)
+func (s *supervisor) readOrders(agent *session) {
+	defer agent.conn.Close()
+	in := bufio.NewReader(agent.conn)
 	for {
 		order := new(api.SupervisorOrder)
-		if err := (protodelim.UnmarshalOptions{MaxSize: maxMessageBytes}).UnmarshalFrom(in, order); err != nil {
+		if readMessage(in, order) != nil {
 			return
 		}
-		k.mu.Lock()
+		s.mu.Lock()
 		// An order that a dead agent left in the socket must not change the state that its successor has been told.
-		if k.agent == s {
-			k.obey(order)
-			s.done = order.Number
-			k.announce()
+		if s.agent == agent {
+			s.execute(order)
+			agent.done = order.Number
+			s.notifyAgent()
 		}
-		k.mu.Unlock()
+		s.mu.Unlock()
 	}
 }
 
-// writeStates sends the newest state only, so an agent that does not read holds up nothing.
-func (k *supervisor) writeStates(s *session) {
-	for range s.changed {
-		k.mu.Lock()
-		state := k.state()
-		state.Done = s.done
-		k.mu.Unlock()
-		if _, err := protodelim.MarshalTo(s.conn, state); err != nil {
+// writeStates sends the newest state whenever it has changed. Nothing is queued, so an agent that does not read delays
+// nothing.
+func (s *supervisor) writeStates(agent *session) {
+	for range agent.changed {
+		s.mu.Lock()
+		state := s.state()
+		state.Done = agent.done
+		s.mu.Unlock()
+		if _, err := protodelim.MarshalTo(agent.conn, state); err != nil {
 			return
 		}
 	}
+}
+
+func readMessage(in *bufio.Reader, into proto.Message) error {
+	return protodelim.UnmarshalOptions{MaxSize: maxMessageBytes}.UnmarshalFrom(in, into)
 }
 
 func peerOf(conn *net.UnixConn) (peer *unix.Ucred, err error) {
-	err = withFD(conn, func(fd int) (err error) {
-		peer, err = unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
-		return err
-	})
-	return peer, err
-}
-
-func withFD(conn syscall.Conn, use func(fd int) error) error {
 	raw, err := conn.SyscallConn()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if closed := raw.Control(func(fd uintptr) { err = use(int(fd)) }); closed != nil {
-		return closed
-	}
-	return err
+	closed := raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) })
+	return peer, errors.Join(closed, err)
 }

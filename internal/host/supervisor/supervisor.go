@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
@@ -22,7 +23,7 @@ const (
 	protocolVersion = 1
 	maxMessageBytes = 16 << 20
 
-	// maxPrograms bounds the programs of one service. Beyond it, the oldest that is draining loses its grace.
+	// maxPrograms bounds the programs of one service. Beyond it, the oldest one that is draining is killed at once.
 	maxPrograms = 16
 )
 
@@ -37,154 +38,178 @@ const (
 type supervisor struct {
 	log        *logFile
 	containers contain.Runtime
+	router     *proxy.Router
 	now        func() time.Duration // the boot clock
 	finished   context.Context
 	finish     context.CancelFunc
 
-	// mu guards what follows, and every program's status. Each client takes it to learn which program serves, and
-	// nothing that can wait on a disk or a peer is done under it.
+	// mu guards the fields below, and every program's status. Nothing that can wait for a disk or a peer is done under
+	// it.
 	mu       sync.Mutex
 	agent    *session
 	programs []*program
-	serving  *program
-	switched chan struct{} // closed and replaced at each switch
-	fronts   map[string]*front
-	leaving  bool
-	// replacedBy is when a program that was stopped to make way should have a successor. It is zero once it has one.
-	replacedBy time.Duration
+	serving  *program                // the program whose backend the router has, or nil
+	fronts   map[string]*proxy.Front // by address
+	exiting  bool
 }
 
 func newSupervisor(dir string) *supervisor {
-	k := &supervisor{log: openLog(dir), now: clock.Boot, switched: make(chan struct{}), fronts: map[string]*front{}}
-	k.finished, k.finish = context.WithCancel(context.Background())
-	return k
+	s := &supervisor{log: openLog(dir), now: clock.Boot, router: proxy.NewRouter(), fronts: map[string]*proxy.Front{}}
+	s.finished, s.finish = context.WithCancel(context.Background())
+	return s
 }
 
-func (k *supervisor) obey(order *api.SupervisorOrder) {
+func (s *supervisor) execute(order *api.SupervisorOrder) {
 	switch o := order.Order.(type) {
 	case *api.SupervisorOrder_Start:
-		k.start(o.Start)
+		s.start(o.Start)
 	case *api.SupervisorOrder_Switch:
-		if p := k.find(o.Switch.GetProgram()); p != nil {
-			k.switchTo(p, time.Duration(o.Switch.GetByNs()))
+		if p := s.find(o.Switch.GetProgram()); p != nil {
+			s.switchTo(p, time.Duration(o.Switch.GetByNs()))
 		}
 	case *api.SupervisorOrder_Stop:
-		if p := k.find(o.Stop); p != nil && order.MakeWay != nil {
-			k.makeWay(p, order.MakeWay)
+		if p := s.find(o.Stop); p != nil && order.MakeWay != nil {
+			s.makeWay(p, order.MakeWay)
 		} else if p != nil {
-			k.stop(p)
+			s.stop(p)
 		}
 	case *api.SupervisorOrder_Exit:
-		k.shutDown()
+		s.shutDown()
 	}
 }
 
-func (k *supervisor) start(order *api.StartProgram) {
-	if k.find(order.GetProgram()) != nil {
+func (s *supervisor) start(order *api.StartProgram) {
+	if s.find(order.GetProgram()) != nil {
 		return
 	}
-	if len(k.programs) >= maxPrograms {
-		if i := slices.IndexFunc(k.programs, (*program).draining); i >= 0 {
-			k.programs[i].endGrace()
+	if len(s.programs) >= maxPrograms {
+		if i := slices.IndexFunc(s.programs, (*program).draining); i >= 0 {
+			s.programs[i].endGrace()
 		}
 	}
-	p := newProgram(order, k.now())
-	k.programs = append(k.programs, p)
+	p := newProgram(order, s.now())
+	s.programs = append(s.programs, p)
 	err := errors.New("was not started: the supervisor is shutting down")
-	if !k.leaving {
-		err = k.openFront(p)
+	if !s.exiting {
+		err = s.openFront(p)
 	}
 	if err != nil {
-		k.blame(p, api.Program_FAULT_HOST, err.Error())
+		s.recordFault(p, api.Program_FAULT_HOST, err.Error())
 		p.status.Phase = api.Program_PHASE_ENDED
 		return
 	}
-	go k.run(p)
+	go s.run(p)
 }
 
-// switchTo gives the program the traffic, if that can be done before the permit ends. This process may be frozen
-// between reading the clock and acting on it, so it reads the clock again afterwards. No client can see the step in
-// between, because each needs the lock.
-func (k *supervisor) switchTo(p *program, permitEnds time.Duration) {
-	if p.status.Phase != api.Program_PHASE_READY || !p.status.Healthy || k.now() >= permitEnds {
-		return
+// openFront makes sure that the program's public address is open.
+func (s *supervisor) openFront(p *program) error {
+	if p.run.GetFront() == api.Run_FRONT_NONE {
+		return nil
 	}
-	old := k.serving
-	k.serving = p
-	now := k.now()
-	if now >= permitEnds {
-		k.serving = old
-		return
+	address := p.order.GetListen()
+	if s.fronts[address] == nil {
+		front, err := proxy.Listen(address, s.router)
+		if err != nil {
+			return fmt.Errorf("was not started: %w; free the port, or change run.listen", err)
+		}
+		s.fronts[address] = front
 	}
+	p.front = s.fronts[address]
+	if s.serving == nil {
+		p.front.SetKind(p.run.GetFront())
+	}
+	return nil
+}
 
-	p.status.Phase = api.Program_PHASE_SERVING
-	p.healthySince = now
-	k.replacedBy = 0
+// closeUnusedFronts closes addresses that the service has moved away from. While nothing serves they all stay open.
+func (s *supervisor) closeUnusedFronts() {
+	for address, front := range s.fronts {
+		if s.serving != nil && !slices.ContainsFunc(s.programs, func(p *program) bool { return p.front == front }) {
+			front.Close()
+			delete(s.fronts, address)
+		}
+	}
+}
+
+// switchTo gives a ready program the traffic and drains the previous one, unless the permit ends first.
+func (s *supervisor) switchTo(p *program, permitEnds time.Duration) {
+	permitted := func() bool { return s.now() < permitEnds }
+	if p.status.Phase != api.Program_PHASE_READY || !p.status.Healthy || !permitted() {
+		return
+	}
+	if !s.router.Switch(p.backend, permitted) {
+		return
+	}
 	if p.front != nil {
-		p.front.become(p.run.GetFront())
+		p.front.SetKind(p.run.GetFront())
 	}
-	close(k.switched)
-	k.switched = make(chan struct{})
+	old := s.serving
+	s.serving = p
+	p.status.Phase = api.Program_PHASE_SERVING
+	p.healthySince = s.now()
 	if old != nil {
-		k.stop(old)
+		s.stop(old)
 	}
 }
 
-func (k *supervisor) stop(p *program) {
+// stop drains a program that is running, and forgets one that has ended.
+func (s *supervisor) stop(p *program) {
 	switch p.status.Phase {
 	case api.Program_PHASE_ENDED:
-		k.forget(p)
+		s.forget(p)
 	case api.Program_PHASE_DRAINING:
 	default:
-		k.withdraw(p, api.Program_PHASE_DRAINING)
+		s.takeOutOfService(p, api.Program_PHASE_DRAINING)
 		p.retire()
 	}
 }
 
-// makeWay stops a program so that another can start, unless the other's permit has ended.
-func (k *supervisor) makeWay(p *program, order *api.MakeWay) {
-	if now := k.now(); now < time.Duration(order.ByNs) {
-		k.replacedBy = now + fleet.Millis(order.HoldClientsMs)
-		k.stop(p)
+// makeWay stops a program so that its stop-first successor can start, unless the successor's permit has ended. Clients
+// are held for as long as the order says.
+func (s *supervisor) makeWay(p *program, order *api.MakeWay) {
+	if now := s.now(); now < time.Duration(order.ByNs) {
+		s.router.HoldUntil(now + fleet.Millis(order.HoldClientsMs))
+		s.stop(p)
 	}
 }
 
-// withdraw takes a program out of service. No new client is sent to it afterwards.
-func (k *supervisor) withdraw(p *program, phase api.Program_Phase) {
-	if k.serving == p {
-		k.serving = nil
+// takeOutOfService stops sending new clients to a program.
+func (s *supervisor) takeOutOfService(p *program, phase api.Program_Phase) {
+	if s.serving == p {
+		s.serving = nil
+		s.router.Clear()
 	}
 	p.status.Phase, p.status.Healthy = phase, false
 }
 
-func (k *supervisor) forget(p *program) {
-	k.programs = slices.DeleteFunc(k.programs, func(q *program) bool { return q == p })
-	k.closeUnusedFronts()
-	if k.leaving && len(k.programs) == 0 {
-		k.finish()
+func (s *supervisor) forget(p *program) {
+	s.programs = slices.DeleteFunc(s.programs, func(q *program) bool { return q == p })
+	s.closeUnusedFronts()
+	if s.exiting && len(s.programs) == 0 {
+		s.finish()
 	}
 }
 
-// blame records the first thing to go wrong with a program that is still wanted.
-func (k *supervisor) blame(p *program, fault api.Program_Fault, why string) {
+// recordFault keeps a program's first fault. A program that is draining has been told to stop, and is not at fault.
+func (s *supervisor) recordFault(p *program, fault api.Program_Fault, why string) {
 	if p.status.Fault == api.Program_FAULT_UNSPECIFIED && !p.draining() {
-		p.status.Fault, p.status.Why, p.status.FaultNs = fault, why, int64(k.now())
+		p.status.Fault, p.status.Why, p.status.FaultNs = fault, why, int64(s.now())
 	}
 }
 
 // shutDown drains every program, and then the supervisor exits.
-func (k *supervisor) shutDown() {
-	k.leaving = true
-	for _, p := range slices.Clone(k.programs) {
-		k.stop(p)
+func (s *supervisor) shutDown() {
+	s.exiting = true
+	for _, p := range slices.Clone(s.programs) {
+		s.stop(p)
 	}
-	if len(k.programs) == 0 {
-		k.finish()
+	if len(s.programs) == 0 {
+		s.finish()
 	}
 }
 
-func (k *supervisor) find(id uint64) *program {
-	for _, p := range k.programs {
+func (s *supervisor) find(id uint64) *program {
+	for _, p := range s.programs {
 		if p.status.Id == id {
 			return p
 		}
@@ -193,25 +218,25 @@ func (k *supervisor) find(id uint64) *program {
 }
 
 // update makes a change under the lock and tells the agent.
-func (k *supervisor) update(change func()) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+func (s *supervisor) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	change()
-	k.announce()
+	s.notifyAgent()
 }
 
-func (k *supervisor) announce() {
-	if k.agent != nil {
-		wait.Nudge(k.agent.changed)
+func (s *supervisor) notifyAgent() {
+	if s.agent != nil {
+		wait.Nudge(s.agent.changed)
 	}
 }
 
-func (k *supervisor) state() *api.SupervisorState {
-	now := k.now()
+func (s *supervisor) state() *api.SupervisorState {
+	now := s.now()
 	state := &api.SupervisorState{Version: protocolVersion, AtNs: int64(now)}
-	for _, p := range k.programs {
+	for _, p := range s.programs {
 		status := proto.CloneOf(p.status)
-		if p == k.serving && status.Healthy && p.failures == 0 && !p.unwatched(now) {
+		if p == s.serving && status.Healthy && p.failures == 0 && !p.checkIsStale(now) {
 			status.HealthySinceNs = int64(p.healthySince)
 		}
 		state.Programs = append(state.Programs, status)
@@ -219,16 +244,16 @@ func (k *supervisor) state() *api.SupervisorState {
 	return state
 }
 
-// note adds a line about the program to the service's log.
-func (k *supervisor) note(p *program, format string, args ...any) {
-	fmt.Fprintf(k.log, "%s fleetwave: build %s %s\n", clock.Wall().UTC().Format(time.RFC3339),
+// logf adds a line about the program to the service's log.
+func (s *supervisor) logf(p *program, format string, args ...any) {
+	fmt.Fprintf(s.log, "%s fleetwave: build %s %s\n", clock.Wall().UTC().Format(time.RFC3339),
 		fleet.Short(p.order.GetRelease().GetBuild()), fmt.Sprintf(format, args...))
 }
 
-// patience is context.WithTimeout for time in which this process was able to run. A host that wakes from a freeze, or
-// is starved of CPU, would otherwise find every limit passed and blame the program. The limit is counted in slices, and
-// a slice that ends very late is not counted, up to a bound.
-func patience(parent context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+// withRunningTimeout is like context.WithTimeout, but counts only the time in which this process could run. Otherwise a
+// host that was frozen or starved of CPU would find every timeout expired, and blame the program. The timeout is slept
+// in ten slices. A slice that ends very late is repeated, up to a hundred times in all.
+func withRunningTimeout(parent context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
 	const slices, maxExcused, minLateness = 10, 100, 20 * time.Millisecond
 	ctx, cancel := context.WithCancelCause(parent)
 	go func() {

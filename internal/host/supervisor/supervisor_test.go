@@ -73,17 +73,17 @@ func TestAProgramOutlivesThePermitThatStartedIt(t *testing.T) {
 }
 
 func TestASwitchIsUndoneIfTheSupervisorWasFrozenInTheMiddle(t *testing.T) {
-	k := newSupervisor(t.TempDir())
+	s := newSupervisor(t.TempDir())
 	old, next := newProgram(nil, 0), newProgram(nil, 0)
 	old.status.Phase, next.status.Phase, next.status.Healthy = api.Program_PHASE_SERVING, api.Program_PHASE_READY, true
-	k.serving = old
+	s.serving = old
 	readings := []time.Duration{time.Second, time.Minute}
-	k.now = func() (now time.Duration) {
+	s.now = func() (now time.Duration) {
 		now, readings = readings[0], readings[1:]
 		return now
 	}
-	k.switchTo(next, 2*time.Second)
-	if k.serving != old || old.draining() || next.status.Phase != api.Program_PHASE_READY {
+	s.switchTo(next, 2*time.Second)
+	if s.serving != old || old.draining() || next.status.Phase != api.Program_PHASE_READY {
 		t.Fatal("the switch stood, although the permit had ended")
 	}
 }
@@ -284,18 +284,18 @@ func TestAFrozenHostDoesNotBlameTheProgram(t *testing.T) {
 }
 
 func TestALongFreezeIsNotHealthEither(t *testing.T) {
-	k, now := newSupervisor(t.TempDir()), time.Second
-	k.now = func() time.Duration { return now }
+	s, now := newSupervisor(t.TempDir()), time.Second
+	s.now = func() time.Duration { return now }
 	p := newProgram(nil, now)
-	k.programs, k.serving = []*program{p}, p
-	since := func() time.Duration { return time.Duration(k.state().Programs[0].HealthySinceNs) }
+	s.programs, s.serving = []*program{p}, p
+	since := func() time.Duration { return time.Duration(s.state().Programs[0].HealthySinceNs) }
 
-	k.record(p, nil)
+	s.recordCheck(p, nil)
 	now += time.Minute
 	if since() != 0 {
 		t.Fatal("it counts as healthy before it has been checked again")
 	}
-	if k.record(p, nil); since() != now {
+	if s.recordCheck(p, nil); since() != now {
 		t.Fatalf("healthy since %v, want %v", since(), now)
 	}
 }

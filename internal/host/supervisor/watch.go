@@ -28,24 +28,26 @@ const (
 // watch passes the supervisor's states on to the agent until there are no more. A supervisor that falls silent is pinged, then
 // reported as unresponsive, and at last killed. Its programs die with it, and the next start brings a new supervisor.
 func (c *Client) watch(states <-chan *api.SupervisorState, ping chan struct{}) {
-	var told *api.SupervisorState
+	var last *api.SupervisorState
 	for silence := 0; ; {
 		select {
 		case state, open := <-states:
 			if !open {
 				return
 			}
-			if silence = 0; !sameButForTime(state, told) {
-				told = state
-				c.tell(told)
+			silence = 0
+			if !equalExceptTime(state, last) {
+				last = state
+				c.onState(last)
 			}
 		case <-time.After(silenceTick):
-			switch silence++; {
+			silence++
+			switch {
 			case silence == pingAfterTicks:
 				wait.Nudge(ping)
-			case silence == unresponsiveAfterTicks && told != nil:
-				told = unresponsive(told)
-				c.tell(told)
+			case silence == unresponsiveAfterTicks && last != nil:
+				last = unresponsive(last)
+				c.onState(last)
 			case silence >= killAfterTicks:
 				kill(c.dir)
 			}
@@ -53,14 +55,15 @@ func (c *Client) watch(states <-chan *api.SupervisorState, ping chan struct{}) {
 	}
 }
 
-// sameButForTime recognises the answer to a ping, which is not worth waking the agent for.
-func sameButForTime(a, b *api.SupervisorState) bool {
+// equalExceptTime recognises the answer to a ping, for which the agent need not be woken.
+func equalExceptTime(a, b *api.SupervisorState) bool {
 	a = proto.CloneOf(a)
 	a.AtNs = b.GetAtNs()
 	return proto.Equal(a, b)
 }
 
-// unresponsive returns what is left of a state when nobody checks the programs or passes clients to them.
+// unresponsive returns the last state with every program marked unhealthy: a frozen supervisor neither checks its
+// programs nor passes clients to them.
 func unresponsive(last *api.SupervisorState) *api.SupervisorState {
 	state := proto.CloneOf(last)
 	state.Unresponsive = true
@@ -70,8 +73,9 @@ func unresponsive(last *api.SupervisorState) *api.SupervisorState {
 	return state
 }
 
-// kill ends the supervisor in dir. It has to be searched for: it may never have spoken to this agent, and its socket and its
-// lock both name the agent that started it. It is the supervisor process that holds this very folder open.
+// kill kills the supervisor in dir, which it finds by searching /proc for the supervisor that holds that folder open.
+// There is no easier way: the supervisor may never have answered this agent, and the kernel attributes its socket and
+// its lock to the agent that created them.
 func kill(dir string) {
 	folder, err := os.Stat(dir)
 	if err != nil {
@@ -82,7 +86,8 @@ func kill(dir string) {
 		if line, _ := os.ReadFile(path + "/cmdline"); !strings.HasPrefix(string(line), "fleetwave\x00supervisor\x00serve\x00") {
 			continue
 		}
-		// The handle is taken before the last look, so that the signal cannot reach a later process with the same id.
+		// The process handle is taken before the check, so that the signal cannot reach a later process with the same
+		// id.
 		pid, _ := strconv.Atoi(filepath.Base(path))
 		process, _ := os.FindProcess(pid)
 		if held, err := os.Stat(fmt.Sprintf("%s/fd/%d", path, lockFD)); err == nil && os.SameFile(held, folder) {

@@ -1,0 +1,64 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/pires/go-proxyproto"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A Backend is the address at which one program listens, with the connections that the proxy has to it.
+type Backend struct {
+	Address string
+
+	run       *api.Run
+	transport *http.Transport
+	clients   sync.WaitGroup // the connections and requests that are being passed to the program
+}
+
+// NewBackend returns the backend of a program with the given settings.
+func NewBackend(address string, run *api.Run) *Backend {
+	b := &Backend{Address: address, run: run}
+	b.transport = b.newTransport()
+	return b
+}
+
+// AwaitClients returns once the backend has no clients. The router must have stopped sending it new ones.
+func (b *Backend) AwaitClients() { b.clients.Wait() }
+
+// CloseIdleConnections closes the connections that are kept for later requests.
+func (b *Backend) CloseIdleConnections() { b.transport.CloseIdleConnections() }
+
+// TCP keep-alive is off, because programs are on this machine and cannot vanish unnoticed.
+var dialer = net.Dialer{KeepAlive: -1}
+
+type clientKey struct{}
+
+// withClient returns a context in which connections to a program are made for the given client.
+func withClient(ctx context.Context, client net.Conn) context.Context {
+	return context.WithValue(ctx, clientKey{}, client)
+}
+
+// Dial connects to the program. If the service asks for the PROXY protocol, the connection begins with the addresses of
+// the client that the context names. A health check has no client, and gives the supervisor's own address.
+func (b *Backend) Dial(ctx context.Context) (net.Conn, error) {
+	conn, err := dialer.DialContext(ctx, "tcp", b.Address)
+	version := b.run.GetProxyProtocol()
+	if err != nil || version == 0 {
+		return conn, err
+	}
+	source, destination := conn.LocalAddr(), conn.RemoteAddr()
+	if client, ok := ctx.Value(clientKey{}).(net.Conn); ok {
+		source, destination = client.RemoteAddr(), client.LocalAddr()
+	}
+	if _, err := proxyproto.HeaderProxyFromAddrs(byte(version), source, destination).WriteTo(conn); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("sending the PROXY header: %w", err)
+	}
+	return conn, nil
+}

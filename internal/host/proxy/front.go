@@ -1,0 +1,132 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// acceptPause follows a failure to accept, which usually means that the process is out of file descriptors.
+const acceptPause = 20 * time.Millisecond
+
+// A Front is an address that clients connect to. Its socket stays open from one program to the next, so no connection
+// is ever refused. It is safe for concurrent use.
+type Front struct {
+	Addr   *net.TCPAddr
+	router *Router
+	socket int // kept out of Go's poller, which would wake for every client that an inheriting program accepts
+
+	mu       sync.Mutex
+	kind     api.Run_Front
+	listener net.Listener // nil while this process does not accept from the socket
+	http     *httpServer  // nil until the kind has been FRONT_HTTP; its clients may outlast a change of kind
+}
+
+// Listen opens a front. Clients wait in the socket's backlog until SetKind is called.
+func Listen(address string, router *Router) (*Front, error) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false) // a program that inherits the socket expects plain TCP
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	defer listener.Close()
+	raw, err := listener.(*net.TCPListener).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	f := &Front{Addr: listener.Addr().(*net.TCPAddr), router: router}
+	closed := raw.Control(func(fd uintptr) { f.socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return f, errors.Join(closed, err)
+}
+
+// File returns a copy of the socket, which the caller closes.
+func (f *Front) File() (*os.File, error) {
+	fd, err := unix.FcntlInt(uintptr(f.socket), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("copying the socket of %v: %w", f.Addr, err)
+	}
+	return os.NewFile(uintptr(fd), f.Addr.String()), nil
+}
+
+// SetKind chooses how new connections are handled. Those that are open go on as before.
+func (f *Front) SetKind(kind api.Run_Front) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.kind = kind
+	if kind == api.Run_FRONT_HTTP && f.http == nil {
+		f.http = newHTTPServer(f.router, f.Addr)
+	}
+	f.updateListener()
+}
+
+// Close gives up the address. Requests that are under way are finished.
+func (f *Front) Close() {
+	f.SetKind(api.Run_FRONT_NONE)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	unix.Close(f.socket)
+	if f.http != nil {
+		go f.http.server.Shutdown(context.Background())
+	}
+}
+
+// updateListener starts or stops accepting from the socket, as the kind requires. The caller holds mu.
+func (f *Front) updateListener() {
+	proxied := f.kind == api.Run_FRONT_TCP || f.kind == api.Run_FRONT_HTTP
+	switch {
+	case !proxied && f.listener != nil:
+		go f.listener.Close() // Close waits for Accept to return, and a switch must not
+		f.listener = nil
+	case proxied && f.listener == nil:
+		if f.startAccepting() != nil {
+			// The process is out of file descriptors. Clients wait in the socket's backlog meanwhile.
+			time.AfterFunc(retryEvery, func() {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				f.updateListener()
+			})
+		}
+	}
+}
+
+func (f *Front) startAccepting() error {
+	file, err := f.File()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if f.listener, err = net.FileListener(file); err != nil {
+		return err
+	}
+	go f.accept(f.listener)
+	return nil
+}
+
+func (f *Front) accept(listener net.Listener) {
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(acceptPause)
+			continue
+		}
+		f.mu.Lock()
+		kind, http := f.kind, f.http
+		f.mu.Unlock()
+		if kind == api.Run_FRONT_HTTP {
+			http.serve(conn)
+		} else {
+			go f.router.passConnection(conn.(*net.TCPConn))
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+const (
+	headerTimeout = time.Minute
+	// programIdleTimeout is how long an idle connection to a program is kept. A request fails if it is sent just as the
+	// program closes the connection, so the proxy must close first. Common servers wait two seconds or more.
+	programIdleTimeout = time.Second
+	maxIdleToProgram   = 4096
+	copyBufferBytes    = 32 << 10
+)
+
+// Failed requests are not logged, because a client could fill the disk with them.
+var discard = log.New(io.Discard, "", 0)
+
+// An httpServer passes each request to the backend of that moment, so kept-alive clients move at a switch. It is also
+// the net.Listener of its http.Server, and yields the connections that the Front gives it.
+type httpServer struct {
+	server *http.Server
+	local  net.Addr
+	conns  chan net.Conn
+	closed chan struct{}
+}
+
+func newHTTPServer(router *Router, local net.Addr) *httpServer {
+	h := &httpServer{local: local, conns: make(chan net.Conn), closed: make(chan struct{})}
+	h.server = &http.Server{
+		Handler: http.HandlerFunc(router.passRequest), ConnContext: withClient, ReadHeaderTimeout: headerTimeout, ErrorLog: discard,
+	}
+	go h.server.Serve(h)
+	return h
+}
+
+func (h *httpServer) serve(conn net.Conn) {
+	select {
+	case h.conns <- conn:
+	case <-h.closed:
+		conn.Close()
+	}
+}
+
+func (h *httpServer) Accept() (net.Conn, error) {
+	select {
+	case conn := <-h.conns:
+		return conn, nil
+	case <-h.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (h *httpServer) Addr() net.Addr { return h.local }
+func (h *httpServer) Close() error   { close(h.closed); return nil }
+
+func (b *Backend) newTransport() *http.Transport {
+	return &http.Transport{
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return b.Dial(ctx) },
+		// Clients can outlast a change to another kind of front, and connections cannot be reused for them: a PROXY
+		// header names only one client, and a connection to an inherited socket may belong to a program that is
+		// exiting.
+		DisableKeepAlives:   b.run.GetFront() != api.Run_FRONT_HTTP,
+		MaxIdleConnsPerHost: maxIdleToProgram,
+		IdleConnTimeout:     programIdleTimeout,
+		DisableCompression:  true,
+	}
+}
+
+func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
+	body := &requestBody{Reader: r.Body}
+	r.Body = body
+	// A request that failed half way may be what crashed the program, so it is repeated once at most.
+	mayRepeat := r.ContentLength == 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+
+	taken := router.route(r.Context(), func(b *Backend) bool {
+		err := b.roundTrip(w, r)
+		var op *net.OpError
+		switch {
+		case err == nil:
+		case errors.As(err, &op) && op.Op == "dial" && !body.touched.Load():
+			return false
+		case mayRepeat:
+			mayRepeat = false
+			return false
+		default:
+			http.Error(w, "the program did not answer", http.StatusBadGateway)
+		}
+		return true
+	})
+	if !taken {
+		http.Error(w, "no program is serving", http.StatusServiceUnavailable)
+	}
+}
+
+// roundTrip passes one request to the program. It returns an error only if nothing has been written to the client.
+func (b *Backend) roundTrip(w http.ResponseWriter, r *http.Request) (err error) {
+	if b.run.GetFront() != api.Run_FRONT_HTTP {
+		// The service has changed its front since this client connected. Have it connect again.
+		w.Header().Set("Connection", "close")
+	}
+	w.Header()["Content-Type"] = nil // the program's answer is passed on as it is, with no guessed type
+	proxy := httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.URL.RawQuery = "http", b.Address, r.In.URL.RawQuery
+			// The proxy is part of the host, so it passes on the forwarding headers that the program would have
+			// received.
+			r.Out.Header["X-Forwarded-For"] = r.In.Header["X-Forwarded-For"]
+			r.SetXForwarded()
+			for _, name := range []string{"Forwarded", "X-Forwarded-Host", "X-Forwarded-Proto"} {
+				if values := r.In.Header[name]; values != nil {
+					r.Out.Header[name] = values
+				}
+			}
+		},
+		Transport:    b.transport,
+		BufferPool:   copyBuffers{},
+		ErrorLog:     discard,
+		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
+	}
+	proxy.ServeHTTP(w, r)
+	return err
+}
+
+// A requestBody stays open after an attempt that never reached a program, so that the next attempt can send it.
+type requestBody struct {
+	io.Reader
+	touched atomic.Bool
+	ended   atomic.Bool
+}
+
+func (b *requestBody) Read(p []byte) (int, error) {
+	b.touched.Store(true)
+	// The transport reads once more after the last byte. By then the server may have begun the response and closed the
+	// body, and the error from that read would make the transport cut the response short.
+	if b.ended.Load() {
+		return 0, io.EOF
+	}
+	n, err := b.Reader.Read(p)
+	b.ended.Store(err == io.EOF)
+	return n, err
+}
+
+func (b *requestBody) Close() error { return nil }
+
+type copyBuffers struct{}
+
+var bufferPool = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
+
+func (copyBuffers) Get() []byte  { return bufferPool.Get().(*[copyBufferBytes]byte)[:] }
+func (copyBuffers) Put(b []byte) { bufferPool.Put((*[copyBufferBytes]byte)(b)) }

@@ -1,0 +1,89 @@
+// Package proxy passes a service's clients to whichever of its programs is serving.
+//
+// A Front is an address that clients connect to, a Backend is an address at which one program listens, and the Router
+// says which backend gets new clients. A front can pass whole connections (tcp.go), pass single requests (http.go), or
+// leave its socket to a program that has inherited it. Front.SetKind chooses among these, so a new kind begins there.
+package proxy
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+)
+
+// retryEvery is how often a waiting client is offered to the backend again, if no switch wakes it sooner.
+const retryEvery = 100 * time.Millisecond
+
+// A Router sends new clients to one backend at a time, and keeps them waiting while there is none. It is safe for
+// concurrent use.
+type Router struct {
+	mu       sync.Mutex
+	backend  *Backend      // nil while nothing serves
+	switched chan struct{} // closed and replaced at each switch
+	// holdUntil is the boot time until which waiting does not count towards a client's limit. A switch clears it.
+	holdUntil time.Duration
+}
+
+// NewRouter returns a router that has no backend.
+func NewRouter() *Router { return &Router{switched: make(chan struct{})} }
+
+// Switch sends new clients to the backend, and reports whether it did. The process may be frozen at any point, so
+// permitted is called after the change, which is undone if it returns false. No client can see the state in between.
+func (r *Router) Switch(next *Backend, permitted func() bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	previous := r.backend
+	r.backend = next
+	if !permitted() {
+		r.backend = previous
+		return false
+	}
+	r.holdUntil = 0
+	close(r.switched)
+	r.switched = make(chan struct{})
+	return true
+}
+
+// Clear removes the backend. New clients wait for the next switch.
+func (r *Router) Clear() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.backend = nil
+}
+
+// HoldUntil lets clients wait until the given boot time, and then for fleet.HoldClients as usual.
+func (r *Router) HoldUntil(until time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.holdUntil = until
+}
+
+// route offers a client to the backend until one takes it, and reports whether one did. The client waits while there
+// is no backend or the backend refuses, because a program that has crashed is usually replaced within moments.
+func (r *Router) route(ctx context.Context, offer func(*Backend) (taken bool)) bool {
+	for left := fleet.HoldClients; left > 0; {
+		r.mu.Lock()
+		backend, switched := r.backend, r.switched
+		if backend != nil {
+			backend.clients.Add(1) // under the lock, so that a drain which follows a switch counts this client
+		}
+		if backend != nil || clock.Boot() >= r.holdUntil {
+			left -= retryEvery
+		}
+		r.mu.Unlock()
+
+		if backend != nil && func() bool { defer backend.clients.Done(); return offer(backend) }() {
+			return true
+		}
+		select {
+		case <-switched:
+		case <-time.After(retryEvery):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return false
+}

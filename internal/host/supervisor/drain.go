@@ -1,0 +1,99 @@
+package supervisor
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+const (
+	// unreadyDrain is the drain of a program that inherits the socket and is stopped before it is ready. It may have
+	// accepted a client already.
+	unreadyDrain = 500 * time.Millisecond
+
+	// maxIdleWait is how long after its drain a program may live while it never is without a client.
+	maxIdleWait = 2 * time.Second
+	idlePoll    = time.Millisecond
+)
+
+// drain lets a program finish its work before it is killed. It first waits for the program's clients to leave, for up to
+// half of the time, because an unmodified program may drop them when it is signalled. The program gets the rest of the
+// time to exit. That is measured from the signal, so that a slow first half on a starved host cannot use it up.
+func (p *program) drain(wasReady bool) {
+	limit := fleet.Millis(p.run.GetDrainMs())
+	if !wasReady {
+		if !p.inherits() {
+			return
+		}
+		limit = min(limit, unreadyDrain)
+	}
+
+	began := time.Now()
+	if p.backend != nil {
+		p.awaitClients(limit / 2)
+		p.backend.CloseIdleConnections()
+	}
+	p.process.signal(stopSignal(p.run.GetStopSignal()))
+
+	ctx, cancel := withRunningTimeout(p.grace, limit-min(time.Since(began), limit/2))
+	defer cancel()
+	if !p.process.awaitGone(ctx) && p.inherits() {
+		p.freezeWhenIdle()
+	}
+}
+
+// awaitClients returns when the proxy passes no more clients to the program, the program is gone, or the limit is up.
+func (p *program) awaitClients(limit time.Duration) {
+	ctx, cancel := withRunningTimeout(p.grace, limit)
+	defer cancel()
+	go func() {
+		p.backend.AwaitClients()
+		cancel()
+	}()
+	p.process.awaitGone(ctx)
+}
+
+func stopSignal(name string) syscall.Signal {
+	if signal := unix.SignalNum("SIG" + strings.TrimPrefix(strings.ToUpper(name), "SIG")); signal != 0 {
+		return signal
+	}
+	return syscall.SIGTERM
+}
+
+// freezeWhenIdle leaves a program frozen at a moment when it has no client, if such a moment comes. A program that shares
+// the socket and ignores its signal accepts clients until it is killed, so a longer drain would not save the last ones.
+func (p *program) freezeWhenIdle() {
+	ctx, cancel := withRunningTimeout(p.grace, maxIdleWait)
+	defer cancel()
+	for wait.Sleep(ctx, idlePoll) {
+		p.process.signal(syscall.SIGSTOP)
+		pids := p.process.container.Processes()
+		for slices.ContainsFunc(pids, running) && wait.Sleep(ctx, idlePoll) {
+		}
+		clients, _ := socketsOn(p.front.Addr.Port, 1<<unix.BPF_TCP_ESTABLISHED|1<<unix.BPF_TCP_CLOSE_WAIT)
+		if held, _ := countHeld(pids, clients); held == 0 {
+			return
+		}
+		p.process.signal(syscall.SIGCONT)
+	}
+}
+
+// running reports whether some thread of a process has yet to stop, and so could still finish an accept.
+func running(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	return slices.ContainsFunc(threads, func(path string) bool {
+		stat, _ := os.ReadFile(path)
+		fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+		return len(fields) > 0 && bytes.ContainsAny(fields[0], "RSD")
+	})
+}

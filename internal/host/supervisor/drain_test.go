@@ -1,0 +1,64 @@
+package supervisor
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+)
+
+func TestAProgramThatGoesOnAcceptingIsKilledBetweenClients(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.run.DrainMs = 2
+	old := r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
+
+	// This client is in the middle of a request when the drain ends.
+	conn, err := net.Dial("tcp", r.address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	in := bufio.NewReader(conn)
+	fmt.Fprint(conn, "POST / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")
+	if _, err := http.ReadResponse(in, nil); err != nil {
+		t.Fatal(err)
+	}
+	r.serve(supervisortest.Command("v2"))
+	time.Sleep(maxIdleWait / 10)
+	fmt.Fprint(conn, "!")
+	if rest, _ := in.ReadString('!'); !strings.HasSuffix(rest, "v1!") {
+		t.Errorf("the old program's last client got %q", rest)
+	}
+	r.awaitDeath(int(old.Pid))
+}
+
+func TestASupervisorThatIsStarvedDuringADrainStillGivesTheProgramTimeToExit(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_TCP)
+	const drain = 4 * time.Second
+	r.run.DrainMs = drain.Milliseconds()
+	slowToExit := []string{"sh", "-c", `trap 'sleep 0.2; echo finished its work; exit' TERM; "$@" & wait`, "sh"}
+	old := r.serve(append(slowToExit, supervisortest.Command("v1", supervisortest.DiesOnSIGTERM)...))
+	r.ask(mustDial(r), "/") // this client stays connected, so the signal comes half way through the drain
+	pid := r.supervisorPID()
+	r.stop(old.Id)
+
+	// The supervisor runs so seldom that it does not count the short slices of the first half as time that has passed,
+	// but would count the slices of a timeout for the whole drain.
+	for range 12 {
+		_ = syscall.Kill(pid, syscall.SIGSTOP)
+		time.Sleep(drain / 8)
+		_ = syscall.Kill(pid, syscall.SIGCONT)
+		time.Sleep(drain / 200)
+	}
+	r.await(old.Id, forgotten)
+	if !strings.Contains(r.log(), "finished its work") {
+		t.Errorf("the program was killed before it could exit. The log has:\n%s", r.log())
+	}
+}
