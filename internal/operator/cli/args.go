@@ -11,13 +11,14 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// brief bounds a call that the command can do without.
-const brief = 2 * time.Second
+// optionalCallTimeout bounds a call whose result the command can do without.
+const optionalCallTimeout = 2 * time.Second
 
-func (a *app) briefly(ctx context.Context, call func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, brief)
+// bestEffort makes such a call, and ignores its failure.
+func bestEffort(ctx context.Context, call func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancel()
-	return call(ctx)
+	_ = call(ctx)
 }
 
 // argumentsOf checks arguments against a use line, and names the one that is missing.
@@ -63,7 +64,7 @@ func parseSelector(pairs []string) (*api.Selector, error) {
 
 func (a *app) completeServices(c *cobra.Command, args []string, _ string) (names []string, _ cobra.ShellCompDirective) {
 	if a.connect() == nil {
-		a.briefly(c.Context(), func(ctx context.Context) error {
+		bestEffort(c.Context(), func(ctx context.Context) error {
 			list, err := a.client.ListServices(ctx, &api.ListServicesRequest{})
 			for _, s := range list.GetServices() {
 				names = append(names, s.Service.GetName())
@@ -77,7 +78,7 @@ func (a *app) completeServices(c *cobra.Command, args []string, _ string) (names
 // completeHosts offers the first page of hosts, which in a large fleet is not all of them.
 func (a *app) completeHosts(c *cobra.Command, _ []string, _ string) (names []string, _ cobra.ShellCompDirective) {
 	if a.connect() == nil {
-		a.briefly(c.Context(), func(ctx context.Context) error {
+		bestEffort(c.Context(), func(ctx context.Context) error {
 			list, err := a.client.ListHosts(ctx, &api.ListHostsRequest{})
 			for _, h := range list.GetHosts() {
 				names = append(names, h.Node.GetName())
@@ -92,6 +93,14 @@ func (a *app) completeHosts(c *cobra.Command, _ []string, _ string) (names []str
 func (a *app) onService(c *cobra.Command) *cobra.Command {
 	c.ValidArgsFunction = a.completeServices
 	return c
+}
+
+func limitFlag(c *cobra.Command, into *uint32, byDefault uint32) {
+	c.Flags().Uint32VarP(into, "limit", "n", byDefault, "how many to list")
+}
+
+func reasonFlag(c *cobra.Command, into *string) {
+	c.Flags().StringVarP(into, "reason", "m", "", "why; it is kept in the audit log")
 }
 
 func (a *app) serviceFlag(c *cobra.Command, into *string, usage string) {

@@ -1,4 +1,4 @@
-// Package cli is the fleetwave command: the operator's orders and questions, and the way that each role is started.
+// Package cli is the fleetwave command: the operator's subcommands, and those that start each role.
 // docs/CLI.md is the reference.
 //
 // Answers go to stdout, and progress and errors to stderr. With --json, stdout has one JSON object on each line.
@@ -21,7 +21,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// Exit codes. Scripts rely on them.
+// Exit codes. Scripts rely on them, and docs/CLI.md says what each means.
 const (
 	ExitSucceeded  = 0
 	ExitFailed     = 1
@@ -66,7 +66,7 @@ func Main() int {
 	return exit.code
 }
 
-// An exitError chooses the exit code. It has no err if the command has said all that there is to say.
+// An exitError sets the exit code. Its err is nil if the command has already printed why it failed.
 type exitError struct {
 	code int
 	err  error
@@ -103,13 +103,13 @@ func (a *app) root() *cobra.Command {
 		}
 	}
 	group("Ship:", a.initCommand(), a.planCommand(), a.applyCommand(), a.shipCommand(), a.watchCommand())
-	group("Look:", a.statusCommand(), a.dashboardCommand(), a.whereCommand(), a.historyCommand(), a.showCommand(),
+	group("Inspect:", a.statusCommand(), a.dashboardCommand(), a.whereCommand(), a.historyCommand(), a.showCommand(),
 		a.commitsCommand(), a.hostsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
-	group("Step in:", slices.Concat([]*cobra.Command{a.rollbackCommand()}, a.steerCommands(),
+	group("Intervene:", slices.Concat([]*cobra.Command{a.rollbackCommand()}, a.steerCommands(),
 		[]*cobra.Command{a.rebuildCommand(), a.freezeCommand(), a.thawCommand(), a.unbarCommand(), a.deleteCommand()})...)
 	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.loginCommand(), a.contextCommand(),
 		a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand())
-	group("Be a node:", a.roleCommands()...)
+	group("Run a node:", a.roleCommands()...)
 	root.AddCommand(a.versionCommand())
 	return root
 }
@@ -133,7 +133,7 @@ func command(use, short string, run action) *cobra.Command {
 	}
 }
 
-// parent makes a command that only holds others. Unlike cobra's own, it fails on a word that names none of them.
+// parent makes a command that only groups subcommands. Unlike cobra's default, it fails on an unknown subcommand.
 func parent(name, short string, children ...*cobra.Command) *cobra.Command {
 	c := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs,
 		RunE: func(c *cobra.Command, _ []string) error { return c.Help() }}
@@ -148,15 +148,16 @@ func (a *app) connected(run action) action {
 			return err
 		}
 		defer a.client.Close()
-		var upkeep sync.WaitGroup
-		defer upkeep.Wait()
-		upkeep.Go(func() { a.briefly(ctx, a.keepCurrent) })
+		var refresh sync.WaitGroup
+		defer refresh.Wait()
+		refresh.Go(func() { bestEffort(ctx, a.refreshCredentials) })
 		return run(ctx, args)
 	}
 }
 
-// keepCurrent does, beside each command, what a node does in the background. If it fails, a later command will do it.
-func (a *app) keepCurrent(ctx context.Context) error {
+// refreshCredentials updates the saved member list, and renews the certificate if that is due. An operator has no
+// background process, so this runs alongside each command. If it fails, a later command tries again.
+func (a *app) refreshCredentials(ctx context.Context) error {
 	if err := a.client.RefreshMemberList(ctx); err != nil || !client.RenewalDue(a.id) {
 		return err
 	}
@@ -177,13 +178,11 @@ func (a *app) connect() error {
 	return nil
 }
 
-// fateOf turns an order's error into an exit code, and into advice if its fate is unknown.
-func fateOf(err error, key string) error {
+// orderError gives a failed order its exit code: refused if it will certainly never run, and otherwise unknown.
+func orderError(err error, key string) error {
 	switch {
-	case err == nil:
-		return nil
 	case client.Refused(err):
-		return &exitError{ExitRefused, fmt.Errorf("refused: %s", client.Message(err))}
+		return refusedError(err)
 	default:
 		return &exitError{ExitUnknown, fmt.Errorf(
 			"it is unknown whether the order was carried out: %s\nTo find out, repeat it with --key %s: it will not run twice",
@@ -191,7 +190,13 @@ func fateOf(err error, key string) error {
 	}
 }
 
-// order makes a command that gives the fleet one order, under a key that the operator can repeat.
+// refusedError is for an order that was certainly not carried out, such as one that failed before it was sent.
+func refusedError(err error) error {
+	return &exitError{ExitRefused, fmt.Errorf("refused: %s", client.Message(err))}
+}
+
+// order makes a command that changes the fleet. The order carries an idempotency key, which is random unless the
+// operator gives --key to repeat an earlier attempt.
 func (a *app) order(use, short string, give func(ctx context.Context, key string, args []string) error) *cobra.Command {
 	var key string
 	c := command(use, short, a.connected(func(ctx context.Context, args []string) error {
@@ -202,10 +207,10 @@ func (a *app) order(use, short string, give func(ctx context.Context, key string
 		err := give(ctx, key, args)
 		if exit, ok := errors.AsType[*exitError](err); ok && exit.code == ExitRefused && repeated {
 			exit.err = fmt.Errorf(
-				"%w\nUnless that is the key's first answer, an earlier attempt with it may have been carried out", exit.err)
+				"%w\nThis attempt was refused, but an earlier one with the same key may have been carried out", exit.err)
 		}
 		return err
 	}))
-	c.Flags().StringVar(&key, "key", "", "an order with the same `key` as an earlier one is not carried out again")
+	c.Flags().StringVar(&key, "key", "", "an idempotency `key`: an order that is repeated with the same key is carried out only once")
 	return c
 }

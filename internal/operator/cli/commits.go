@@ -14,19 +14,19 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
-// commitPoll is how often `where --wait` asks.
+// commitPoll is how often `where --wait` asks for the commit's stage.
 const commitPoll = 250 * time.Millisecond
 
 func (a *app) whereCommand() *cobra.Command {
 	var (
-		request  api.GetCommitRequest
-		patience time.Duration
+		request api.GetCommitRequest
+		timeout time.Duration
 	)
-	c := command("where COMMIT", "Say where a commit is on its way to the fleet",
+	c := command("where COMMIT", "Show how far a commit has got on its way to the fleet",
 		a.connected(func(ctx context.Context, args []string) error {
 			request.Commit = args[0]
-			if patience > 0 {
-				return a.awaitCommit(ctx, &request, patience)
+			if timeout > 0 {
+				return a.awaitCommit(ctx, &request, timeout)
 			}
 			found, err := a.client.GetCommit(ctx, &request)
 			if connect.CodeOf(err) == connect.CodeNotFound {
@@ -35,16 +35,16 @@ func (a *app) whereCommand() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			return a.show(found, func() { a.sayCommit(found) })
+			return a.show(found, func() { a.printCommit(found) })
 		}))
 	a.serviceFlag(c, &request.Service, "look in this `service` only")
-	c.Flags().DurationVar(&patience, "wait",
+	c.Flags().DurationVar(&timeout, "wait",
 		0, "follow it for up to this long, until it is live in every service (exit code 0) or has failed in one (3)")
 	return c
 }
 
-func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	began, lastStage := time.Now(), "not seen yet"
 	for ctx.Err() == nil {
@@ -54,17 +54,18 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, pa
 		}
 		switch stage := found.GetStage(); {
 		case stage == "live":
-			return a.show(found, func() { a.sayCommit(found) })
+			return a.show(found, func() { a.printCommit(found) })
 		case stage == "failed" || stage == "dropped" || found.GetCommit().GetCulpritBecause() != "":
-			a.show(found, func() { a.sayCommit(found) })
+			a.show(found, func() { a.printCommit(found) })
 			return &exitError{code: ExitRolledBack}
 		case err == nil && stage != lastStage:
-			if lastStage = stage; !a.json {
-				gist, _, _ := strings.Cut(found.Explanation, "\n")
+			lastStage = stage
+			if !a.json {
+				summary, _, _ := strings.Cut(found.Explanation, "\n")
 				if len(found.Others) > 0 {
-					gist += " (" + found.Service + ")"
+					summary += " (" + found.Service + ")"
 				}
-				a.say("%6.1fs  %s: %s", time.Since(began).Seconds(), stageName(stage), gist)
+				a.printf("%6.1fs  %s: %s", time.Since(began).Seconds(), stageName(stage), summary)
 			}
 		}
 		wait.Sleep(ctx, commitPoll)
@@ -75,16 +76,16 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, pa
 
 func stageName(stage string) string { return strings.ReplaceAll(stage, "_", " ") }
 
-// sayCommit prints where a commit is in each service that has it.
-func (a *app) sayCommit(found *api.GetCommitResponse) {
-	a.sayCommitIn(found, len(found.Others) > 0)
+// printCommit prints where a commit is in each service that has it.
+func (a *app) printCommit(found *api.GetCommitResponse) {
+	a.printCommitIn(found, len(found.Others) > 0)
 	for _, other := range found.Others {
-		a.say("")
-		a.sayCommitIn(other, true)
+		a.printf("")
+		a.printCommitIn(other, true)
 	}
 }
 
-func (a *app) sayCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
+func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	commit := found.Commit
 	t := newTable()
 	t.addf("Commit", "%s of %s: %s (%s)", short(commit.GetId()), found.Service, commit.GetSubject(), commit.GetAuthor())
@@ -97,21 +98,21 @@ func (a *app) sayCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 		t.add("Rollout", found.Rollout)
 	}
 	t.addf("Live on", "%d of %s", found.LiveHosts, count(found.HostCount, "host"))
-	t.addf("Time", "%s queued, %s building, %s spreading, %s starting, %s baking",
+	t.addf("Time", "%s queued, %s building, %s transferring, %s starting, %s baking",
 		millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
-	a.say("%s", t)
+	a.printf("%s", t)
 	if commit.GetBuildFailure() != "" && found.Stage != "live" {
 		which := short(commit.Id)
 		if oneOfSeveral {
 			which += " --service " + found.Service
 		}
-		a.say("\nSee `fleetwave logs build %[1]s`. If the commit is not at fault, run `fleetwave rebuild %[1]s`.", which)
+		a.printf("\nSee `fleetwave logs build %[1]s`. If the commit is not at fault, run `fleetwave rebuild %[1]s`.", which)
 	}
 }
 
 func (a *app) rebuildCommand() *cobra.Command {
 	var service string
-	c := a.order("rebuild COMMIT", "Build a commit again whose build failed",
+	c := a.order("rebuild COMMIT", "Retry the failed build of a commit",
 		func(ctx context.Context, key string, args []string) error {
 			found, err := a.client.GetCommit(ctx, &api.GetCommitRequest{Service: service, Commit: args[0]})
 			if err != nil {
@@ -122,9 +123,9 @@ func (a *app) rebuildCommand() *cobra.Command {
 			}
 			done, err := a.client.Rebuild(ctx, &api.RebuildRequest{Key: key, Service: found.Service, Commit: found.Commit.GetId()})
 			if err != nil {
-				return fateOf(err, key)
+				return orderError(err, key)
 			}
-			return a.tell(done, "Commit %[1]s of %[2]s will be built again. Follow it with `fleetwave where %[1]s --wait 30m`.",
+			return a.showf(done, "Commit %[1]s of %[2]s will be built again. Follow it with `fleetwave where %[1]s --wait 30m`.",
 				short(found.Commit.GetId()), found.Service)
 		})
 	a.serviceFlag(c, &service, "the `service`, if several have the commit")
@@ -143,9 +144,9 @@ func (a *app) commitsCommand() *cobra.Command {
 			for _, c := range list.Commits {
 				t.add(short(c.Id), when(c.Seen), short(c.Build), fmt.Sprintf("%.50s", c.Subject), commitState(c))
 			}
-			return a.tell(list, "%s", t)
+			return a.showf(list, "%s", t)
 		}))
-	c.Flags().Uint32VarP(&limit, "limit", "n", 20, "how many to list")
+	limitFlag(c, &limit, 20)
 	return a.onService(c)
 }
 

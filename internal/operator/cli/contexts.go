@@ -67,10 +67,11 @@ func (c *contexts) folder(name string) (string, error) {
 	if dir, ok := c.Folders[name]; ok {
 		return dir, nil
 	}
-	return "", fmt.Errorf("there is no context %q: `fleetwave context list` shows those that there are", name)
+	return "", fmt.Errorf("there is no context %q: see `fleetwave context list`", name)
 }
 
-// findIdentity prefers a flag to the environment, and that to what is saved.
+// findIdentity returns the folder of credentials. It tries --identity, --context, the environment and the current
+// context, in that order.
 func (a *app) findIdentity() (string, error) {
 	if a.identityDir != "" {
 		return a.identityDir, nil
@@ -127,9 +128,10 @@ func (a *app) contextCommand() *cobra.Command {
 		saved.Current = args[0]
 		return err
 	})
-	remove := change("remove NAME", "Forget a context, and leave its folder", func(saved *contexts, args []string) error {
+	remove := change("remove NAME", "Forget a context, but keep its folder", func(saved *contexts, args []string) error {
 		_, err := saved.folder(args[0])
-		if delete(saved.Folders, args[0]); saved.Current == args[0] {
+		delete(saved.Folders, args[0])
+		if saved.Current == args[0] {
 			saved.Current = ""
 		}
 		return err
@@ -154,7 +156,7 @@ func (a *app) showContexts(saved *contexts) error {
 		}
 		t.add(mark, name, saved.Folders[name])
 	}
-	return a.tell(saved, "%s", t)
+	return a.showf(saved, "%s", t)
 }
 
 func (a *app) loginCommand() *cobra.Command {
@@ -181,7 +183,7 @@ func (a *app) loginCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return a.tell(node, "%s has the role %s. The credentials are in %s.",
+				return a.showf(node, "%s has the role %s. The credentials are in %s.",
 					node.Name, fleet.RoleName(node.Role), a.identityDir)
 			}
 
@@ -190,7 +192,8 @@ func (a *app) loginCommand() *cobra.Command {
 			if err = errors.Join(err, fleet.CheckName("context", name)); err != nil {
 				return err
 			}
-			saved.Current, saved.Folders[name] = name, filepath.Join(filepath.Dir(saved.path), "identities", name)
+			saved.Current = name
+			saved.Folders[name] = filepath.Join(filepath.Dir(saved.path), "identities", name)
 			node, err := enrol(saved.Folders[name])
 			if err == nil {
 				err = saved.save()
@@ -198,7 +201,7 @@ func (a *app) loginCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.tell(node, "%s has the role %s. The current context is %s.",
+			return a.showf(node, "%s has the role %s. The current context is %s.",
 				node.Name, fleet.RoleName(node.Role), name)
 		})
 	c.Flags().StringVar(&token, "token", "", "the `token` (or $"+tokenEnv+")")

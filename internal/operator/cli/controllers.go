@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +19,7 @@ func (a *app) controllersCommand() *cobra.Command {
 	c := command("controllers", "List, add, remove and replace controllers", a.connected(a.listControllers))
 
 	var from, dir string
-	add := a.order("add NAME=REGION=HOST:PORT", "Make credentials for another controller, and put it in the member list",
+	add := a.order("add NAME=REGION=HOST:PORT", "Create credentials for a new controller, and add it without a vote",
 		func(ctx context.Context, key string, args []string) error {
 			id, err := a.controllerCredentials(args[0], from, dir)
 			if err != nil {
@@ -32,7 +31,7 @@ func (a *app) controllersCommand() *cobra.Command {
 			if err := id.AdoptMemberList(a.id.SignedMemberList()); err != nil {
 				return err
 			}
-			return a.tell(id.Node(), "Added %[1]s. Move %[2]s to its machine, start it there, and then give it a vote:\n"+
+			return a.showf(id.Node(), "Added %[1]s. Move %[2]s to its machine, start it there, and then give it a vote:\n"+
 				"  fleetwave controller --identity %[2]s --data DATA\n  fleetwave controllers promote %[1]s", id.Node().Name, dir)
 		})
 	add.Flags().StringVar(&from, "from", "", "any controller's `folder` of credentials, which has the fleet's key")
@@ -53,13 +52,13 @@ func (a *app) controllersCommand() *cobra.Command {
 		})
 	promote.Flags().StringVar(&replacing, "replacing", "", "then remove the controller of this `name`")
 
-	remove := a.order("remove NAME", "Take a controller out of the fleet for good",
+	remove := a.order("remove NAME", "Remove a controller from the fleet permanently",
 		func(ctx context.Context, key string, args []string) error {
 			old := &api.Node{Name: args[0]}
 			if err := a.changeController(ctx, key, api.ChangeControllerRequest_ACTION_REMOVE, old); err != nil {
 				return err
 			}
-			a.note("Stop %s and erase its identity folder, which still has the fleet's key.", args[0])
+			a.notef("Stop %s and erase its identity folder, which still has the fleet's key.", args[0])
 			return a.listControllers(ctx, nil)
 		})
 	c.AddCommand(required(add, "from", "dir"), promote, remove)
@@ -74,7 +73,8 @@ func parseController(spec string) (*api.Node, error) {
 	return &api.Node{Name: parts[0], Role: api.Role_ROLE_CONTROLLER, Region: parts[1], Address: parts[2]}, nil
 }
 
-// controllerCredentials writes them before the order is given, and finds them again if it is repeated.
+// controllerCredentials writes a new controller's credentials to dir. If an earlier attempt has left them there, it
+// returns those, so that the command can be repeated.
 func (a *app) controllerCredentials(spec, from, dir string) (*identity.Identity, error) {
 	n, err := parseController(spec)
 	if err != nil {
@@ -101,33 +101,28 @@ func (a *app) controllerCredentials(spec, from, dir string) (*identity.Identity,
 	return id, id.SaveTo(dir)
 }
 
-// changeController also fetches the member list, without which this operator would lose track of the controllers.
+// changeController gives the order and then refreshes the member list, so that later commands find the new controllers.
 func (a *app) changeController(ctx context.Context, key string, action api.ChangeControllerRequest_Action, n *api.Node) error {
 	request := &api.ChangeControllerRequest{Key: key, Action: action, Controller: n}
 	if _, err := a.client.ChangeController(ctx, request); err != nil {
-		return fateOf(err, key)
+		return orderError(err, key)
 	}
 	if err := a.client.RefreshMemberList(ctx); err != nil {
-		return fateOf(fmt.Errorf("fetching the new member list: %s", client.Message(err)), key)
+		return orderError(fmt.Errorf("fetching the new member list: %s", client.Message(err)), key)
 	}
 	return nil
 }
 
+// describeController asks one controller about itself.
+func (a *app) describeController(ctx context.Context, n *api.Node) (*api.DescribeResponse, error) {
+	return client.Pinned(a.id, n).Describe(ctx, &api.DescribeRequest{})
+}
+
 func (a *app) listControllers(ctx context.Context, _ []string) error {
-	a.briefly(ctx, a.client.RefreshMemberList)
+	bestEffort(ctx, a.client.RefreshMemberList)
 	nodes := a.id.Servers(api.Role_ROLE_CONTROLLER)
 	slices.SortFunc(nodes, func(x, y *api.Node) int { return cmp.Compare(x.Name, y.Name) })
-	answers := make([]*api.DescribeResponse, len(nodes))
-	var asking sync.WaitGroup
-	for i, n := range nodes {
-		asking.Go(func() {
-			a.briefly(ctx, func(ctx context.Context) (err error) {
-				answers[i], err = client.Pinned(a.id, n).Describe(ctx, &api.DescribeRequest{})
-				return err
-			})
-		})
-	}
-	asking.Wait()
+	answers, _ := probeAll(ctx, optionalCallTimeout, nodes, a.describeController)
 	newest := slices.MaxFunc(answers, func(x, y *api.DescribeResponse) int {
 		return cmp.Or(cmp.Compare(x.GetTerm(), y.GetTerm()), cmp.Compare(x.GetAppliedIndex(), y.GetAppliedIndex()))
 	})
@@ -150,5 +145,5 @@ func (a *app) listControllers(ctx context.Context, _ []string) error {
 			"name": n.Name, "region": n.Region, "address": n.Address, "votes": votes, "state": state,
 		})
 	}
-	return a.tell(map[string]any{"controllers": rows}, "%s", t)
+	return a.showf(map[string]any{"controllers": rows}, "%s", t)
 }

@@ -14,7 +14,7 @@ func (a *app) dashboardCommand() *cobra.Command {
 		a.connected(func(ctx context.Context, _ []string) error {
 			invitation := "Open this link. It works once, and Ctrl-C stops the dashboard."
 			return web.Run(ctx, web.Config{Identity: a.id, Listen: listen, Invite: func(link string) {
-				a.tell(map[string]string{"link": link}, "%s\n  %s", invitation, link)
+				a.showf(map[string]string{"link": link}, "%s\n  %s", invitation, link)
 				invitation = "That link has been used. For another browser:"
 			}})
 		}))

@@ -17,11 +17,14 @@ import (
 	"github.com/fleetwave/fleetwave/internal/operator/dev"
 )
 
+// stopGrace is how long the command that `dev` runs has to exit after SIGTERM.
+const stopGrace = 2 * time.Second
+
 func (a *app) devCommand() *cobra.Command {
 	var cfg dev.Config
 	c := command("dev [-- COMMAND...]", "Run a whole fleet on this machine, until Ctrl-C or for as long as COMMAND runs",
 		func(ctx context.Context, args []string) (err error) {
-			// A closed terminal must not leave the programs running either.
+			// Closing the terminal must stop the fleet too, or its programs would go on running.
 			ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGPIPE)
 			defer stop()
 			if cfg.Program, err = os.Executable(); err != nil {
@@ -34,7 +37,7 @@ func (a *app) devCommand() *cobra.Command {
 				}
 				defer func() {
 					if err != nil && ctx.Err() == nil {
-						a.note("The nodes' logs are kept under %s.", cfg.Dir)
+						a.notef("The nodes' logs are kept under %s.", cfg.Dir)
 					} else {
 						os.RemoveAll(cfg.Dir)
 					}
@@ -51,14 +54,14 @@ func (a *app) devCommand() *cobra.Command {
 					err = errors.Join(err, stopErr)
 				}
 			}()
-			a.note("Started %d processes in %s: three regions, with %s in each.",
-				len(fleet.Nodes), span(time.Since(began)), count(cfg.HostsPerRegion, "host"))
+			a.notef("Started %d processes in %s: three regions, with %s in each.",
+				len(fleet.Nodes), duration(time.Since(began)), count(cfg.HostsPerRegion, "host"))
 			if len(args) > 0 {
 				return runWithFleet(ctx, fleet, args)
 			}
-			a.sayDevFleet(fleet)
+			a.printDevFleet(fleet)
 			<-ctx.Done()
-			a.note("Stopping.")
+			a.notef("Stopping.")
 			return nil
 		})
 	c.Args = cobra.ArbitraryArgs
@@ -67,16 +70,16 @@ func (a *app) devCommand() *cobra.Command {
 	return c
 }
 
-func (a *app) sayDevFleet(local *dev.Fleet) {
+func (a *app) printDevFleet(local *dev.Fleet) {
 	t := newTable("NODE", "ROLE", "ADDRESS")
 	for _, n := range local.Nodes {
 		t.add(n.Name, fleet.RoleName(n.Role), n.Address)
 	}
 	a.show(map[string]string{"identity": local.Admin(), "logs": local.LogDir()}, func() {
-		a.say("\n%s\n", t)
-		a.say("Each host serves on its own IP address. The logs are in %s.", local.LogDir())
-		a.say("Ctrl-C stops everything. Meanwhile, in another terminal:\n")
-		a.say("  export %s=%s\n  fleetwave doctor\n", identityEnv, local.Admin())
+		a.printf("\n%s\n", t)
+		a.printf("Each host serves on its own IP address. The logs are in %s.", local.LogDir())
+		a.printf("Ctrl-C stops everything. Meanwhile, in another terminal:\n")
+		a.printf("  export %s=%s\n  fleetwave doctor\n", identityEnv, local.Admin())
 	})
 }
 
@@ -86,7 +89,7 @@ func runWithFleet(ctx context.Context, fleet *dev.Fleet, args []string) error {
 	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
 	cmd.Env = append(os.Environ(), identityEnv+"="+fleet.Admin())
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
-	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, brief
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, stopGrace
 	err := cmd.Run()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		if status := exit.Sys().(syscall.WaitStatus); status.Signaled() {

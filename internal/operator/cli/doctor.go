@@ -29,17 +29,17 @@ import (
 
 const (
 	probeTimeout = 5 * time.Second
-	// maxSkew is where a wrong clock starts to confuse people and to shorten tokens. No decision depends on it.
+	// maxSkew is the clock difference at which doctor warns. A wrong clock confuses people and shortens the life of
+	// tokens, although no rollout decision depends on it.
 	maxSkew      = time.Minute
 	minFreeBytes = 1e9
-	// maxTroublesShown bounds the hosts that doctor names.
-	maxTroublesShown = 5
+	// maxProblemsShown bounds the unhealthy hosts that doctor names, and the gaps in containment that it takes from one host.
+	maxProblemsShown = 5
 	// maxHostsAsked bounds the hosts that doctor connects to.
 	maxHostsAsked = 100
 )
 
-// A finding is one line of doctor's report. A problem stops rollouts now, and a warning may later. A note stops
-// none, but says where a guarantee is weaker than it could be.
+// A finding is one line of doctor's report. Its level is one of the constants below.
 type finding struct {
 	Level   string `json:"level"`
 	Subject string `json:"subject"`
@@ -48,11 +48,12 @@ type finding struct {
 
 const (
 	fine    = "ok"
-	note    = "note"
-	warning = "warning"
-	problem = "PROBLEM"
+	note    = "note"    // a guarantee is weaker than it could be, but rollouts work
+	warning = "warning" // rollouts may stop later
+	problem = "PROBLEM" // rollouts cannot succeed now
 )
 
+// A checkup is one run of doctor. Each of its methods checks one part of the fleet, and adds findings.
 type checkup struct {
 	*app
 	Findings []finding `json:"findings"`
@@ -64,7 +65,7 @@ func (c *checkup) find(level, subject, format string, args ...any) {
 
 func (a *app) doctorCommand() *cobra.Command {
 	var dataDir, hostName string
-	cmd := command("doctor", "Look for the usual faults, here and in the fleet",
+	cmd := command("doctor", "Check this machine and the fleet for common problems",
 		func(ctx context.Context, _ []string) error {
 			if err := a.connect(); err != nil {
 				return err
@@ -86,15 +87,15 @@ func (a *app) doctorCommand() *cobra.Command {
 			for _, f := range c.Findings {
 				t.add(f.Level, f.Subject, f.Text)
 			}
-			if err := a.tell(c, "%s", t); err != nil ||
+			if err := a.showf(c, "%s", t); err != nil ||
 				!slices.ContainsFunc(c.Findings, func(f finding) bool { return f.Level == problem }) {
 				return err
 			}
 			return &exitError{code: ExitFailed}
 		})
 	cmd.Flags().StringVar(&dataDir, "data", "", "also check a node's data `folder` on this machine")
-	cmd.Flags().StringVar(&hostName, "host", "", "ask this `host` how well it contains programs, in place of the first "+
-		strconv.Itoa(maxHostsAsked))
+	cmd.Flags().StringVar(&hostName, "host", "", "check the containment of programs on this `host` only (default: the first "+
+		strconv.Itoa(maxHostsAsked)+" hosts)")
 	return cmd
 }
 
@@ -122,7 +123,7 @@ func (c *checkup) disk(dir string) {
 	case unix.Access(dir, unix.W_OK) != nil:
 		c.find(problem, "disk", "this user cannot write to %s", dir)
 	case stat.Flags&unix.ST_NOEXEC != 0:
-		c.find(warning, "disk", "%s is mounted noexec, so an agent could run no program from it", dir)
+		c.find(warning, "disk", "%s is mounted noexec, so an agent cannot run programs from it", dir)
 	case free < minFreeBytes:
 		c.find(warning, "disk", "only %s is free under %s, and a host keeps four builds of each service", size(free), dir)
 	default:
@@ -130,34 +131,33 @@ func (c *checkup) disk(dir string) {
 	}
 }
 
-// probeAll asks about every node at once, so that dead ones cost one timeout together.
-func probeAll(ctx context.Context, nodes []*api.Node, probe func(ctx context.Context, i int) error) []error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+// probeAll calls probe for all the nodes at once, so that dead ones cost a single timeout. The results are in the
+// order of the nodes.
+func probeAll[T any](
+	ctx context.Context, timeout time.Duration, nodes []*api.Node, probe func(context.Context, *api.Node) (T, error),
+) ([]T, []error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	errs := make([]error, len(nodes))
+	answers, errs := make([]T, len(nodes)), make([]error, len(nodes))
 	var probes sync.WaitGroup
-	for i := range nodes {
-		probes.Go(func() { errs[i] = probe(ctx, i) })
+	for i, n := range nodes {
+		probes.Go(func() { answers[i], errs[i] = probe(ctx, n) })
 	}
 	probes.Wait()
-	return errs
+	return answers, errs
 }
 
-// controllers returns the leader's account of the fleet, if there is a leader.
+// controllers checks each controller and the majority. It returns the leader's answer, or nil if there is no leader.
 func (c *checkup) controllers(ctx context.Context) (leader *api.DescribeResponse) {
 	nodes := c.id.Servers(api.Role_ROLE_CONTROLLER)
-	answers, skews := make([]*api.DescribeResponse, len(nodes)), make([]time.Duration, len(nodes))
-	errs := probeAll(ctx, nodes, func(ctx context.Context, i int) (err error) {
-		answers[i], err = client.Pinned(c.id, nodes[i]).Describe(ctx, &api.DescribeRequest{})
-		skews[i] = time.UnixMilli(answers[i].GetWallUnixMs()).Sub(clock.Wall())
-		return err
-	})
+	asked := clock.Wall()
+	answers, errs := probeAll(ctx, probeTimeout, nodes, c.describeController)
 
 	voting := 0
 	for i, n := range nodes {
 		switch d := answers[i]; {
 		case connect.CodeOf(errs[i]) == connect.CodeUnauthenticated, connect.CodeOf(errs[i]) == connect.CodePermissionDenied:
-			c.find(problem, n.Name, "it turns these credentials away: %s", client.Message(errs[i]))
+			c.find(problem, n.Name, "it rejects these credentials: %s", client.Message(errs[i]))
 			return nil
 		case errs[i] != nil:
 			c.find(warning, n.Name, "%s: check that it runs, and that its port is open", client.Message(errs[i]))
@@ -171,22 +171,23 @@ func (c *checkup) controllers(ctx context.Context) (leader *api.DescribeResponse
 			if d.UnsecuredBecause != "" {
 				c.find(problem, n.Name, "%s", d.UnsecuredBecause)
 			}
-			if voting++; d.Term > leader.GetTerm() {
+			voting++
+			if d.Term > leader.GetTerm() {
 				leader = d
 			}
 		default:
 			c.find(fine, n.Name, "votes")
 			voting++
 		}
-		if skew := skews[i].Abs(); skew > maxSkew {
-			c.find(warning, n.Name, "its clock and this machine's differ by %s: run NTP on both", span(skew))
+		if skew := time.UnixMilli(answers[i].WallUnixMs).Sub(asked).Abs(); skew > maxSkew {
+			c.find(warning, n.Name, "its clock and this machine's differ by %s: run NTP on both", duration(skew))
 		}
 	}
 	voters := cmp.Or(len(leader.GetVoters()), len(nodes))
 	switch majority := voters/2 + 1; {
 	case leader == nil && voting < majority:
-		c.find(problem, "majority", "%d of %d controllers vote, and %d must: hosts keep running, but nothing can change; "+
-			"start the others or, if they are gone for good, see `fleetwave restore --help`", voting, voters, majority)
+		c.find(problem, "majority", "%d of %d controllers vote, and a majority is %d. Hosts keep running, but nothing can "+
+			"change. Start the others or, if they are gone for good, see `fleetwave restore --help`", voting, voters, majority)
 	case leader == nil:
 		c.find(problem, "majority", "no controller leads: if that lasts, check that they can reach each other")
 	case voting <= majority:
@@ -198,34 +199,34 @@ func (c *checkup) controllers(ctx context.Context) (leader *api.DescribeResponse
 func (c *checkup) servers(ctx context.Context, leader *api.DescribeResponse) {
 	nodes := slices.DeleteFunc(slices.Clone(leader.Servers),
 		func(n *api.Node) bool { return n.Role == api.Role_ROLE_CONTROLLER })
-	errs := probeAll(ctx, nodes, func(ctx context.Context, i int) error {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", nodes[i].Address)
-		if err == nil {
-			conn.Close()
+	_, errs := probeAll(ctx, probeTimeout, nodes, func(ctx context.Context, n *api.Node) (any, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.Address)
+		if err != nil {
+			return nil, err
 		}
-		return err
+		return nil, conn.Close()
 	})
 	regions := map[api.Role]map[string]bool{api.Role_ROLE_RELAY: {}, api.Role_ROLE_STORE: {}}
 	for i, n := range nodes {
 		if !slices.Contains(leader.Linked, n.Name) {
-			c.find(warning, n.Name, "the leader does not hear it: start it, or run `fleetwave hosts retire %s`", n.Name)
+			c.find(warning, n.Name, "it is not connected to the leader: start it, or run `fleetwave hosts retire %s`", n.Name)
 			continue
 		}
 		if working := regions[n.Role]; working != nil {
 			working[n.Region] = true
 		}
 		if errs[i] != nil {
-			c.find(warning, n.Name, "it runs, but %v: check its --advertise, its --listen and the firewall", errs[i])
+			c.find(warning, n.Name, "it is running, but cannot be reached from here (%v): check its --advertise, its --listen and the firewall", errs[i])
 		}
 	}
 	if working := slices.Sorted(maps.Keys(regions[api.Role_ROLE_STORE])); len(working) < 2 {
-		c.find(problem, "stores", "working in %s, and a build is ready only in two: start `fleetwave store` in another",
+		c.find(problem, "stores", "working in %s, but a build needs two: start `fleetwave store` in another region",
 			count(len(working), "region"))
 	} else {
 		c.find(fine, "stores", "working in %v", working)
 	}
 	if working := slices.Sorted(maps.Keys(regions[api.Role_ROLE_RELAY])); len(working) == 0 {
-		c.find(problem, "relays", "none is working, so no host can hear its goal: start `fleetwave relay` in each region")
+		c.find(problem, "relays", "none is working, so no host can receive its goal: start `fleetwave relay` in each region")
 	} else {
 		c.find(fine, "relays", "working in %v", working)
 	}
@@ -242,7 +243,8 @@ func (c *checkup) services(services []*api.ServiceStatus) {
 	}
 }
 
-// containment asks hosts what they lack for containing programs. It asks the named host, or else the first few.
+// containment reports hosts that cannot give programs a cgroup or a read-only build. It asks the named host or,
+// without a name, the first maxHostsAsked.
 func (c *checkup) containment(ctx context.Context, name string) {
 	var nodes []*api.Node
 	if name != "" {
@@ -263,20 +265,18 @@ func (c *checkup) containment(ctx context.Context, name string) {
 
 	toHosts := wire.HTTPClient(c.id, api.Role_ROLE_HOST)
 	defer toHosts.CloseIdleConnections()
-	answers := make([]*api.Containment, len(nodes))
-	errs := probeAll(ctx, nodes, func(ctx context.Context, i int) (err error) {
-		agent := apiconnect.NewHostClient(toHosts, "https://"+nodes[i].Address, connect.WithReadMaxBytes(fleet.MaxRequestBytes))
-		answers[i], err = agent.GetContainment(ctx, &api.ContainmentRequest{})
-		return err
+	answers, errs := probeAll(ctx, probeTimeout, nodes, func(ctx context.Context, n *api.Node) (*api.Containment, error) {
+		agent := apiconnect.NewHostClient(toHosts, "https://"+n.Address, connect.WithReadMaxBytes(fleet.MaxRequestBytes))
+		return agent.GetContainment(ctx, &api.ContainmentRequest{})
 	})
 
-	lacking := map[string][]string{} // the hosts of which each sentence is true
+	lacking := map[string][]string{} // from each gap to the hosts that reported it
 	for i, n := range nodes {
 		lacks := answers[i].GetLacks()
 		if errs[i] != nil {
-			lacks = []string{"the agent cannot be reached from here, or is too old to say how it contains programs"}
+			lacks = []string{"the agent cannot be reached from here, so its containment is unknown"}
 		}
-		for _, lack := range lacks[:min(len(lacks), maxTroublesShown)] {
+		for _, lack := range lacks[:min(len(lacks), maxProblemsShown)] {
 			lack = strings.Join(strings.Fields(printable(fleet.Clip(lack, fleet.MaxTroubleBytes))), " ")
 			lacking[lack] = append(lacking[lack], n.Name)
 		}
@@ -291,21 +291,21 @@ func (c *checkup) containment(ctx context.Context, name string) {
 }
 
 func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse, services []*api.ServiceStatus) {
-	// Silent hosts stop nothing if they are excluded, or belong to no service.
+	// Silent hosts block no rollout if they are excluded, or belong to no service.
 	harmless := len(services) > 0 && !slices.ContainsFunc(services, func(s *api.ServiceStatus) bool { return s.LacksHosts != "" })
 	switch silent := int(leader.HostCount) - int(leader.PresentHostCount); {
 	case leader.HostCount == 0:
-		c.find(warning, "hosts", "none has enrolled: run `fleetwave agent` on each")
+		c.find(warning, "hosts", "no host has enrolled: run `fleetwave agent` on each machine")
 	case silent > fleet.MayBeMissing(int(leader.HostCount)) && !harmless:
-		c.find(problem, "hosts", "%d of %d are silent, too many for a rollout to them to succeed: start them, "+
+		c.find(problem, "hosts", "%d of %d are silent, which is too many for a rollout to succeed: start them, "+
 			"or see `fleetwave hosts exclude`",
 			silent, leader.HostCount)
 	default:
 		c.find(fine, "hosts", "%d of %d are present", leader.PresentHostCount, leader.HostCount)
 	}
 
-	// This is where a full disk or a port in use on a host shows.
-	troubled, _ := c.client.ListHosts(ctx, &api.ListHostsRequest{OnlyTroubled: true, Limit: maxTroublesShown})
+	// A host's own errors, such as a full disk or a port in use, appear here.
+	troubled, _ := c.client.ListHosts(ctx, &api.ListHostsRequest{OnlyTroubled: true, Limit: maxProblemsShown})
 	for _, h := range troubled.GetHosts() {
 		if !h.Present {
 			c.find(warning, h.Node.Name, "%s", hostState(h))
@@ -316,7 +316,7 @@ func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse, servi
 			}
 		}
 	}
-	if troubled.GetTotal() > maxTroublesShown {
+	if troubled.GetTotal() > maxProblemsShown {
 		c.find(warning, "hosts", "`fleetwave hosts --troubled` lists all %d that are not healthy on their goal",
 			troubled.Total)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// endingWait is how long a controller is asked to hold its answer for the ending.
+	// endingWait is how long one long poll for a rollout's ending lasts.
 	endingWait = 25 * time.Second
 	// maxMissingShown bounds the hosts that an ending names on the screen. `fleetwave show` has them all.
 	maxMissingShown = 10
@@ -38,15 +38,16 @@ func (a *app) watchCommand() *cobra.Command {
 			defer view.close()
 			view.begin(rollout)
 			if rollout.Ending != nil {
-				return a.sayEnding(rollout, view)
+				return a.printEnding(rollout, view)
 			}
 			return a.follow(ctx, rollout, nil, false, view)
 		}))
-	c.Flags().DurationVar(&timeout, "timeout", 0, "stop watching after this long, with the exit code for unknown")
+	c.Flags().DurationVar(&timeout, "timeout", 0, "stop watching after this long, and exit with code 5 (outcome unknown)")
 	return a.onService(c)
 }
 
-// findRollout takes a service's name for its newest rollout, and anything else for the start of a rollout's id.
+// findRollout returns the newest rollout of the service with that name or, if there is none, the rollout whose id
+// begins with it.
 func (a *app) findRollout(ctx context.Context, name string) (*api.Rollout, error) {
 	service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: name})
 	switch {
@@ -72,12 +73,12 @@ func (a *app) findRollout(ctx context.Context, name string) (*api.Rollout, error
 	return a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: past.Rollouts[0].Id})
 }
 
-// follow draws a rollout until it ends. The drawing comes from a relay, and the ending only from the leader. If
-// uploaded is not nil, it brings the result of the build's upload, after which detach stops the following.
+// follow shows a rollout's progress until it ends. Progress comes from a relay, but only the leader is trusted for the
+// ending. If uploaded is not nil, it delivers the result of the build's upload; with detach, follow returns then.
 func (a *app) follow(ctx context.Context, rollout *api.Rollout, uploaded <-chan error, detach bool, view *progress) error {
 	following, stop := context.WithCancel(ctx)
 	defer stop()
-	go a.client.Watch(following, &api.StatusRequest{Service: rollout.Service}, view.see)
+	go a.client.Watch(following, &api.StatusRequest{Service: rollout.Service}, view.update)
 
 	type result struct {
 		rollout *api.Rollout
@@ -92,16 +93,17 @@ func (a *app) follow(ctx context.Context, rollout *api.Rollout, uploaded <-chan 
 	for {
 		select {
 		case err := <-uploaded:
-			if uploaded = nil; err != nil {
+			uploaded = nil
+			if err != nil {
 				return a.abandon(ctx, rollout, err, view)
 			}
 			if detach {
 				view.close()
-				return a.tell(rollout, "Follow it with `fleetwave watch %s`.", rollout.Id)
+				return a.showf(rollout, "Follow it with `fleetwave watch %s`.", rollout.Id)
 			}
 		case r := <-ended:
 			if r.err == nil {
-				return a.sayEnding(r.rollout, view)
+				return a.printEnding(r.rollout, view)
 			}
 			if uploaded != nil {
 				if err := <-uploaded; err != nil {
@@ -118,7 +120,7 @@ func (a *app) follow(ctx context.Context, rollout *api.Rollout, uploaded <-chan 
 	}
 }
 
-// awaitEnding outlasts any outage, because the rollout does.
+// awaitEnding keeps trying while the controllers are unavailable, because the rollout outlives an outage.
 func (a *app) awaitEnding(ctx context.Context, id string, view *progress) (*api.Rollout, error) {
 	for {
 		rollout, err := a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: id, WaitMs: endingWait.Milliseconds()})
@@ -135,21 +137,21 @@ func (a *app) awaitEnding(ctx context.Context, id string, view *progress) (*api.
 	}
 }
 
-// sayEnding prints how a rollout ended, and gives the exit code for it.
-func (a *app) sayEnding(r *api.Rollout, view *progress) error {
+// printEnding prints how a rollout ended, and gives the exit code for it.
+func (a *app) printEnding(r *api.Rollout, view *progress) error {
 	moved := view.moved()
 	view.close()
 	err := a.show(r, func() {
 		if moved != "" {
-			a.say("%s", moved)
+			a.printf("%s", moved)
 		}
-		a.say("%s", describeEnding(r))
+		a.printf("%s", describeEnding(r))
 		missing := r.Ending.Missing
 		for _, host := range missing[:min(len(missing), maxMissingShown)] {
-			a.say("  missing: %s (%s)", host.Name, host.Reason)
+			a.printf("  missing: %s (%s)", host.Name, host.Reason)
 		}
 		if len(missing) > maxMissingShown {
-			a.say("  and %d more: see `fleetwave show %s`", len(missing)-maxMissingShown, r.Id)
+			a.printf("  and %d more: see `fleetwave show %s`", len(missing)-maxMissingShown, r.Id)
 		}
 	})
 	if err == nil && r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
@@ -165,7 +167,7 @@ func describeEnding(r *api.Rollout) string {
 		if r.Ending.Cause == api.Cause_CAUSE_DEADLINE {
 			text += "\nThe build may be shipped again. First see what `fleetwave doctor` finds."
 		} else if r.Ending.Cause == api.Cause_CAUSE_STALLED {
-			text += "\nThe build may be shipped again. First mend or exclude the hosts that could not run it."
+			text += "\nThe build may be shipped again. First repair or exclude the hosts that could not run it."
 		}
 		return text
 	}

@@ -21,7 +21,7 @@ func (a *app) hostsCommand() *cobra.Command {
 		labels  []string
 		limit   int
 	)
-	c := command("hosts", "List hosts, and change which of them count",
+	c := command("hosts", "List hosts, and change which of them rollouts wait for",
 		a.connected(func(ctx context.Context, _ []string) (err error) {
 			if request.Selector, err = parseSelector(labels); err != nil {
 				return err
@@ -32,7 +32,7 @@ func (a *app) hostsCommand() *cobra.Command {
 			}
 			return a.show(list, func() {
 				if len(list.Hosts) == 0 && request.OnlyTroubled {
-					a.say("No host is in trouble.")
+					a.printf("Every host is present, and healthy on its goal.")
 					return
 				}
 				slices.SortFunc(list.Hosts,
@@ -45,9 +45,9 @@ func (a *app) hostsCommand() *cobra.Command {
 					}
 					t.add(h.Node.Name, h.Node.Region, h.Node.Rack, hostState(h), strings.Join(services, "; "))
 				}
-				a.say("%s", t)
+				a.printf("%s", t)
 				if int(list.Total) > len(list.Hosts) {
-					a.note("These are %d of %d. Narrow them with --label, or give --limit 0 for all.",
+					a.notef("These are %d of %d. Narrow them with --label, or give --limit 0 for all.",
 						len(list.Hosts), list.Total)
 				}
 			})
@@ -60,13 +60,13 @@ func (a *app) hostsCommand() *cobra.Command {
 	c.AddCommand(
 		a.showHostCommand(),
 		required(a.nodeOrder("exclude HOST", api.ChangeNodeRequest_ACTION_EXCLUDE,
-			"Take a host out of the count", "Excluded %s. It still follows its goal, and no rollout waits for it."), "reason"),
+			"Stop counting a host towards the success of rollouts", "Excluded %s. It still follows its goal, and no rollout waits for it."), "reason"),
 		a.nodeOrder("include HOST", api.ChangeNodeRequest_ACTION_INCLUDE,
 			"Count an excluded host again", "Included %s."),
 		required(a.nodeOrder("retire NAME", api.ChangeNodeRequest_ACTION_RETIRE,
 			"Remove a host, server or operator from the fleet, and revoke its key", "Retired %s."), "reason"),
 		required(a.nodeOrder("revoke NAME", api.ChangeNodeRequest_ACTION_REVOKE,
-			"Revoke a key; a host still counts, and may enrol again",
+			"Revoke a key; rollouts still count the host, which may enrol again",
 			"Revoked the key of %s. To bring it back, empty its --identity folder "+
 				"and give it a token made with --name %[1]s."), "reason"),
 	)
@@ -80,14 +80,16 @@ func (a *app) hostsCommand() *cobra.Command {
 func (a *app) allHosts(ctx context.Context, request *api.ListHostsRequest, limit int) (*api.ListHostsResponse, error) {
 	all := &api.ListHostsResponse{}
 	for limit <= 0 || len(all.Hosts) < limit {
-		if request.Limit = hostsPerPage; limit > 0 {
+		request.Limit = hostsPerPage
+		if limit > 0 {
 			request.Limit = uint32(min(hostsPerPage, limit-len(all.Hosts)))
 		}
 		page, err := a.client.ListHosts(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		all.Hosts, all.Total = append(all.Hosts, page.Hosts...), max(all.Total, page.Total)
+		all.Hosts = append(all.Hosts, page.Hosts...)
+		all.Total = max(all.Total, page.Total)
 		if len(page.Hosts) == 0 || len(all.Hosts) >= int(all.Total) {
 			break
 		}
@@ -163,7 +165,7 @@ func (a *app) showHostCommand() *cobra.Command {
 				t.add("", "holds "+short(build))
 			}
 		}
-		return a.tell(h, "%s", t)
+		return a.showf(h, "%s", t)
 	}))
 }
 
@@ -173,9 +175,9 @@ func (a *app) nodeOrder(use string, action api.ChangeNodeRequest_Action, short, 
 		node, err := a.client.ChangeNode(ctx,
 			&api.ChangeNodeRequest{Key: key, Name: args[0], Action: action, Reason: reason})
 		if err != nil {
-			return fateOf(err, key)
+			return orderError(err, key)
 		}
-		return a.tell(node, outcome, args[0])
+		return a.showf(node, outcome, args[0])
 	})
 	reasonFlag(c, &reason)
 	return c

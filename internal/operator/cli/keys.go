@@ -12,7 +12,7 @@ import (
 func (a *app) keysCommand() *cobra.Command {
 	c := command("keys", "Show, rotate or retire the fleet's keys",
 		a.connected(func(ctx context.Context, _ []string) error {
-			if err := a.keepCurrent(ctx); err != nil {
+			if err := a.refreshCredentials(ctx); err != nil {
 				return err
 			}
 			return a.showKeys()
@@ -20,17 +20,17 @@ func (a *app) keysCommand() *cobra.Command {
 	step := func(use, short string, call func(*client.Client, context.Context, *api.KeysRequest) (*api.Done, error)) {
 		c.AddCommand(a.order(use, short, func(ctx context.Context, key string, _ []string) error {
 			if _, err := call(a.client, ctx, &api.KeysRequest{Key: key}); err != nil {
-				return fateOf(err, key)
+				return orderError(err, key)
 			}
-			if err := a.keepCurrent(ctx); err != nil {
-				a.note("Done, but the new member list has not come (%s): see `fleetwave keys`.", client.Message(err))
+			if err := a.refreshCredentials(ctx); err != nil {
+				a.notef("Done, but the new member list could not be fetched (%s): see `fleetwave keys`.", client.Message(err))
 				return nil
 			}
 			return a.showKeys()
 		}))
 	}
-	step("rotate", "Put new keys in use; the former ones stay trusted", (*client.Client).RotateKeys)
-	step("retire", "Stop trusting the former keys", (*client.Client).RetireKeys)
+	step("rotate", "Start using new keys; the previous ones stay trusted until they are retired", (*client.Client).RotateKeys)
+	step("retire", "Stop trusting the previous keys", (*client.Client).RetireKeys)
 	return c
 }
 
@@ -39,11 +39,11 @@ func (a *app) showKeys() error {
 	keys := &api.Keys{Generation: k.GetGeneration(), OldestTrusted: k.GetOldestTrusted(), Rotated: k.GetRotated()}
 	switch {
 	case keys.Generation == 0:
-		return a.tell(keys, "The fleet has the keys that it was created with.")
+		return a.showf(keys, "The fleet has the keys that it was created with.")
 	case keys.OldestTrusted < keys.Generation:
-		return a.tell(keys,
-			"Generation %d is in use since %s. The one before is still trusted: finish with `fleetwave keys retire`.",
+		return a.showf(keys,
+			"Generation %d has been in use since %s. The one before is still trusted: finish with `fleetwave keys retire`.",
 			keys.Generation, when(keys.Rotated))
 	}
-	return a.tell(keys, "Generation %d is in use since %s, and no other is trusted.", keys.Generation, when(keys.Rotated))
+	return a.showf(keys, "Generation %d has been in use since %s, and no other is trusted.", keys.Generation, when(keys.Rotated))
 }

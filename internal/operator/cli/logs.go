@@ -44,7 +44,7 @@ func (a *app) buildLogCommand() *cobra.Command {
 			return publish.ReadLog(ctx, a.id, found.Service, found.Commit.GetId(), follow, logWriter{a})
 		}))
 	a.serviceFlag(c, &request.Service, "look in this `service` only")
-	c.Flags().BoolVarP(&follow, "follow", "f", false, "go on until the build ends")
+	c.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing until the build ends")
 	return c
 }
 
@@ -68,7 +68,7 @@ func (a *app) programLogCommand() *cobra.Command {
 			_, err = logWriter{a}.Write(log.Text)
 			return err
 		}))
-	c.Flags().Int64Var(&request.MaxBytes, "bytes", 64<<10, "how much to print")
+	c.Flags().Int64Var(&request.MaxBytes, "bytes", 64<<10, "how many bytes to print, counted from the end")
 	c.ValidArgsFunction = func(c *cobra.Command, args []string, typed string) ([]string, cobra.ShellCompDirective) {
 		if len(args) == 0 {
 			return a.completeServices(c, args, typed)
@@ -78,7 +78,7 @@ func (a *app) programLogCommand() *cobra.Command {
 	return c
 }
 
-// A logWriter prints text that someone else wrote.
+// A logWriter prints the output of a build or a program, which is untrusted, with control characters replaced.
 type logWriter struct{ *app }
 
 func (w logWriter) Write(p []byte) (int, error) {

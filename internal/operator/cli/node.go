@@ -29,7 +29,8 @@ type node struct {
 	metrics         *metrics.Registry
 }
 
-// nodeCommand makes the command that plays a role: it enrols if it must, keeps the certificate renewed, and runs.
+// nodeCommand makes the command that starts a role. The command enrols the node if it has no credentials, keeps its
+// certificate renewed, and calls run.
 func (a *app) nodeCommand(name string, role api.Role, short string, run func(context.Context, node) error) *cobra.Command {
 	var (
 		n                            node
@@ -81,25 +82,25 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		"the `address` to listen on (default: the advertised port, on every interface)")
 	flags.StringVar(&metricsAddress, "metrics-listen", "",
 		"an `address` at which to serve /metrics and /healthz, to anybody, without TLS")
-	flags.StringVar(&debugAddress, "debug-listen", "", "a loopback `address` at which to serve those and /debug/pprof/")
+	flags.StringVar(&debugAddress, "debug-listen", "", "a loopback `address` at which to serve /metrics, /healthz and /debug/pprof/")
 	flags.BoolVar(&enrolOnly, "enrol-only", false, "exit once --identity has this node's credentials")
-	flags.BoolVarP(&verbose, "verbose", "v", false, "log more")
+	flags.BoolVarP(&verbose, "verbose", "v", false, "also log debug messages")
 	if role != api.Role_ROLE_CONTROLLER {
 		flags.StringVar(&token, "token", "", "the `token` to enrol with, if --identity is empty (or $"+tokenEnv+")")
-		flags.StringVar(&asked.Name, "name", "", "the node's `name` (default: the machine's, and for a server its role)")
-		flags.StringVar(&asked.Region, "region", "", "its `region`")
-		flags.StringVar(&asked.Rack, "rack", "", "its `rack`")
+		flags.StringVar(&asked.Name, "name", "", "the node's `name` (default: HOSTNAME for a host, and ROLE-HOSTNAME for any other)")
+		flags.StringVar(&asked.Region, "region", "", "the node's `region`")
+		flags.StringVar(&asked.Rack, "rack", "", "the node's `rack`")
 		flags.StringToStringVar(&asked.Labels, "label", nil, "a label, as `KEY=VALUE`; may be repeated")
 		flags.StringVar(&asked.Address, "advertise", "", "the `HOST:PORT` at which other nodes reach it")
 	}
 	if role == api.Role_ROLE_RELAY {
-		return c // It keeps nothing.
+		return c // A relay keeps nothing on disk.
 	}
 	return required(c, "data")
 }
 
-// hideArgument blots a secret out of this process's arguments, which every user can read for as long as it runs. The
-// strings in os.Args are the very memory that the kernel shows, so the secret is returned as a copy.
+// hideArgument overwrites a secret in this process's arguments, which every user of the machine can read. The strings
+// in os.Args point into the memory that /proc/PID/cmdline shows, so the caller must use the copy that is returned.
 func hideArgument(secret string) string {
 	secret = strings.Clone(secret)
 	for _, arg := range os.Args[1:] {
@@ -150,7 +151,7 @@ func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token, listen st
 		if err := fleet.CheckNode(&api.Node{Name: is.Name, Address: asked.Address}); err != nil {
 			return nil, usageError("--advertise: %w", err)
 		}
-		// A node must start without a majority, so this failure is not fatal.
+		// A node must be able to start while the controllers are down, so this failure is not fatal.
 		c := client.New(id)
 		defer c.Close()
 		if err := c.RenewNow(ctx, asked.Address); err != nil {
@@ -174,7 +175,7 @@ func enrol(ctx context.Context, dir string, asked *api.Node, token, listen strin
 	case asked.Address == "" && asked.Role != api.Role_ROLE_BUILDER:
 		return nil, usageError("give --advertise HOST:PORT, at which other nodes can reach this one")
 	}
-	// A host that enrolled and then could not start would be a silent one, for which every rollout waits.
+	// Check the port first: a host that enrolled and then failed to start would count as silent, and block rollouts.
 	if asked.Role != api.Role_ROLE_BUILDER {
 		if err := wire.CheckPort(listen, asked); err != nil {
 			return nil, err
@@ -185,8 +186,9 @@ func enrol(ctx context.Context, dir string, asked *api.Node, token, listen strin
 		if err != nil {
 			return nil, fmt.Errorf("%w: give --name", err)
 		}
-		// One machine may be a host and a server too.
-		if asked.Name = machine; asked.Role != api.Role_ROLE_HOST {
+		// One machine may run an agent and a server, which need different names.
+		asked.Name = machine
+		if asked.Role != api.Role_ROLE_HOST {
 			asked.Name = role + "-" + machine
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// show prints an answer: the value itself with --json, and otherwise whatever forPeople says.
+// show prints an answer: with --json it prints the value, and otherwise it calls forPeople.
 func (a *app) show(value any, forPeople func()) error {
 	if a.json {
 		return a.printJSON(value)
@@ -24,9 +24,9 @@ func (a *app) show(value any, forPeople func()) error {
 	return nil
 }
 
-// tell is show for an answer of one sentence.
-func (a *app) tell(value any, format string, args ...any) error {
-	return a.show(value, func() { a.say(format, args...) })
+// showf is show for an answer whose text is a single format string.
+func (a *app) showf(value any, format string, args ...any) error {
+	return a.show(value, func() { a.printf(format, args...) })
 }
 
 func (a *app) printJSON(value any) error {
@@ -43,15 +43,17 @@ func (m asJSON) MarshalJSON() ([]byte, error) {
 	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m.Message)
 }
 
-// say prints a line of the answer, and note a line beside it.
-func (a *app) say(format string, args ...any) {
+// printf prints a line of the answer, on stdout.
+func (a *app) printf(format string, args ...any) {
 	fmt.Fprintln(a.stdout, printable(fmt.Sprintf(format, args...)))
 }
-func (a *app) note(format string, args ...any) {
+
+// notef prints a line that is not part of the answer, on stderr.
+func (a *app) notef(format string, args ...any) {
 	fmt.Fprintln(a.stderr, printable(fmt.Sprintf(format, args...)))
 }
 
-// printable keeps text from hosts and commits from steering the operator's terminal.
+// printable replaces control characters, so that text from a host or a commit cannot send commands to the terminal.
 func printable(text string) string {
 	return strings.Map(func(r rune) rune {
 		if r == '\n' || r == '\t' || unicode.IsGraphic(r) {
@@ -98,7 +100,7 @@ func (t *table) lines() []string {
 
 func (t *table) String() string { return strings.Join(t.lines(), "\n") }
 
-// size is in the decimal units that networks are sold in.
+// size formats bytes in decimal units, as bandwidth is.
 func size(bytes int64) string {
 	value, unit := float64(bytes), "B"
 	for _, larger := range []string{"kB", "MB", "GB", "TB", "PB"} {
@@ -110,7 +112,7 @@ func size(bytes int64) string {
 	return fmt.Sprintf("%.3g %s", value, unit)
 }
 
-func span(d time.Duration) string {
+func duration(d time.Duration) string {
 	switch {
 	case d < time.Second:
 		return max(d, 0).Round(time.Millisecond).String()
@@ -121,7 +123,7 @@ func span(d time.Duration) string {
 	}
 }
 
-func millis(ms int64) string { return span(fleet.Millis(ms)) }
+func millis(ms int64) string { return duration(fleet.Millis(ms)) }
 
 func between(from, to *api.Stamp) string {
 	return millis(to.GetFleetMs() - from.GetFleetMs())
@@ -136,7 +138,7 @@ func count[N int | uint32](n N, noun string) string {
 	return fmt.Sprintf("%d %s", n, noun)
 }
 
-// short abbreviates a hash for a table, where nothing would look like a gap.
+// short abbreviates a hash for display. An empty hash becomes a dash, so that a table has no empty cell.
 func short(id string) string {
 	if id == "" {
 		return "-"

@@ -8,14 +8,13 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/operator/servicefile"
 )
 
-// planHistory is how many past rollouts the expected time rests on.
+// planHistory is how many past rollouts are used to estimate the duration.
 const planHistory = 20
 
 // A plan is what applying a file, and then rolling out, would do.
@@ -66,7 +65,7 @@ func (a *app) planCommand() *cobra.Command {
 				}
 				p.BuildBytes = source.Manifest.Size()
 			}
-			return a.show(p, func() { a.sayPlan(p) })
+			return a.show(p, func() { a.printPlan(p) })
 		})
 }
 
@@ -80,15 +79,10 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		StopFirst:     next.Run.Replace == api.Run_REPLACE_STOP_FIRST,
 	}
 	if now := current.GetService(); now != nil {
-		withdrawn := current.PendingSettings.GetWithdrawnWith() != "" // Applying them again brings them back.
-		for section, same := range map[string]bool{
-			"source": proto.Equal(now.Source, next.Source), "run": proto.Equal(now.Run, next.Run) && !withdrawn,
-			"hosts": proto.Equal(now.Hosts, next.Hosts), "rollout": proto.Equal(now.Policy, next.Policy),
-			"notify": slices.Equal(now.Notify, next.Notify),
-		} {
-			if !same {
-				p.Changes = append(p.Changes, section)
-			}
+		p.Changes = servicefile.ChangedSections(now, next)
+		// Applying withdrawn settings again brings them back, so it is a change even if the file is the same.
+		if current.PendingSettings.GetWithdrawnWith() != "" && !slices.Contains(p.Changes, "run") {
+			p.Changes = append(p.Changes, "run")
 		}
 		slices.Sort(p.Changes)
 	}
@@ -105,7 +99,7 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 	p.Waves = waveSizes(&api.Rollout{Policy: next.Policy, HostCount: uint32(p.Hosts)})
 	p.BakesMs = next.Policy.BakeMs * int64(len(p.Waves))
 
-	// What a success took beyond its bakes is the best guide to what the next will.
+	// The estimate is the new bakes, plus the median time that past successes spent outside their bakes.
 	var overheads []int64
 	for _, r := range past {
 		if r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
@@ -113,13 +107,14 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 			overheads = append(overheads, max(1, took-r.Policy.GetBakeMs()*int64(len(r.Waves))))
 		}
 	}
-	if slices.Sort(overheads); len(overheads) > 0 {
+	slices.Sort(overheads)
+	if len(overheads) > 0 {
 		p.ExpectedMs = p.BakesMs + overheads[len(overheads)/2]
 	}
 	return p
 }
 
-func (a *app) sayPlan(p *plan) {
+func (a *app) printPlan(p *plan) {
 	t := newTable()
 	switch {
 	case p.New:
@@ -129,7 +124,7 @@ func (a *app) sayPlan(p *plan) {
 	default:
 		t.add("Service", p.Service+", with changes to "+strings.Join(p.Changes, ", "))
 	}
-	t.addf("Hosts", "%d, of which %d may be missing from a success and %d are silent now",
+	t.addf("Hosts", "%d; a rollout can succeed with %d missing, and %d are silent now",
 		p.Hosts, p.MayBeMissing, p.Silent)
 	for _, region := range slices.Sorted(maps.Keys(p.HostsByRegion)) {
 		t.addf("", "%d in %s", p.HostsByRegion[region], region)
@@ -151,11 +146,11 @@ func (a *app) sayPlan(p *plan) {
 		t.add("Replace", "stop-first: on each host the old program exits before the new one starts, and new clients wait")
 	} else {
 		t.add("Replace", "start-first: on each host the old and the new program run at the same time for a while")
-		t.add("", "if they would write to the same files, as a database does, set run.replace to stop-first or lose data")
+		t.add("", "if both would write to the same files, as a database does, set run.replace to stop-first, or data will be lost")
 	}
 	t.add("Deadline", millis(p.DeadlineMs))
-	a.say("%s", t)
+	a.printf("%s", t)
 	if p.Silent > p.MayBeMissing {
-		a.say("\nA rollout cannot succeed with so many hosts silent. See `fleetwave hosts --troubled`.")
+		a.printf("\nA rollout cannot succeed with so many hosts silent. See `fleetwave hosts --troubled`.")
 	}
 }

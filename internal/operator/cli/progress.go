@@ -17,12 +17,13 @@ import (
 )
 
 const (
-	// Piped, a line is printed for each new wave, for other news at most every newsGap, and at least every quietGap.
-	newsGap  = time.Second
-	quietGap = 15 * time.Second
+	// When the output is not a terminal, a line is printed for each new wave, for any other change at most every
+	// minLineGap, and at least every maxLineGap.
+	minLineGap = time.Second
+	maxLineGap = 15 * time.Second
 	// redrawGap bounds how often a terminal is redrawn.
 	redrawGap = 50 * time.Millisecond
-	// rateWindow is how far back the rate looks.
+	// rateWindow is the period over which the transfer rate is averaged.
 	rateWindow = 3 * time.Second
 )
 
@@ -38,9 +39,10 @@ type progress struct {
 	began   time.Time
 	upload  publish.Progress
 	status  *api.ServiceStatus
-	age     time.Duration
-	samples []sample
+	age     time.Duration // how long the relay had not heard from the leader when it sent status
+	samples []sample      // the bytes that hosts had, over the last rateWindow
 
+	// When the last line was printed, what it said, and how many waves were open then.
 	shown     time.Time
 	shownText string
 	shownWave int
@@ -80,7 +82,7 @@ func (p *progress) begin(r *api.Rollout) {
 	p.rollout = r
 }
 
-// line prints something that stays.
+// line prints a line that later redraws do not erase.
 func (p *progress) line(format string, args ...any) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -94,15 +96,16 @@ func (p *progress) uploading(u publish.Progress) {
 	p.show()
 }
 
-func (p *progress) see(response *api.StatusResponse) {
+func (p *progress) update(response *api.StatusResponse) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, s := range response.Services {
-		// A relay can be behind, and still tell of the rollout before.
+		// A relay that is behind may still report the previous rollout.
 		if s.Rollout == nil || s.Rollout.Id != p.rollout.GetId() || s.Build != p.rollout.GetRelease().GetBuild() {
 			continue
 		}
-		p.status, p.age = s, fleet.Millis(response.AgeMs)
+		p.status = s
+		p.age = fleet.Millis(response.AgeMs)
 		p.samples = append(p.samples, sample{p.now(), s.Flow.GetDoneBytes()})
 		for len(p.samples) > 2 && p.now().Sub(p.samples[0].at) > rateWindow {
 			p.samples = p.samples[1:]
@@ -141,15 +144,16 @@ func (p *progress) show() {
 		return
 	}
 	text, wave := p.plainLine(), len(p.status.Rollout.Waves)
-	if wave != p.shownWave || since >= quietGap || since >= newsGap && text != p.shownText {
-		p.shown, p.shownText, p.shownWave = p.now(), text, wave
+	if wave != p.shownWave || since >= maxLineGap || since >= minLineGap && text != p.shownText {
+		p.shown = p.now()
+		p.shownText, p.shownWave = text, wave
 		fmt.Fprintf(p.out, "%6.1fs  %s\n", p.now().Sub(p.began).Seconds(), printable(text))
 	}
 }
 
 func (p *progress) plainLine() string {
 	c := p.status.Counts
-	parts := []string{fmt.Sprintf("%s: %d/%d have it, %d healthy",
+	parts := []string{fmt.Sprintf("%s: %d/%d hosts have the build, %d healthy",
 		phase(p.status.Rollout), c.GetHolding(), c.GetHosts(), c.GetHealthy())}
 	if c.GetFaltered() > 0 {
 		parts[0] += fmt.Sprintf(", %d failed", c.Faltered)
@@ -161,7 +165,7 @@ func (p *progress) draw() {
 	lines := append([]string{""}, regionTable(p.status, true).lines()...)
 	lines = append(lines, "", waveLine(p.status.Rollout))
 
-	// A line that the terminal wrapped, or one that scrolled away, could not be erased.
+	// Fit the text to the terminal, because lines that it wraps or scrolls away cannot be erased.
 	columns, rows := terminalSize(p.terminal)
 	for _, note := range p.notes() {
 		lines = append(lines, wrap(note, columns-1)...)
@@ -197,14 +201,14 @@ func (p *progress) notes() (notes []string) {
 	left := p.rollout.Release.GetSizeBytes()*int64(p.status.Counts.GetPresent()) - last.bytes
 	if elapsed := last.at.Sub(first.at).Seconds(); left > 0 && last.bytes > first.bytes && elapsed > 0 {
 		rate := float64(last.bytes-first.bytes) / elapsed
-		notes = append(notes, fmt.Sprintf("spreading at %s/s, about %s left",
-			size(int64(rate)), span(time.Duration(float64(left)/rate*float64(time.Second)))))
+		notes = append(notes, fmt.Sprintf("transferring at %s/s, about %s left",
+			size(int64(rate)), duration(time.Duration(float64(left)/rate*float64(time.Second)))))
 	}
 	if waiting := waitingFor(p.status); waiting != "" {
 		notes = append(notes, waiting)
 	}
 	if p.age > fleet.LinkTimeout {
-		notes = append(notes, "STALE: no word from the leader for "+span(p.age))
+		notes = append(notes, "STALE: no update from the leader for "+duration(p.age))
 	}
 	return notes
 }

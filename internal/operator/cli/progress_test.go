@@ -10,7 +10,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-func TestPipedProgressPrintsNewsAndNotEveryStatus(t *testing.T) {
+func TestPipedProgressPrintsChangesAndNotEveryStatus(t *testing.T) {
 	var out strings.Builder
 	now := time.Now()
 	p := &progress{out: &out, now: func() time.Time { return now }, began: now}
@@ -21,7 +21,7 @@ func TestPipedProgressPrintsNewsAndNotEveryStatus(t *testing.T) {
 	after := func(d, age time.Duration, change func()) {
 		now = now.Add(d)
 		change()
-		p.see(&api.StatusResponse{Services: []*api.ServiceStatus{s}, AgeMs: age.Milliseconds()})
+		p.update(&api.StatusResponse{Services: []*api.ServiceStatus{s}, AgeMs: age.Milliseconds()})
 	}
 	const half = 500 * time.Millisecond
 	after(0, 0, func() {})
@@ -36,10 +36,10 @@ func TestPipedProgressPrintsNewsAndNotEveryStatus(t *testing.T) {
 	after(time.Second, 0, func() { s.Rollout = &api.Rollout{Id: "another"} })
 
 	const want = `Rollout r1 of web: build b1, 100 MB, to 10 hosts.
-   0.0s  staging: 0/10 have it, 0 healthy
-   1.0s  staging: 0/10 have it, 0 healthy; spreading at 200 MB/s, about 4s left
-   1.5s  wave 1/2: 10/10 have it, 0 healthy; waiting for host?[2J
-   4.5s  wave 1/2: 10/10 have it, 0 healthy; waiting for host?[2J; STALE: no word from the leader for 5s
+   0.0s  staging: 0/10 hosts have the build, 0 healthy
+   1.0s  staging: 0/10 hosts have the build, 0 healthy; transferring at 200 MB/s, about 4s left
+   1.5s  wave 1/2: 10/10 hosts have the build, 0 healthy; waiting for host?[2J
+   4.5s  wave 1/2: 10/10 hosts have the build, 0 healthy; waiting for host?[2J; STALE: no update from the leader for 5s
 `
 	if out.String() != want {
 		t.Errorf("got\n%s\nwant\n%s", &out, want)
@@ -56,7 +56,7 @@ func TestANarrowTerminalLosesNoWordOfTheReason(t *testing.T) {
 func TestSizesAndBarsStayInBounds(t *testing.T) {
 	for got, want := range map[string]string{
 		size(0): "0 B", size(999): "999 B", size(999_600): "1 MB", size(10e9): "10 GB",
-		bar(0.25, 0.5): "█████▒▒▒▒▒··········", bar(7, -1): "████████████████████",
+		progressBar(0.25, 0.5): "█████▒▒▒▒▒··········", progressBar(7, -1): "████████████████████",
 	} {
 		if got != want {
 			t.Errorf("got %s, want %s", got, want)
@@ -64,7 +64,7 @@ func TestSizesAndBarsStayInBounds(t *testing.T) {
 	}
 }
 
-// The drawing comes from a relay, which may say anything. That must not stop a `ship`, nor reach the terminal raw.
+// Progress comes from a relay, which is not trusted. No status may crash `ship`, or send control characters to the terminal.
 func FuzzProgress(f *testing.F) {
 	mine := &api.Rollout{Id: "r1", Release: &api.Release{Build: "b1", SizeBytes: 1}}
 	for _, r := range []*api.Rollout{
@@ -84,7 +84,7 @@ func FuzzProgress(f *testing.F) {
 			return
 		}
 		p := &progress{out: out, now: time.Now, rollout: mine}
-		if p.see(response); strings.Contains(out.String(), "\x1b") {
+		if p.update(response); strings.Contains(out.String(), "\x1b") {
 			t.Errorf("printed %q", out)
 		}
 		if p.moved(); p.status != nil {

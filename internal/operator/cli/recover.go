@@ -17,7 +17,7 @@ import (
 )
 
 func (a *app) backupCommand() *cobra.Command {
-	return command("backup FILE", "Save all that the controllers know",
+	return command("backup FILE", "Save the controllers' state to a file",
 		a.connected(func(ctx context.Context, args []string) error {
 			// A stream is not retried, so first find a controller that has a leader.
 			if err := a.client.RefreshMemberList(ctx); err != nil {
@@ -37,7 +37,7 @@ func (a *app) backupCommand() *cobra.Command {
 			if err := atomicfile.WriteFile(args[0], backup, 0o600); err != nil {
 				return err
 			}
-			return a.tell(map[string]any{"file": args[0], "bytes": len(backup)},
+			return a.showf(map[string]any{"file": args[0], "bytes": len(backup)},
 				"Saved %s in %s. It has no keys: keep a copy of a controller's identity folder too.",
 				size(int64(len(backup))), args[0])
 		}))
@@ -48,7 +48,7 @@ func (a *app) restoreCommand() *cobra.Command {
 		reason, file string
 		accepted     bool
 	)
-	c := command("restore CONTROLLER", "Start again after the majority is lost for good",
+	c := command("restore CONTROLLER", "Restart the cluster from one controller, after the majority is permanently lost",
 		a.connected(func(ctx context.Context, args []string) error {
 			controller, err := a.controllerNamed(args[0])
 			if err != nil {
@@ -64,23 +64,28 @@ func (a *app) restoreCommand() *cobra.Command {
 			}
 			if !accepted {
 				return usageError("a restore loses every decision that is not in the backup or, without one, "+
-					"in the log of %s, and hosts go back with it.\n"+
+					"in the log of %s, and hosts return to the builds that they had then.\n"+
 					"If the controllers that do not answer are gone for good, add --accept-data-loss", args[0])
 			}
 			restored, err := sendBackup(ctx, client.Pinned(a.id, controller), reason, backup)
-			if client.Refused(err) {
-				return notOrdered(err)
-			} else if err != nil {
-				return &exitError{ExitUnknown,
-					fmt.Errorf("%s: `fleetwave controllers` shows whether there is a leader", client.Message(err))}
+			if err != nil {
+				return recoveryError(err, "`fleetwave controllers` shows whether there is a leader")
 			}
-			return a.tell(restored, "Restored. The voters are now: %s.\nRemove any other with `fleetwave controllers remove`, "+
+			return a.showf(restored, "Restored. The voters are now: %s.\nRemove any other with `fleetwave controllers remove`, "+
 				"or start it and `fleetwave controllers promote` it.", strings.Join(restored.Voters, ", "))
 		}))
 	reasonFlag(c, &reason)
 	c.Flags().StringVar(&file, "backup", "", "a `file` from fleetwave backup; without one, the controller's own log is used")
-	c.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")
+	c.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead, although confirmed decisions may be lost")
 	return required(c, "reason")
+}
+
+// recoveryError is orderError for a restore or an overrule. They have no key, so it says how else to learn the outcome.
+func recoveryError(err error, howToCheck string) error {
+	if client.Refused(err) {
+		return refusedError(err)
+	}
+	return &exitError{ExitUnknown, fmt.Errorf("%s: %s", client.Message(err), howToCheck)}
 }
 
 func sendBackup(ctx context.Context, to *client.Client, reason string, backup []byte) (*api.RestoreResponse, error) {
@@ -88,7 +93,7 @@ func sendBackup(ctx context.Context, to *client.Client, reason string, backup []
 	if err != nil {
 		return nil, err
 	}
-	// If sending fails, the answer says why.
+	// If a Send fails, CloseAndReceive returns the reason.
 	if out.Send(&api.BackupPart{Reason: reason}) == nil {
 		for data := range slices.Chunk(backup, fleet.BackupPartBytes) {
 			if out.Send(&api.BackupPart{Data: data}) != nil {
@@ -111,22 +116,19 @@ func (a *app) overruleCommand() *cobra.Command {
 				return err
 			}
 			if !accepted {
-				return usageError("a controller waits because its disk may be old, and if it is, " +
-					"confirmed rollouts and rollbacks are lost.\n" +
+				return usageError("the controller is waiting because its disk may be out of date. If it is, overruling the wait " +
+					"loses confirmed rollouts and rollbacks.\n" +
 					"Bring back the other controllers or the stores if you can. If they are gone for good, " +
 					"add --accept-data-loss")
 			}
 			done, err := client.Pinned(a.id, controller).Overrule(ctx, &api.OverruleRequest{Reason: reason})
-			if client.Refused(err) {
-				return notOrdered(err)
-			} else if err != nil {
-				return &exitError{ExitUnknown,
-					fmt.Errorf("%s: `fleetwave doctor` shows whether it still waits", client.Message(err))}
+			if err != nil {
+				return recoveryError(err, "`fleetwave doctor` shows whether it still waits")
 			}
-			return a.tell(done, "%s votes again.", args[0])
+			return a.showf(done, "%s votes again.", args[0])
 		}))
 	reasonFlag(c, &reason)
-	c.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")
+	c.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead, although confirmed decisions may be lost")
 	return required(c, "reason")
 }
 

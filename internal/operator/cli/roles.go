@@ -15,28 +15,28 @@ import (
 	"github.com/fleetwave/fleetwave/internal/relay"
 )
 
-// agentMemoryBytes is where an agent starts to collect garbage early. It is a guest on its host, and with its code it
-// must stay under 128 MB, however many cores there are to keep buffers for.
+// agentMemoryBytes is the agent's soft memory limit, near which Go collects garbage more often. An agent shares its
+// machine with the services, so it must stay under 128 MB, its code included, however many cores the machine has.
 const agentMemoryBytes = 72 << 20
 
-// roleCommands joins each role's flags to its package.
+// roleCommands returns the commands that start the five roles, and `drain`.
 func (a *app) roleCommands() []*cobra.Command {
 	controllerCommand := a.nodeCommand("controller",
-		api.Role_ROLE_CONTROLLER, "Decide, with the other controllers, what the fleet runs",
+		api.Role_ROLE_CONTROLLER, "Run a controller, which decides with the other controllers what the fleet runs",
 		func(ctx context.Context, n node) error {
 			return controller.Run(ctx,
 				controller.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log, Metrics: n.metrics})
 		})
 
 	relayCommand := a.nodeCommand("relay",
-		api.Role_ROLE_RELAY, "Carry goals down to a region's hosts, and their reports up",
+		api.Role_ROLE_RELAY, "Run a relay, which passes goals to a region's hosts and their reports to the leader",
 		func(ctx context.Context, n node) error {
 			return relay.Run(ctx,
 				relay.Config{Identity: n.id, Listen: n.listen, Log: n.log, Metrics: n.metrics})
 		})
 
 	var bucket string
-	storeCommand := a.nodeCommand("store", api.Role_ROLE_STORE, "Keep a region's copy of the builds, and seed the swarm",
+	storeCommand := a.nodeCommand("store", api.Role_ROLE_STORE, "Run a store, which keeps a region's copy of the builds",
 		func(ctx context.Context, n node) error {
 			return store.Run(ctx, store.Config{
 				Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bucket: bucket, Log: n.log, Metrics: n.metrics,
@@ -46,7 +46,7 @@ func (a *app) roleCommands() []*cobra.Command {
 		"a folder, or a `URL` such as s3://builds?region=eu-west-1, for this store alone (default: under --data)")
 
 	var building builder.Config
-	builderCommand := a.nodeCommand("builder", api.Role_ROLE_BUILDER, "Watch git, build each commit and publish it",
+	builderCommand := a.nodeCommand("builder", api.Role_ROLE_BUILDER, "Run a builder, which watches git and builds each commit",
 		func(ctx context.Context, n node) error {
 			building.Identity, building.DataDir, building.Log, building.Metrics = n.id, n.dataDir, n.log, n.metrics
 			return builder.Run(ctx, building)
@@ -61,7 +61,7 @@ func (a *app) roleCommands() []*cobra.Command {
 	builderCommand.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")
 
 	var bind string
-	agentCommand := a.nodeCommand("agent", api.Role_ROLE_HOST, "Be a host: fetch builds, share them and run them",
+	agentCommand := a.nodeCommand("agent", api.Role_ROLE_HOST, "Run a host's agent, which fetches, shares and runs builds",
 		func(ctx context.Context, n node) error {
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(agentMemoryBytes)

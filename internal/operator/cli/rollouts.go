@@ -28,9 +28,9 @@ func (a *app) historyCommand() *cobra.Command {
 				t.add(r.Id, r.Service, short(r.Release.GetBuild()), short(r.Release.GetCommit()), when(r.Accepted),
 					r.OrderedBy, took, outcome(r))
 			}
-			return a.tell(list, "%s", t)
+			return a.showf(list, "%s", t)
 		}))
-	c.Flags().Uint32VarP(&limit, "limit", "n", 20, "how many to list")
+	limitFlag(c, &limit, 20)
 	return a.onService(c)
 }
 
@@ -54,11 +54,11 @@ func (a *app) showCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.show(r, func() { a.sayRollout(r) })
+			return a.show(r, func() { a.printRollout(r) })
 		})))
 }
 
-func (a *app) sayRollout(r *api.Rollout) {
+func (a *app) printRollout(r *api.Rollout) {
 	t := newTable()
 	t.addf("Rollout", "%s of %s, to %s", r.Id, r.Service, count(r.HostCount, "host"))
 	t.addf("Brings", "%s, %s", describeRelease(r.Release), size(r.Release.GetSizeBytes()))
@@ -85,14 +85,14 @@ func (a *app) sayRollout(r *api.Rollout) {
 	}
 	at(r.Ending.GetEnded(), "ended")
 	at(r.Withdrawal.GetCommitted(), "withdrawn")
-	a.say("%s\n", t)
+	a.printf("%s\n", t)
 	if r.Ending == nil {
-		a.say("It is running: %s.", phase(r))
+		a.printf("It is running: %s.", phase(r))
 		return
 	}
-	a.say("%s", describeEnding(r))
+	a.printf("%s", describeEnding(r))
 	for _, host := range r.Ending.Missing {
-		a.say("  missing: %s (%s)", host.Name, host.Reason)
+		a.printf("  missing: %s (%s)", host.Name, host.Reason)
 	}
 }
 
@@ -103,77 +103,77 @@ func (a *app) rollbackCommand() *cobra.Command {
 			request.Key, request.Service = key, args[0]
 			r, err := a.client.Rollback(ctx, &request)
 			if err != nil {
-				return fateOf(err, key)
+				return orderError(err, key)
 			}
-			return a.show(r, func() { a.sayUndone(r, a.serviceNow(ctx, r.Service)) })
+			return a.show(r, func() { a.printUndone(r, a.fetchService(ctx, r.Service)) })
 		})
 	reasonFlag(c, &request.Reason)
 	c.Flags().StringVar(&request.Rollout, "rollout", "", "refuse unless this is the `rollout` that would be undone")
 	return a.onService(c)
 }
 
-// serviceNow returns how a service stands, for the remarks that follow an order. It is nil if that cannot be had quickly.
-func (a *app) serviceNow(ctx context.Context, service string) (found *api.GetServiceResponse) {
-	a.briefly(ctx, func(ctx context.Context) (err error) {
+// fetchService fetches a service's state, for the advice that follows an order. It returns nil if that fails or is slow.
+func (a *app) fetchService(ctx context.Context, service string) (found *api.GetServiceResponse) {
+	bestEffort(ctx, func(ctx context.Context) (err error) {
 		found, err = a.client.GetService(ctx, &api.GetServiceRequest{Service: service})
 		return err
 	})
 	return found
 }
 
-func (a *app) sayUndone(r *api.Rollout, now *api.GetServiceResponse) {
+func (a *app) printUndone(r *api.Rollout, now *api.GetServiceResponse) {
 	// A release that succeeded twice in a row is its own predecessor, so only the goal says where hosts are going.
 	back := cmp.Or(now.GetGoal().GetStable(), r.Previous)
 	switch {
 	case back.GetBuild() == r.Release.Build && back.GetId() != r.Release.Id:
-		a.say("Undid rollout %s, which changed only the settings. Hosts stay on %s, and are returning to its earlier settings.",
+		a.printf("Undid rollout %s, which changed only the settings. Hosts stay on %s, and are returning to its earlier settings.",
 			r.Id, describeRelease(back))
-		a.say("If the build is bad too, run `fleetwave rollback %s --rollout %s`.", r.Service, back.Rollout)
+		a.printf("If the build is bad too, run `fleetwave rollback %s --rollout %s`.", r.Service, back.Rollout)
 	case r.Withdrawal != nil:
-		a.say("Withdrew %s, from rollout %s. Hosts are returning to %s.", describeRelease(r.Release), r.Id, describeRelease(back))
+		a.printf("Withdrew %s, from rollout %s. Hosts are returning to %s.", describeRelease(r.Release), r.Id, describeRelease(back))
 	default:
-		a.say("Rolled back rollout %s. Hosts are returning to %s.", r.Id, describeRelease(back))
+		a.printf("Rolled back rollout %s. Hosts are returning to %s.", r.Id, describeRelease(back))
 	}
 	if pending := now.GetPendingSettings(); pending != nil {
-		a.say("%s has %s.", r.Service, describePending(pending))
+		a.printf("%s has %s.", r.Service, describePending(pending))
 	}
-	a.sayIfFrozen(now)
+	a.printIfFrozen(now)
 }
 
-// sayIfFrozen tells an operator who has stopped a train, perhaps unawares, how it starts again.
-func (a *app) sayIfFrozen(now *api.GetServiceResponse) {
+// printIfFrozen says how to restart the train, because the operator may not know that their order has frozen it.
+func (a *app) printIfFrozen(now *api.GetServiceResponse) {
 	if now.GetFrozenBecause() != "" {
-		a.say("%s is frozen, so that no commit brings the fault back. Once it is fixed, run `fleetwave thaw %[1]s`.",
+		a.printf("%s is frozen, so that no commit brings the fault back. Once it is fixed, run `fleetwave thaw %[1]s`.",
 			now.Service.GetName())
 	}
 }
 
 func (a *app) unbarCommand() *cobra.Command {
 	var request api.LiftBarRequest
-	c := a.order("unbar SERVICE BUILD", "Put on record that a barred build was not at fault, so that it can ship again",
+	c := a.order("unbar SERVICE BUILD", "Record that a barred build was not at fault, so that it can ship again",
 		func(ctx context.Context, key string, args []string) error {
 			request.Key, request.Service, request.Build = key, args[0], args[1]
 			done, err := a.client.LiftBar(ctx, &request)
 			if err != nil {
-				return fateOf(err, key)
+				return orderError(err, key)
 			}
 			return a.show(done, func() {
-				a.say("Lifted the bar on build %s.", short(request.Build))
-				a.sayHowToRetry(a.serviceNow(ctx, request.Service))
+				a.printf("Lifted the bar on build %s.", short(request.Build))
+				a.printHowToRetry(a.fetchService(ctx, request.Service))
 			})
 		})
 	reasonFlag(c, &request.Reason)
 	return a.onService(required(c, "reason"))
 }
 
-// sayHowToRetry follows the lifting of a bar, which by itself puts nothing on a host.
-func (a *app) sayHowToRetry(now *api.GetServiceResponse) {
+// printHowToRetry says what to do after a bar is lifted, since lifting it starts no rollout.
+func (a *app) printHowToRetry(now *api.GetServiceResponse) {
 	name := cmp.Or(now.GetService().GetName(), "SERVICE")
-	a.say("A build runs again only through a new rollout: `fleetwave ship --build BUILD --service %s`.", name)
+	a.printf("A build runs again only through a new rollout: `fleetwave ship --build BUILD --service %s`.", name)
 	if now.GetFrozenBecause() != "" {
-		a.say("%s is frozen until `fleetwave thaw %[1]s`.", name)
+		a.printf("%s is frozen until `fleetwave thaw %[1]s`.", name)
 	} else if now.GetService().GetSource() != nil {
-		a.say("Commits that were held back go out with the train.")
+		a.printf("Commits that were held back go out with the train.")
 	}
 }
 
@@ -184,15 +184,16 @@ func (a *app) steerCommands() []*cobra.Command {
 		c := a.order(verb+" SERVICE|ROLLOUT", short, func(ctx context.Context, key string, args []string) error {
 			r, err := a.findRollout(ctx, args[0])
 			if err != nil {
-				return notOrdered(err)
+				return refusedError(err)
 			}
 			if r, err = a.client.Steer(ctx,
 				&api.SteerRequest{Key: key, Rollout: r.Id, Action: action, Reason: reason}); err != nil {
-				return fateOf(err, key)
+				return orderError(err, key)
 			}
 			return a.show(r, func() {
-				if a.say(outcome, r.Id); action == api.SteerRequest_ACTION_ABORT {
-					a.sayIfFrozen(a.serviceNow(ctx, r.Service))
+				a.printf(outcome, r.Id)
+				if action == api.SteerRequest_ACTION_ABORT {
+					a.printIfFrozen(a.fetchService(ctx, r.Service))
 				}
 			})
 		})
@@ -200,10 +201,27 @@ func (a *app) steerCommands() []*cobra.Command {
 		return a.onService(c)
 	}
 	return []*cobra.Command{
-		steer(api.SteerRequest_ACTION_PAUSE, "Open no further wave", "Paused rollout %s. Its deadline still runs."),
+		steer(api.SteerRequest_ACTION_PAUSE, "Stop a rollout from opening further waves", "Paused rollout %s. It is still rolled back if it reaches its deadline."),
 		steer(api.SteerRequest_ACTION_RESUME, "Let a paused rollout go on", "Resumed rollout %s."),
-		steer(api.SteerRequest_ACTION_PROMOTE, "Cut the present bake short, unless it is the last", "Promoted rollout %s."),
+		steer(api.SteerRequest_ACTION_PROMOTE, "End the current wave's bake early, unless it is the last wave", "Promoted rollout %s."),
 		steer(api.SteerRequest_ACTION_ABORT, "Roll a rollout back without barring its build",
 			"Aborted rollout %s. Its build may be shipped again."),
 	}
+}
+
+func (a *app) auditCommand() *cobra.Command {
+	var limit uint32
+	c := command("audit", "List who ordered what, newest first", a.connected(func(ctx context.Context, _ []string) error {
+		list, err := a.client.ListAudit(ctx, &api.ListAuditRequest{Limit: limit})
+		if err != nil {
+			return err
+		}
+		t := newTable("WHEN", "WHO", "WHAT")
+		for _, record := range list.Records {
+			t.add(when(record.At), record.By, record.What)
+		}
+		return a.showf(list, "%s", t)
+	}))
+	limitFlag(c, &limit, 50)
+	return c
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/operator/servicefile"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
 func (a *app) initCommand() *cobra.Command {
@@ -33,7 +34,7 @@ func (a *app) initCommand() *cobra.Command {
 		if err = errors.Join(err, f.Close()); err != nil {
 			return err
 		}
-		return a.tell(map[string]string{"file": path}, "Wrote %s. Edit it, and then run `fleetwave apply %[1]s`.", path)
+		return a.showf(map[string]string{"file": path}, "Wrote %s. Edit it, and then run `fleetwave apply %[1]s`.", path)
 	})
 	c.Flags().StringVarP(&path, "output", "o", "", "the `file` to write (default: NAME.yaml)")
 	return c
@@ -48,32 +49,32 @@ func (a *app) applyCommand() *cobra.Command {
 		}
 		applied, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key, Service: service, Retry: retry})
 		if err != nil {
-			return fateOf(err, key)
+			return orderError(err, key)
 		}
 		return a.show(applied, func() {
-			a.say("Applied %s, for %s.", service.Name, count(applied.HostCount, "host"))
+			a.printf("Applied %s, for %s.", service.Name, count(applied.HostCount, "host"))
 			if applied.HostCount == 0 {
-				a.say("No host matches yet: compare its hosts section with `fleetwave hosts`.")
+				a.printf("No host matches yet: compare its hosts section with `fleetwave hosts`.")
 			}
 			if applied.NeedsRollout {
-				a.say("The run section has changed. Hosts take it up with the next rollout.")
+				a.printf("The run section has changed. Hosts get the new settings with the next rollout.")
 				if applied.SettingsWithdrawnWith != "" {
-					a.say("The settings that were applied last were withdrawn with rollout %s: "+
+					a.printf("The settings that were applied last were withdrawn with rollout %s: "+
 						"make sure that this file does not bring their fault back.", applied.SettingsWithdrawnWith)
 				}
 			}
 			switch builds := applied.BarredBuilds; {
 			case len(builds) > 0 && retry:
-				a.say("Lifted the bars that were set under the earlier settings, on %s:", count(len(builds), "build"))
-				a.sayBuilds(builds)
-				a.sayHowToRetry(a.serviceNow(ctx, service.Name))
+				a.printf("Lifted the bars that were set under the earlier settings, on %s:", count(len(builds), "build"))
+				a.printBuilds(builds)
+				a.printHowToRetry(a.fetchService(ctx, service.Name))
 			case len(builds) > 0:
-				a.say("Under the settings that these replace, Fleetwave or an operator barred %s:", count(len(builds), "build"))
-				a.sayBuilds(builds)
-				a.say("If the settings were at fault, run `fleetwave apply %s --retry` to lift all of these bars, "+
+				a.printf("Under the settings that these replace, Fleetwave or an operator barred %s:", count(len(builds), "build"))
+				a.printBuilds(builds)
+				a.printf("If the settings were at fault, run `fleetwave apply %s --retry` to lift all of these bars, "+
 					"or `fleetwave unbar` to lift one.", args[0])
 			case retry:
-				a.say("No build is barred under the earlier settings, so no bar was lifted.")
+				a.printf("No build is barred under the earlier settings, so no bar was lifted.")
 			}
 		})
 	})
@@ -81,50 +82,45 @@ func (a *app) applyCommand() *cobra.Command {
 	return c
 }
 
-// maxBuildsShown bounds the list that apply prints. With --json it is whole.
+// maxBuildsShown bounds the list that apply prints. With --json the list is complete.
 const maxBuildsShown = 20
 
-func (a *app) sayBuilds(oldestFirst []string) {
+func (a *app) printBuilds(oldestFirst []string) {
 	hidden := max(0, len(oldestFirst)-maxBuildsShown)
 	for _, build := range slices.Backward(oldestFirst[hidden:]) {
-		a.say("  %s", short(build))
+		a.printf("  %s", short(build))
 	}
 	if hidden > 0 {
-		a.say("  and %d older ones", hidden)
+		a.printf("  and %d older ones", hidden)
 	}
 }
 
-type serviceCall func(context.Context, *api.ServiceOrder) (*api.Done, error)
-
-// serviceOrder makes a command for one of the calls that take a ServiceOrder. The client exists only once it runs.
-func (a *app) serviceOrder(verb, short, outcome string, call func() serviceCall) *cobra.Command {
+// serviceOrder makes a command for one of the client's methods that take a ServiceOrder.
+func (a *app) serviceOrder(
+	verb, short, outcome string, call func(*client.Client, context.Context, *api.ServiceOrder) (*api.Done, error),
+) *cobra.Command {
 	var reason string
 	c := a.order(verb+" SERVICE", short, func(ctx context.Context, key string, args []string) error {
-		done, err := call()(ctx, &api.ServiceOrder{Key: key, Service: args[0], Reason: reason})
+		done, err := call(a.client, ctx, &api.ServiceOrder{Key: key, Service: args[0], Reason: reason})
 		if err != nil {
-			return fateOf(err, key)
+			return orderError(err, key)
 		}
-		return a.tell(done, outcome, args[0])
+		return a.showf(done, outcome, args[0])
 	})
 	reasonFlag(c, &reason)
 	return a.onService(c)
 }
 
-func reasonFlag(c *cobra.Command, into *string) {
-	c.Flags().StringVarP(into, "reason", "m", "", "why, for the record")
-}
-
 func (a *app) freezeCommand() *cobra.Command {
 	return required(a.serviceOrder("freeze", "Stop a service's commits from rolling out",
-		"Froze %s. Commits queue until `fleetwave thaw %[1]s`.", func() serviceCall { return a.client.Freeze }), "reason")
+		"Froze %s. Commits queue until `fleetwave thaw %[1]s`.", (*client.Client).Freeze), "reason")
 }
 
 func (a *app) thawCommand() *cobra.Command {
-	return a.serviceOrder("thaw", "Let a service's commits roll out again",
-		"Thawed %s.", func() serviceCall { return a.client.Thaw })
+	return a.serviceOrder("thaw", "Let a service's commits roll out again", "Thawed %s.", (*client.Client).Thaw)
 }
 
 func (a *app) deleteCommand() *cobra.Command {
 	return required(a.serviceOrder("delete", "Stop a service on every host, and forget it",
-		"Deleted %s. Its hosts are stopping it.", func() serviceCall { return a.client.DeleteService }), "reason")
+		"Deleted %s. Its hosts are stopping it.", (*client.Client).DeleteService), "reason")
 }

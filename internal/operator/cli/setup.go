@@ -32,16 +32,16 @@ func (a *app) fleetCommand() *cobra.Command {
 			return err
 		}
 		if n := len(controllers); n != 3 && n != 5 {
-			a.note("Warning: this fleet has %s. Three outlive the loss of one, and five the loss of two.",
+			a.notef("Warning: this fleet has %s. Three survive the loss of one, and five the loss of two.",
 				count(n, "controller"))
 		}
 		return a.show(map[string]any{"folders": folders}, func() {
-			a.say("Created a fleet. Whoever has one of these folders can run code on all its hosts.\n")
-			a.say("Move each controller's folder to its machine, and start it there:")
+			a.printf("Created a fleet. Whoever has one of these folders can run code on all its hosts.\n")
+			a.printf("Move each controller's folder to its machine, and start it there:")
 			for _, c := range controllers {
-				a.say("  fleetwave controller --identity %s --data DATA   # at %s", folders[c.Name], c.Address)
+				a.printf("  fleetwave controller --identity %s --data DATA   # at %s", folders[c.Name], c.Address)
 			}
-			a.say("Keep the admin's for yourself:\n  fleetwave context add NAME %s", folders[identity.FirstAdmin])
+			a.printf("Keep the admin's folder for yourself:\n  fleetwave context add NAME %s", folders[identity.FirstAdmin])
 		})
 	})
 	create.Flags().StringVar(&dir, "dir", "", "the `folder` to write the credentials under")
@@ -66,22 +66,23 @@ func (a *app) tokenCommand() *cobra.Command {
 			created, err := a.client.CreateToken(ctx,
 				&api.CreateTokenRequest{Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name})
 			if err != nil {
-				return fateOf(err, key)
+				return orderError(err, key)
 			}
-			return a.tell(created, "%s", created.Token)
+			return a.showf(created, "%s", created.Token)
 		})
 	create.Flags().StringVar(&roleName, "role", "",
-		"the `role` that it gives: host, relay, store, builder, view, deploy or admin")
-	create.Flags().DurationVar(&ttl, "ttl", time.Hour, "how long it can be used")
+		"the `role` that the token grants: host, relay, store, builder, view, deploy or admin")
+	create.Flags().DurationVar(&ttl, "ttl", time.Hour, "how long the token is valid")
 	create.Flags().StringVar(&name, "name", "", "enrol this `name` only, and replace its key if it has one")
 	create.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(
 		[]string{"host", "relay", "store", "builder", "view", "deploy", "admin"}, cobra.ShellCompDirectiveNoFileComp))
-	revoke := a.order("revoke", "End every token that is in force", func(ctx context.Context, key string, _ []string) error {
+	revoke := a.order("revoke", "Revoke all tokens", func(ctx context.Context, key string, _ []string) error {
 		done, err := a.client.RevokeTokens(ctx, &api.RevokeTokensRequest{Key: key})
 		if err != nil {
-			return fateOf(err, key)
+			return orderError(err, key)
 		}
-		return a.tell(done, "No token works any more. Whoever has enrolled stays: see `fleetwave hosts` and `fleetwave audit`.")
+		return a.showf(done, "Revoked all tokens. Nodes and operators that have enrolled keep their access: "+
+			"see `fleetwave hosts` and `fleetwave audit`.")
 	})
 	return parent("token", "Let nodes and operators join", required(create, "role"), revoke)
 }

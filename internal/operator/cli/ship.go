@@ -16,7 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
-// abortTimeout bounds the tidying up after a failed or interrupted upload.
+// abortTimeout bounds the attempt to abort a rollout after a failed or interrupted upload.
 const abortTimeout = 15 * time.Second
 
 func (a *app) shipCommand() *cobra.Command {
@@ -44,7 +44,7 @@ func (a *app) shipCommand() *cobra.Command {
 				}
 			}
 
-			// The build spreads while it is still being stored, so nothing waits for anything else here.
+			// Hosts can fetch a build while it is being uploaded, so the upload and the rollout start together.
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			uploaded := make(chan error, 1)
@@ -54,37 +54,37 @@ func (a *app) shipCommand() *cobra.Command {
 				go func() { uploaded <- upload(ctx) }()
 			}
 			if rollout, err = a.client.StartRollout(ctx, &request); err != nil {
-				return fateOf(err, key)
+				return orderError(err, key)
 			}
 			view.begin(rollout)
-			// The saved member list may be behind.
-			if a.lacking() != "" && a.client.RefreshMemberList(ctx) == nil && a.lacking() != "" {
-				view.line("Warning: %s.", a.lacking())
+			// The saved member list may be out of date, so refresh it before warning.
+			if a.missingServers() != "" && a.client.RefreshMemberList(ctx) == nil && a.missingServers() != "" {
+				view.line("Warning: %s.", a.missingServers())
 			}
 			return a.follow(ctx, rollout, uploaded, detach, view)
 		})
-	a.serviceFlag(c, &request.Service, "the `service` that it is for")
+	a.serviceFlag(c, &request.Service, "the `service` to roll out")
 	c.Flags().StringVar(&request.Build, "build", "", "instead of PATH, a `build` that the stores have")
 	c.Flags().StringVar(&request.Commit, "commit", "", "instead of PATH, a built `commit` to send ahead of the queue")
 	c.Flags().BoolVar(&request.IfIdle, "if-idle", false, "refuse, rather than overtake a rollout that is running")
 	c.Flags().BoolVar(&request.DespiteFreeze, "despite-freeze", false, "go ahead although the service is frozen")
-	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once the stores have the build")
+	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once the stores have the build, without waiting for the rollout to end")
 	return required(c, "service")
 }
 
-// lacking says why no rollout can succeed with the servers that have enrolled, if that is so.
-func (a *app) lacking() string {
+// missingServers says which servers must still be enrolled before any rollout can succeed, or is empty.
+func (a *app) missingServers() string {
 	stores := a.id.Servers(api.Role_ROLE_STORE)
 	switch {
 	case !slices.ContainsFunc(stores, func(n *api.Node) bool { return n.Region != stores[0].Region }):
-		return "a build is ready only in stores of two regions, so start `fleetwave store` in another"
+		return "a build needs stores in two regions to become ready: start `fleetwave store` in another region"
 	case len(a.id.Servers(api.Role_ROLE_RELAY)) == 0:
-		return "no host can hear of this until you start `fleetwave relay`"
+		return "the fleet has no relay, so no host will learn of this rollout: start `fleetwave relay`"
 	}
 	return ""
 }
 
-// register makes the program at path known to the fleet, and returns its name and the way to upload it.
+// register makes the program at path known to the fleet, and returns its hash and a function that uploads it.
 func (a *app) register(ctx context.Context, service, path string, view *progress) (build string,
 	upload func(context.Context) error, err error) {
 	source, err := cut(path)
@@ -96,8 +96,8 @@ func (a *app) register(ctx context.Context, service, path string, view *progress
 	}
 	publication, err := publish.Register(ctx, a.client, a.id, service, source)
 	if err != nil {
-		// Whatever became of the registration, no rollout was asked for.
-		return "", nil, notOrdered(err)
+		// Even if the build was registered, no rollout has been requested.
+		return "", nil, refusedError(err)
 	}
 	return publication.Build, func(ctx context.Context) error {
 		if err := publication.Upload(ctx, view.uploading); err != nil {
@@ -119,11 +119,6 @@ func cut(path string) (*artifact.Source, error) {
 	return source, err
 }
 
-// notOrdered is for a failure before the order was sent.
-func notOrdered(err error) error {
-	return &exitError{ExitRefused, fmt.Errorf("refused: %s", client.Message(err))}
-}
-
 // abandon aborts a rollout whose build will not arrive, which would otherwise hold the service until its deadline.
 func (a *app) abandon(ctx context.Context, rollout *api.Rollout, cause error, view *progress) error {
 	reason := "the upload failed: " + client.Message(cause)
@@ -134,12 +129,12 @@ func (a *app) abandon(ctx context.Context, rollout *api.Rollout, cause error, vi
 	defer cancel()
 	_, abortErr := a.client.Steer(ctx,
 		&api.SteerRequest{Rollout: rollout.Id, Action: api.SteerRequest_ACTION_ABORT, Reason: reason})
-	// The abort fails if the rollout has just ended. Either way the ending is the answer.
+	// The abort fails if the rollout has just ended. In both cases the ending is what the operator needs.
 	ended, err := a.awaitEnding(ctx, rollout.Id, view)
 	if err != nil {
 		return &exitError{ExitUnknown, errors.Join(
 			fmt.Errorf("%s, and rollout %s is not known to have ended: see `fleetwave watch %[2]s`",
 				reason, rollout.Id), abortErr)}
 	}
-	return a.sayEnding(ended, view)
+	return a.printEnding(ended, view)
 }

@@ -25,20 +25,20 @@ func (a *app) statusCommand() *cobra.Command {
 				return err
 			}
 			if age := fleet.Millis(status.AgeMs); age > fleet.LinkTimeout {
-				a.note("Warning: this is %s old, because no leader has been heard since. Try `fleetwave doctor`.",
-					span(age))
+				a.notef("Warning: this status is %s old, because there has been no update from a leader. Try `fleetwave doctor`.",
+					duration(age))
 			}
 			if len(args) > 0 && len(status.Services) == 0 {
-				return fmt.Errorf("there is no service %s: `fleetwave status` lists those that there are", args[0])
+				return fmt.Errorf("there is no service %s: `fleetwave status` lists the services", args[0])
 			}
 			return a.show(status, func() {
 				switch {
 				case len(status.Services) == 0:
-					a.say("There are no services yet. `fleetwave init NAME` writes the file for one.")
+					a.printf("There are no services yet. `fleetwave init NAME` writes the file for one.")
 				case len(args) == 0:
-					a.say("%s", serviceTable(status.Services))
+					a.printf("%s", serviceTable(status.Services))
 				default:
-					a.sayService(status.Services[0])
+					a.printService(status.Services[0])
 				}
 			})
 		}))
@@ -65,7 +65,7 @@ func serviceState(s *api.ServiceStatus) string {
 	if s.FrozenBecause != "" {
 		parts = append(parts, "frozen: "+s.FrozenBecause)
 	}
-	// The wait for a thaw gives the same reason again.
+	// A frozen service waits for a thaw, and that wait would repeat the reason.
 	if waiting := waitingFor(s); waiting != "" && !strings.Contains(waiting, "("+s.FrozenBecause+")") {
 		parts = append(parts, waiting)
 	}
@@ -103,7 +103,7 @@ func describeOverdue(o *api.OverdueHosts) string {
 	return count(o.Present+o.Silent, "host") + " missed the rollback deadline: " + strings.Join(names, ", ")
 }
 
-func (a *app) sayService(s *api.ServiceStatus) {
+func (a *app) printService(s *api.ServiceStatus) {
 	t := newTable()
 	t.add("Service", s.Service)
 	t.add("State", serviceState(s))
@@ -118,14 +118,14 @@ func (a *app) sayService(s *api.ServiceStatus) {
 	if s.QueuedCommits > 0 {
 		t.add("Queued", count(s.QueuedCommits, "commit"))
 	}
-	a.say("%s\n\n%s", t, regionTable(s, false))
+	a.printf("%s\n\n%s", t, regionTable(s, false))
 	if flow := describeFlow(s.Flow); flow != "" {
-		a.say("\n%s", flow)
+		a.printf("\n%s", flow)
 	}
 }
 
 func regionTable(s *api.ServiceStatus, withBars bool) *table {
-	t := newTable("REGION", "HOSTS", "SILENT", "HAVE IT", "SWITCHED", "HEALTHY", "FAILED")
+	t := newTable("REGION", "HOSTS", "SILENT", "HAVE BUILD", "SWITCHED", "HEALTHY", "FAILED")
 	if withBars {
 		(*t)[0] = append((*t)[0], "")
 	}
@@ -134,7 +134,7 @@ func regionTable(s *api.ServiceStatus, withBars bool) *table {
 			c.GetServing(), c.GetHealthy(), c.GetFaltered()}
 		if withBars {
 			hosts, bytes := float64(max(1, c.GetHosts())), float64(max(1, s.Rollout.GetRelease().GetSizeBytes()))
-			cells = append(cells, bar(float64(c.GetHealthy())/hosts,
+			cells = append(cells, progressBar(float64(c.GetHealthy())/hosts,
 				max(float64(c.GetHolding()), float64(flow.GetDoneBytes())/bytes)/hosts))
 		}
 		t.add(cells...)
@@ -149,15 +149,15 @@ func regionTable(s *api.ServiceStatus, withBars bool) *table {
 	return t
 }
 
-// bar is solid for the share that is healthy, and shaded for the share that has arrived.
-func bar(healthy, arrived float64) string {
+// progressBar is solid for the share of hosts that are healthy, and shaded for the share of the build that has arrived.
+func progressBar(healthy, arrived float64) string {
 	cells := func(share float64) int { return min(max(int(share*barWidth), 0), barWidth) }
 	solid := cells(healthy)
 	shaded := max(cells(arrived), solid)
 	return strings.Repeat("█", solid) + strings.Repeat("▒", shaded-solid) + strings.Repeat("·", barWidth-shaded)
 }
 
-// waveSizes gives every wave's size, where a rollout lists only those that have opened.
+// waveSizes returns the size of every wave, including those that have not opened yet.
 func waveSizes(r *api.Rollout) []int {
 	sizes := make([]int, len(r.Policy.GetWavesPercent()))
 	for i := range sizes {
@@ -207,13 +207,13 @@ func waitingFor(s *api.ServiceStatus) string {
 	return text
 }
 
-// describeFlow says whether the swarm and the deltas are doing their work.
+// describeFlow says how much of the build crossed the network, and from where.
 func describeFlow(f *api.Flow) string {
 	moved := f.GetRackBytes() + f.GetRegionBytes() + f.GetWanBytes() + f.GetStoreBytes()
 	if moved == 0 || f.DoneBytes == 0 {
 		return ""
 	}
-	// The manifest can outweigh a tiny build.
+	// A tiny build can be smaller than its manifest, so cap the share.
 	share := min(100, 100*float64(moved)/float64(f.DoneBytes))
 	return fmt.Sprintf("%.3g%% of the build had to move: hosts received %s in all.\n"+
 		"That was %s within racks, %s within regions, %s between regions and %s from stores.",

@@ -14,11 +14,11 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
-// dataFormat is the layout of a node's data folder. A version that writes anything there that this one would misread
-// must first leave an empty file called format-2.
+// dataFormat numbers the layout of a node's data folder. A later version that writes files which this one would
+// misread must first create an empty file there, named for its own number, such as format-2.
 const dataFormat = 1
 
-// release is set by the linker, in packages.
+// release is the version of a packaged binary. deploy/debian/build sets it through the linker.
 var release string
 
 func version() string {
@@ -29,15 +29,16 @@ func version() string {
 }
 
 func (a *app) versionCommand() *cobra.Command {
-	return command("version", "Show the version, and what it can talk to", func(context.Context, []string) error {
+	return command("version", "Show the version, the protocols and the data format", func(context.Context, []string) error {
 		protocols := []string{wire.HostLink, wire.LeaderLink, wire.Swarm, wire.Raft, wire.Guard, wire.Upload}
-		return a.tell(map[string]any{"version": version(), "protocols": protocols, "data_format": dataFormat},
+		return a.showf(map[string]any{"version": version(), "protocols": protocols, "data_format": dataFormat},
 			"fleetwave %s, built with %s\nProtocols: %s\nData format: %d",
 			version(), runtime.Version(), strings.Join(protocols, " "), dataFormat)
 	})
 }
 
-// checkFormat keeps a node that has been downgraded from taking newer files for damaged ones, and replacing them.
+// checkFormat refuses a data folder that a newer version wrote. A downgraded node would otherwise take the newer
+// files for damaged ones, and replace them.
 func checkFormat(dataDir string) error {
 	entries, _ := os.ReadDir(dataDir) // The role reports a folder that it cannot use.
 	for _, entry := range entries {

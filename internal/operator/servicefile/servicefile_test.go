@@ -142,14 +142,14 @@ func TestExamplesAreValid(t *testing.T) {
 
 func TestReferenceNamesEveryKey(t *testing.T) {
 	reference, _ := os.ReadFile("../../../docs/SERVICE-FILE.md")
-	for _, section := range []fields{
-		serviceFields(&api.Service{}), sourceFields(&api.Source{}), runFields(&api.Run{}), healthFields(&api.Health{}),
-		rolloutFields(&api.Policy{}),
-	} {
-		for key := range section {
-			if !strings.Contains(string(reference), "`"+key+"`") {
-				t.Errorf("docs/SERVICE-FILE.md does not mention %s", key)
-			}
+	tables, _ := os.ReadFile("keys.go")
+	keys := regexp.MustCompile(`(?m)^\t\t"(\w+)":`).FindAllStringSubmatch(string(tables), -1)
+	if len(keys) < 40 {
+		t.Fatalf("found only %d keys in keys.go", len(keys))
+	}
+	for _, key := range keys {
+		if !strings.Contains(string(reference), "`"+key[1]+"`") {
+			t.Errorf("docs/SERVICE-FILE.md does not mention %s", key[1])
 		}
 	}
 }

@@ -25,7 +25,7 @@ type problem struct {
 
 // A reader gathers a file's problems, and remembers the line of each key.
 type reader struct {
-	lines    map[string]int
+	lines    map[string]int // by the key's full path, such as run.health.http
 	problems []problem
 }
 
@@ -54,19 +54,23 @@ func (r *reader) parse(text []byte) (root value, ok bool) {
 	return value{}, false
 }
 
-var keyPattern = regexp.MustCompile(`^(name|notify)\b|\b(source|run|rollout)(\.[a-z_]+)+`)
+// keyPath matches a message's first word, and any dotted path in it.
+var keyPath = regexp.MustCompile(`^[a-z_]+(\.[a-z_]+)*|[a-z_]+(\.[a-z_]+)+`)
 
-// lineOfSubject finds the first key that a message names or, if that is missing, the section that should have it.
+// lineOfSubject returns the line of the first key that a message names. If the file lacks that key, it returns the line
+// of the section that should have it.
 func (r *reader) lineOfSubject(message string) int {
-	for path := keyPattern.FindString(message); path != ""; path = path[:max(0, strings.LastIndexByte(path, '.'))] {
-		if line, ok := r.lines[path]; ok {
-			return line
+	for _, path := range keyPath.FindAllString(message, -1) {
+		for ; path != ""; path = path[:max(0, strings.LastIndexByte(path, '.'))] {
+			if line, ok := r.lines[path]; ok {
+				return line
+			}
 		}
 	}
 	return 1
 }
 
-// A value is one place in the file. Asked for something that it is not, it notes a problem and gives a zero.
+// A value is one node of the file. If it is read as the wrong type, it records a problem and returns the zero value.
 type value struct {
 	*reader
 	node ast.Node
@@ -75,7 +79,7 @@ type value struct {
 }
 
 func (v value) complain(format string, args ...any) {
-	// The first complaint about a value is the cause of any other.
+	// Record only the first problem with a value, since later ones follow from it.
 	subject := v.path + " "
 	if v.path == "" {
 		subject = "the file "
@@ -113,7 +117,7 @@ func (v value) entries() iter.Seq2[string, value] {
 	}
 }
 
-// fields says what to do with each key of a section.
+// fields maps each key of a section to the function that reads its value.
 type fields map[string]func(value)
 
 func (v value) fields(known fields) {
@@ -131,7 +135,7 @@ func (v value) fields(known fields) {
 
 func (v value) isList() bool { return v.node != nil && v.node.Type() == ast.SequenceType }
 
-// items takes a single value for a list of one.
+// items returns the elements of a list. A single value counts as a list of one.
 func (v value) items() []value {
 	list, ok := v.node.(*ast.SequenceNode)
 	if !ok {
@@ -147,7 +151,7 @@ func (v value) items() []value {
 	return items
 }
 
-// text is a scalar as it was written, so that 1.10 and 007 do not become numbers on the way.
+// text returns a scalar exactly as it was written, so that 1.10 and 007 do not become numbers on the way.
 func (v value) text() string {
 	switch node := v.node.(type) {
 	case *ast.StringNode:
@@ -213,7 +217,7 @@ func (v value) percent() float64 {
 	return p
 }
 
-// editDistance is Levenshtein's.
+// editDistance is the Levenshtein distance between two strings.
 func editDistance(a, b string) int {
 	row := make([]int, len(b)+1)
 	for j := range row {

@@ -14,7 +14,7 @@ import (
 )
 
 func (a *app) limitsCommand() *cobra.Command {
-	c := command("limits", "Show or set the caps on the swarm's traffic",
+	c := command("limits", "Show or set the bandwidth caps for distributing builds",
 		a.connected(func(ctx context.Context, _ []string) error {
 			limits, err := a.currentLimits(ctx)
 			if err != nil {
@@ -28,11 +28,11 @@ func (a *app) limitsCommand() *cobra.Command {
 		links     []string
 		set       *cobra.Command
 	)
-	set = a.order("set", "Change the caps that are named, in Mbit/s; 0 lifts one",
+	set = a.order("set", "Change the given caps, in Mbit/s; 0 removes a cap",
 		func(ctx context.Context, key string, _ []string) error {
 			limits, err := a.currentLimits(ctx)
 			if err != nil {
-				return notOrdered(err)
+				return refusedError(err)
 			}
 			if set.Flags().Changed("host") {
 				limits.HostMbit = host
@@ -46,14 +46,14 @@ func (a *app) limitsCommand() *cobra.Command {
 				}
 			}
 			if _, err := a.client.SetLimits(ctx, &api.SetLimitsRequest{Key: key, Limits: limits}); err != nil {
-				return fateOf(err, key)
+				return orderError(err, key)
 			}
 			return a.showLimits(limits)
 		})
-	set.Flags().Float64Var(&host, "host", 0, "each host's `Mbit/s`")
-	set.Flags().Float64Var(&wan, "wan", 0, "the `Mbit/s` between each pair of regions")
+	set.Flags().Float64Var(&host, "host", 0, "the cap for each host, in `Mbit/s`")
+	set.Flags().Float64Var(&wan, "wan", 0, "the cap between each pair of regions, in `Mbit/s`")
 	set.Flags().StringArrayVar(&links, "link",
-		nil, "one pair's cap, as `REGION,REGION=MBIT`; with nothing after the = it follows --wan again")
+		nil, "the cap between two regions, as `REGION,REGION=MBIT`; leave MBIT out to use --wan for them again")
 	set.MarkFlagsOneRequired("host", "wan", "link")
 	c.AddCommand(set)
 	return c
@@ -96,22 +96,5 @@ func (a *app) showLimits(limits *api.Limits) error {
 	for _, l := range limits.WanOverrides {
 		add(fmt.Sprintf("Between %s and %s", l.RegionA, l.RegionB), l.Mbit)
 	}
-	return a.tell(limits, "%s", t)
-}
-
-func (a *app) auditCommand() *cobra.Command {
-	var limit uint32
-	c := command("audit", "List who ordered what, newest first", a.connected(func(ctx context.Context, _ []string) error {
-		list, err := a.client.ListAudit(ctx, &api.ListAuditRequest{Limit: limit})
-		if err != nil {
-			return err
-		}
-		t := newTable("WHEN", "WHO", "WHAT")
-		for _, record := range list.Records {
-			t.add(when(record.At), record.By, record.What)
-		}
-		return a.tell(list, "%s", t)
-	}))
-	c.Flags().Uint32VarP(&limit, "limit", "n", 50, "how many to list")
-	return c
+	return a.showf(limits, "%s", t)
 }

@@ -1,0 +1,156 @@
+package servicefile
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// Each function below is the table of one section: it maps the section's keys to readers that fill in the message.
+
+func serviceFields(s *api.Service) fields {
+	return fields{
+		"name":    text(&s.Name),
+		"source":  section(&s.Source, sourceFields),
+		"run":     section(&s.Run, runFields),
+		"hosts":   func(v value) { s.Hosts = selector(v) },
+		"notify":  func(v value) { s.Notify = v.texts() },
+		"rollout": section(&s.Policy, rolloutFields),
+	}
+}
+
+func sourceFields(s *api.Source) fields {
+	return fields{
+		"repository": text(&s.Repository),
+		"branch":     text(&s.Branch),
+		"build":      text(&s.BuildCommand),
+		"output":     text(&s.Output),
+		"verify":     text(&s.VerifyCommand),
+		"timeout":    positiveMillis(&s.BuildTimeoutMs),
+		"poll":       positiveMillis(&s.PollMs),
+	}
+}
+
+func runFields(r *api.Run) fields {
+	return fields{
+		"command": command(&r.Command),
+		"env":     func(v value) { r.Env = environment(v) },
+		"listen":  text(&r.Listen),
+		"front": func(v value) {
+			name := v.oneOf("http", "tcp", "inherit", "none")
+			r.Front = api.Run_Front(api.Run_Front_value["FRONT_"+strings.ToUpper(name)])
+		},
+		"proxy_protocol": func(v value) { r.ProxyProtocol = map[string]uint32{"v1": 1, "v2": 2}[v.oneOf("v1", "v2")] },
+		"replace": func(v value) {
+			if v.oneOf("start-first", "stop-first") == "stop-first" {
+				r.Replace = api.Run_REPLACE_STOP_FIRST
+			}
+		},
+		"user":  text(&r.User),
+		"drain": positiveMillis(&r.DrainMs),
+		"stop_signal": func(v value) {
+			r.StopSignal = v.oneOf("SIGTERM", "SIGINT", "SIGQUIT", "SIGHUP", "SIGUSR1", "SIGUSR2", "SIGWINCH", "SIGKILL")
+		},
+		"health": section(&r.Health, healthFields),
+	}
+}
+
+func healthFields(h *api.Health) fields {
+	return fields{
+		"http":          text(&h.HttpPath),
+		"command":       command(&h.Command),
+		"interval":      positiveMillis(&h.IntervalMs),
+		"timeout":       positiveMillis(&h.TimeoutMs),
+		"failures":      func(v value) { h.Failures = v.count() },
+		"start_timeout": positiveMillis(&h.StartTimeoutMs),
+	}
+}
+
+func rolloutFields(p *api.Policy) fields {
+	return fields{
+		"waves": func(v value) {
+			for _, item := range v.items() {
+				p.WavesPercent = append(p.WavesPercent, item.percent())
+			}
+		},
+		"bake":              func(v value) { p.BakeMs = v.millis(0) },
+		"deadline":          positiveMillis(&p.DeadlineMs),
+		"rollback_deadline": positiveMillis(&p.RollbackDeadlineMs),
+		"compare":           sections(&p.Comparisons, comparisonFields),
+	}
+}
+
+func comparisonFields(c *api.Comparison) fields {
+	return fields{
+		"name":       text(&c.Name),
+		"prometheus": text(&c.Prometheus),
+		"query":      text(&c.Query),
+		"max":        func(v value) { c.Max = new(v.number()) },
+		"max_ratio":  func(v value) { c.MaxRatio = new(v.number()) },
+		"tolerance":  func(v value) { c.Tolerance = v.number() },
+		"command":    command(&c.Command),
+		"interval":   positiveMillis(&c.IntervalMs),
+		"if_missing": func(v value) { c.PassIfMissing = v.oneOf("wait", "pass") == "pass" },
+	}
+}
+
+// section reads a nested section into a new message.
+func section[T any](into **T, table func(*T) fields) func(value) {
+	return func(v value) {
+		*into = new(T)
+		v.fields(table(*into))
+	}
+}
+
+// sections reads a list of sections.
+func sections[T any](into *[]*T, table func(*T) fields) func(value) {
+	return func(v value) {
+		for _, item := range v.items() {
+			message := new(T)
+			item.fields(table(message))
+			*into = append(*into, message)
+		}
+	}
+}
+
+func text(into *string) func(value) { return func(v value) { *into = v.text() } }
+
+// positiveMillis refuses zero, which the API would take for "use the default".
+func positiveMillis(into *int64) func(value) { return func(v value) { *into = v.millis(1) } }
+
+// plainWords matches a command line that needs no shell. It may contain $PORT, which the supervisor replaces.
+var plainWords = regexp.MustCompile(`^[\w./:@%+,-]+( +([\w./:@%+,=-]|\$PORT\b)+)*$`)
+
+// command reads a list of arguments, or a line for the shell. A line that needs no shell is split at its spaces.
+func command(into *[]string) func(value) {
+	return func(v value) {
+		if v.isList() {
+			*into = v.texts()
+		} else if line := strings.TrimSpace(v.text()); line == "" || plainWords.MatchString(line) &&
+			!strings.HasPrefix(line, "exec ") {
+			*into = strings.Fields(line)
+		} else {
+			*into = []string{"/bin/sh", "-c", line}
+		}
+	}
+}
+
+func environment(v value) map[string]string {
+	env := map[string]string{}
+	for name, entry := range v.entries() {
+		if name == "" || strings.ContainsAny(name, "=\x00") {
+			entry.complain("is not a name that an environment variable can have")
+		}
+		env[name] = entry.text()
+	}
+	return env
+}
+
+func selector(v value) *api.Selector {
+	s := &api.Selector{Labels: map[string]*api.Values{}}
+	for label, entry := range v.entries() {
+		s.Labels[label] = &api.Values{AnyOf: entry.texts()}
+	}
+	return s
+}
