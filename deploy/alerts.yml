@@ -16,7 +16,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot tell that its disk or its decisions are safe."
+          summary: "{{ $labels.instance }} is waiting to be vouched for, or cannot make its decisions durable."
           runbook: docs/RUNBOOK.md#a-controller-waits
 
       - alert: FleetwaveTooFewStores
@@ -94,7 +94,7 @@ groups:
         expr: increase(fleetwave_builder_builds_total{result="abandoned"}[15m]) > 3
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} keeps leaving commits to other builders."
+          summary: "{{ $labels.instance }} keeps abandoning builds because of faults of its own."
           runbook: docs/RUNBOOK.md#a-commit-is-not-live
 
       - alert: FleetwaveCertificateNotRenewed

@@ -10,6 +10,6 @@ printf %s "$FLEETWAVE_CREDENTIALS" | base64 -d | tar -C "$FLEETWAVE_IDENTITY" -x
 for _ in 1 2 3; do
 	fleetwave ship "$1" --service "$2" --key "$2-$3" && exit
 	code=$?
-	[ $code = 5 ] || break # 5 is an unknown fate, which the same key makes it safe to ask about
+	[ $code = 5 ] || break # 5 means that the outcome is unknown, and a retry with the same key is safe
 done
 exit $code

@@ -26,8 +26,8 @@ func commandsOf(t *testing.T, document string) (script string) {
 	return script
 }
 
-// follow runs a script in an empty folder. Every command must succeed.
-func follow(t *testing.T, script, program string, env ...string) string {
+// runScript runs a script in an empty folder. Every command must succeed.
+func runScript(t *testing.T, script, program string, env ...string) string {
 	dir := t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
@@ -53,7 +53,7 @@ func TestTheGuideWordForWord(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "fleetwave")
 	devtest.Run(t, "go", "build", "-o", program, "../cmd/fleetwave")
 	address := supervisortest.Address()
-	output := follow(t, commandsOf(t, "../docs/GUIDE.md"), program, "NET="+address[:strings.LastIndex(address, ".")])
+	output := runScript(t, commandsOf(t, "../docs/GUIDE.md"), program, "NET="+address[:strings.LastIndex(address, ".")])
 
 	served := regexp.MustCompile(`[1-9]\d* requests in .*`).FindString(output)
 	if served == "" || regexp.MustCompile(`Socket errors|Non-2xx`).MatchString(output) ||
@@ -68,10 +68,10 @@ func TestTheAPIExamplesAndTheCIRecipe(t *testing.T) {
 	devtest.Need(t, "curl", "jq")
 	fleet := devtest.Start(t)
 	env := []string{"FLEETWAVE_IDENTITY=" + fleet.Admin(), "CONTROLLER=" + fleet.Of(api.Role_ROLE_CONTROLLER)[0].Address}
-	follow(t, commandsOf(t, "../docs/API.md"), fleet.Program, env...)
+	runScript(t, commandsOf(t, "../docs/API.md"), fleet.Program, env...)
 
 	recipe, _ := filepath.Abs("ci-ship.sh")
-	follow(t, `
+	runScript(t, `
 		fleetwave login ci --identity ci --token "$(fleetwave token create --role deploy --name ci)"
 		export FLEETWAVE_CREDENTIALS=$(tar -C ci -cz . | base64 -w0)
 		echo from CI >out

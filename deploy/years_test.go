@@ -176,12 +176,12 @@ func TestRotateTheKeysUnderLoad(t *testing.T) {
 	}
 	expectFailure(t, login("late", oldToken), "has expired")
 
-	// With a bare majority, a controller that restarts needs the stores' marks, whose fence the old key signed.
+	// With a bare majority, a controller that restarts needs the stores' high-water marks, which were written under the old key.
 	fleet.Halt(controllers[0])
 	restart(t, fleet, controllers[1])
 	fleet.Do(t, "keys", "rotate")
 
-	// All controllers die before the new keys can have spread, and one has never heard of them.
+	// All controllers die before the new keys can have spread, and one of them never received the keys.
 	for _, c := range controllers {
 		_ = fleet.Signal(c.Name, os.Kill) // One is down already.
 	}

@@ -17,8 +17,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// TestClientsAreToldTheTruthWhileControllersFreeze has operators of little patience give orders while first the leader
-// and then a majority is frozen. What they were told is then held against the audit trail.
+// TestClientsAreToldTheTruthWhileControllersFreeze has operators with short timeouts give orders while first the leader
+// and then a majority is frozen. It then compares the answers that they got with the audit log.
 func TestClientsAreToldTheTruthWhileControllersFreeze(t *testing.T) {
 	t.Parallel()
 	const (
@@ -99,7 +99,7 @@ func TestClientsAreToldTheTruthWhileControllersFreeze(t *testing.T) {
 	phase(syscall.SIGSTOP, second)
 	phase(syscall.SIGCONT, first, second)
 
-	// Repeating the orders in doubt settles them, and must not run them twice.
+	// Repeating an order whose outcome is unknown must give a definite answer, and must not run it twice.
 	aggregate := map[string]int{}
 	for order, err := range told {
 		switch {

@@ -29,12 +29,13 @@ var (
 	controllers = []api.Role{api.Role_ROLE_CONTROLLER}
 	members     = slices.Concat(viewers, builders, controllers,
 		[]api.Role{api.Role_ROLE_RELAY, api.Role_ROLE_STORE, api.Role_ROLE_HOST})
+	// Trusted callers may send large requests.
 	trusted = slices.Concat(admins, builders, controllers)
-	// A caller with no certificate, or with one of a retired root, has no role.
+	// A caller with no certificate, or with one signed by retired keys, has no role.
 	anybody = slices.Concat(members, []api.Role{api.Role_ROLE_UNSPECIFIED})
 )
 
-// mayCall is the whole of authorisation. A call that is not listed is open to nobody.
+// mayCall lists the roles that may make each call. Nobody may make a call that is not listed.
 var mayCall = map[string][]api.Role{
 	apiconnect.ControlGetServiceProcedure:   slices.Concat(viewers, builders),
 	apiconnect.ControlListServicesProcedure: slices.Concat(viewers, builders),
@@ -57,7 +58,7 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlFreezeProcedure:        deployers,
 	apiconnect.ControlThawProcedure:          deployers,
 
-	// A service file says what builders run and as which user programs do, so it is more than a deployment.
+	// A service file chooses the commands that builders run and the user that programs run as, so deployers may not change it.
 	apiconnect.ControlApplyServiceProcedure:  admins,
 	apiconnect.ControlDeleteServiceProcedure: admins,
 	apiconnect.ControlLiftBarProcedure:       admins,
@@ -84,12 +85,13 @@ var mayCall = map[string][]api.Role{
 	apiconnect.BuildingFinishCommitProcedure:   builders,
 }
 
-// answeredHere are the calls that are about the controller that is asked.
+// answeredHere are the calls about the controller that receives them. They are never forwarded to the leader.
 var answeredHere = []string{
 	apiconnect.ControlDescribeProcedure, apiconnect.ControlOverruleProcedure, apiconnect.ControlRestoreProcedure,
 }
 
-// onBehalfHeader carries the original caller when one controller passes a call to another. It is believed from nobody else.
+// onBehalfHeader carries the original caller when one controller forwards a call to another. It is ignored unless a
+// controller sent it.
 const onBehalfHeader = "Fleetwave-On-Behalf-Of"
 
 type (
@@ -97,13 +99,13 @@ type (
 	termKey   struct{}
 )
 
-// caller is who made a call. It is nil for one who is enrolling.
+// caller returns who made a call. It is nil for a node that is still enrolling.
 func caller(ctx context.Context) *api.Node {
 	who, _ := ctx.Value(callerKey{}).(*api.Node)
 	return who
 }
 
-// termOf is the term that answers a call.
+// termOf returns the leadership term in which a call is being answered.
 func termOf(ctx context.Context) *term { return ctx.Value(termKey{}).(*term) }
 
 // handler serves the API: it authorises each call, and then answers it or passes it to the leader.
@@ -159,19 +161,20 @@ func (c *controller) authorise(r *http.Request) (who *api.Node, forwarded bool, 
 		return nil, false, wire.Refusal(connect.CodeUnauthenticated,
 			fmt.Errorf("the key of %s has been revoked: enrol again", who.Name))
 	case !slices.Contains(allowed, who.GetRole()):
-		return nil, false, wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("%s has the role %s, and this needs %s",
+		return nil, false, wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("%s has the role %s, but this call needs the role %s",
 			who.GetName(), fleet.RoleName(who.GetRole()), fleet.RoleName(weakest(allowed))))
 	}
 	return who, forwarded, nil
 }
 
-// isController does not take the word of a certificate from before a rotation, which a thief may have made.
+// isController reports whether the caller is a controller. A certificate from before a key rotation could have been
+// made with the stolen old key, so it counts only if the member list has its public key.
 func (c *controller) isController(who *api.Node) bool {
 	return who.GetRole() == api.Role_ROLE_CONTROLLER && (who.Generation == c.Identity.Generation() ||
 		slices.ContainsFunc(c.Identity.Servers(who.Role), func(n *api.Node) bool { return bytes.Equal(n.PublicKey, who.PublicKey) }))
 }
 
-// weakest returns the least of the operators' roles among those allowed, or else the only role that is.
+// weakest returns the least powerful operator role that is allowed or, if none is, the first allowed role.
 func weakest(allowed []api.Role) api.Role {
 	for _, role := range slices.Backward(viewers) {
 		if slices.Contains(allowed, role) {
@@ -196,5 +199,5 @@ func decodeCaller(text string) *api.Node {
 
 var errorWriter = connect.NewErrorWriter()
 
-// writeError answers in whichever protocol the caller spoke. If that fails, the caller has gone.
+// writeError answers in the protocol that the caller used. A failure means that the caller has gone, and is ignored.
 func writeError(w http.ResponseWriter, r *http.Request, err error) { _ = errorWriter.Write(w, r, err) }

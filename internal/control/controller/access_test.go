@@ -42,8 +42,8 @@ func TestEveryCallSaysWhoMayMakeIt(t *testing.T) {
 	}
 }
 
-// What each credential may do is spelt out here apart from mayCall, and tried on the leader and on the followers, with
-// and without a claim to be speaking for the admin.
+// This test lists what each role may do independently of mayCall. It tries every call on the leader and on the followers,
+// with and without a header that claims to speak for the admin.
 func TestAStolenCredentialOrdersNothing(t *testing.T) {
 	fleet := devtest.Start(t)
 	admin := load(t, fleet.Admin())
@@ -140,7 +140,7 @@ func post(t *testing.T, web *http.Client, to *api.Node, procedure string, posing
 	}
 	defer response.Body.Close()
 	if procedure == apiconnect.MembershipEnrolProcedure {
-		return 0 // It is open to all, and it is the empty token that is denied.
+		return 0 // Anybody may make this call. It was denied because the token is empty.
 	}
 	return response.StatusCode
 }

@@ -14,7 +14,7 @@ import (
 // claimWait is how long a builder's call waits for a commit.
 const claimWait = 5 * time.Second
 
-// building is the Building service.
+// building implements the Building service, through which builders report commits and claim them.
 type building struct{}
 
 func (building) ObserveCommits(ctx context.Context, req *api.ObserveCommitsRequest) (*api.Done, error) {

@@ -1,12 +1,12 @@
-// Package controller is the role that decides: it joins the replicated state and the leader's decisions to Raft, to the links
-// with relays and stores, and to the public API.
+// Package controller runs the controller role. It connects the replicated state and the leader's decisions to Raft, to
+// the links with relays and stores, and to the public API.
 //
-// Every controller applies the log. The one that leads also runs a term, which owns everything that is said to the
-// outside; the others pass calls on to it. Three rules keep what it says true:
+// Every controller applies the log. The leader also runs a term, which sends all goals and permits and answers all
+// calls; the other controllers forward calls to it. Three rules keep its answers true:
 //
-//   - an answer or a goal goes out only once the entries behind it are durable;
-//   - a read or a permit first confirms the majority;
-//   - an error says "refused" only if the order certainly never reached the log.
+//   - An answer or a goal is sent only once the log entries that it depends on are durable.
+//   - Before a read or a permit, the leader confirms that a majority still follows it.
+//   - An error says "refused" only if the order has certainly not been carried out, and never will be.
 package controller
 
 import (
@@ -29,8 +29,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
-// choreEvery is how often a controller looks whether it has fallen behind on its member list or on what it must record.
-const choreEvery = 250 * time.Millisecond
+// syncEvery is how often a controller checks for a newer member list, and for audit records that it has yet to deliver.
+const syncEvery = 250 * time.Millisecond
 
 // Config is what a controller needs.
 type Config struct {
@@ -46,7 +46,8 @@ type controller struct {
 	Config
 	machine *machine
 	raft    *consensus.Node
-	// overruling is held from writing a record of one until it is known to have happened.
+	// overruling is held from writing the record of an overrule or a restore until the act has succeeded or the record
+	// has been removed, so that no record of a failed act is sent to the leader.
 	overruling sync.Mutex
 
 	mu sync.Mutex
@@ -55,7 +56,7 @@ type controller struct {
 	termChanged wait.Signal
 }
 
-// Run is a controller, until ctx ends.
+// Run runs a controller until ctx ends.
 func Run(ctx context.Context, cfg Config) error {
 	server, err := wire.Listen(cfg.Listen, cfg.Identity)
 	if err != nil {
@@ -89,7 +90,7 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 
 	var running sync.WaitGroup
 	running.Go(func() { c.acceptLinks(ctx, links) })
-	running.Go(func() { c.doChores(ctx) })
+	running.Go(func() { c.syncWithLeader(ctx) })
 	running.Go(func() {
 		for elected := range c.raft.Terms() {
 			c.lead(elected)
@@ -102,7 +103,7 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	return err
 }
 
-// lead sees one term out.
+// lead acts as the leader until the term ends.
 func (c *controller) lead(elected *consensus.Term) {
 	c.Log.Info("leading", "term", elected.Number, "lost_entries", elected.LostEntries)
 	t := newTerm(c, elected)
@@ -125,11 +126,11 @@ func (c *controller) currentTerm() (t *term, changed <-chan struct{}) {
 	return c.term, c.termChanged.Next()
 }
 
-// doChores does what a controller needs the leader's help for, whoever that is.
-func (c *controller) doChores(ctx context.Context) {
+// syncWithLeader fetches new member lists from the leader, and sends it the records of overrules and restores.
+func (c *controller) syncWithLeader(ctx context.Context) {
 	leader := client.New(c.Identity)
 	defer leader.Close()
-	tick := time.NewTicker(choreEvery)
+	tick := time.NewTicker(syncEvery)
 	defer tick.Stop()
 	for {
 		select {
@@ -137,7 +138,8 @@ func (c *controller) doChores(ctx context.Context) {
 			return
 		case <-tick.C:
 		}
-		// A follower does not know which entries are durable, and the boot guard must know only of stores that are.
+		// The list comes from the leader and not from this controller's own log, because a follower cannot tell which
+		// entries are durable. After a restart it must rely only on stores whose enrolment is.
 		if c.machine.memberListVersion() > c.Identity.MemberList().GetVersion() {
 			if err := leader.RefreshMemberList(ctx); err != nil {
 				c.Log.Debug("cannot get the member list yet", "err", err)

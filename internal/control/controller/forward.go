@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// leaderCheckEvery is how soon a call that was passed on is given up, once its leader has been replaced.
+	// leaderCheckEvery is how often a forwarded call checks that the controller that it went to still leads.
 	leaderCheckEvery = 50 * time.Millisecond
 	// termStartTimeout is how long a call waits at a controller that has been elected and is still catching up.
 	termStartTimeout = time.Second
@@ -61,9 +61,9 @@ func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, who *api.Nod
 
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	go f.whileLeading(ctx, leader.Name, cancel)
+	go f.watchLeader(ctx, leader.Name, cancel)
 
-	// Not a byte leaves before there is a connection, so a failure until then is a refusal.
+	// Nothing is sent before there is a connection, so a failure before that is certainly a refusal.
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	proxy := httputil.ReverseProxy{
@@ -85,8 +85,8 @@ func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, who *api.Nod
 	proxy.ServeHTTP(w, r.WithContext(ctx))
 }
 
-// whileLeading calls replaced if the leader changes before ctx ends.
-func (f *forwarder) whileLeading(ctx context.Context, leader string, replaced func()) {
+// watchLeader calls replaced if the leader changes before ctx ends.
+func (f *forwarder) watchLeader(ctx context.Context, leader string, replaced func()) {
 	tick := time.NewTicker(leaderCheckEvery)
 	defer tick.Stop()
 	for f.raft.Status().Leader == leader {

@@ -19,7 +19,7 @@ const probeTimeout = 3 * time.Second
 func (c control) RotateKeys(ctx context.Context, req *api.KeysRequest) (*api.Done, error) {
 	authority := c.Identity.Authority()
 	if authority.Generation() < c.Identity.Generation() {
-		// Two different roots would follow the same one, and split the fleet.
+		// Rotating from old keys would create a second successor to them, and split the fleet between the two.
 		return nil, wire.Refusal(connect.CodeUnavailable, errors.New("the fleet has newer keys than its leader has"))
 	}
 	keys, err := authority.Rotate(c.Identity.Servers(api.Role_ROLE_CONTROLLER))
@@ -29,8 +29,8 @@ func (c control) RotateKeys(ctx context.Context, req *api.KeysRequest) (*api.Don
 	return done(ctx, &api.Command{Key: req.Key, Kind: &api.Command_RotateKeys{RotateKeys: keys}})
 }
 
-// RetireKeys waits for servers, and not for hosts. A node that is late needs a leader to renew it, and the election of
-// that leader may need the late controller's vote or the late store's mark.
+// RetireKeys stops trusting the previous keys, once every server has a certificate under the new ones. Hosts can renew
+// later, but servers cannot: renewal needs a leader, and electing one may need that very controller or store.
 func (c control) RetireKeys(ctx context.Context, req *api.KeysRequest) (*api.Done, error) {
 	memberList := c.Identity.MemberList()
 	generation := memberList.GetKeys().GetGeneration()
@@ -46,7 +46,8 @@ func (c control) RetireKeys(ctx context.Context, req *api.KeysRequest) (*api.Don
 				fmt.Errorf("every server must have the new keys first; try again in a few seconds, "+
 					"and start or remove any that is down:\n%w", err))
 		}
-		// The log would give a key that came too early the same refusal for ever.
+		// Check before proposing. The log remembers each order's answer by its key, so an order that it refused for
+		// coming too early could never be retried with the same key.
 		_, err := peek(ctx, func(t *term) (*api.Done, uint64, error) {
 			return nil, 0, t.state.CheckRenewalsOver(t.machine.now())
 		})
@@ -71,7 +72,7 @@ func (c control) checkRenewed(ctx context.Context, server *api.Node, generation 
 	return nil
 }
 
-// secrets are those under which a host's proof of health counts.
+// secrets returns the keys against which hosts' proofs of health are checked. During a rotation there are two.
 func (c *controller) secrets() (present, former []byte) {
 	if a := c.Identity.Former(); a != nil {
 		former = a.Secret()

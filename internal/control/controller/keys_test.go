@@ -12,7 +12,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// forge makes up an admin, as one can who has stolen a controller's folder.
+// forge creates an admin's credentials, as a thief with a controller's identity folder could.
 func forge(t *testing.T, fleet devtest.Fleet, name string) *identity.Identity {
 	stolen := load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_CONTROLLER)[0].Name))
 	id, err := stolen.Authority().NewIdentity(&api.Node{Name: name, Role: api.Role_ROLE_ADMIN}, stolen.SignedMemberList())
@@ -64,7 +64,7 @@ func TestAThiefsOrderCannotSlipInBehindARotation(t *testing.T) {
 func TestAThiefsKeyGetsIntoTheLogOnlyOnRecord(t *testing.T) {
 	fleet := devtest.Start(t)
 	admin, thief := client.New(load(t, fleet.Admin())), client.New(forge(t, fleet, "thief"))
-	// With the key of a refused order, an order to rotate does nothing and leaves no record of its own.
+	// A rotation that reuses the idempotency key of a refused order does nothing, and adds no audit record.
 	if _, err := thief.Freeze(t.Context(), &api.ServiceOrder{Key: "k", Service: "none"}); err == nil {
 		t.Fatal("there is no such service")
 	}

@@ -19,8 +19,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
-// A file with overrulingPrefix holds an overruling or a restore until the log does. There is no leader to record it at
-// the time.
+// overrulingPrefix begins the name of a file that holds the audit record of an overrule or a restore. There is no leader
+// at such a time, so the record waits on disk until there is one.
 const overrulingPrefix = "overruling-"
 
 func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error) {
@@ -50,8 +50,8 @@ func (c control) Overrule(ctx context.Context, req *api.OverruleRequest) (*api.D
 	return &api.Done{}, c.onRecord(ctx, what, req.Reason, c.raft.Overrule)
 }
 
-// onRecord does something that can lose confirmed decisions. It writes the record first, so that there is no such act
-// without one.
+// onRecord performs an act that can lose confirmed decisions. It writes the audit record first, so that no such act
+// goes unrecorded.
 func (c *controller) onRecord(ctx context.Context, what, reason string, act func() error) error {
 	if reason == "" {
 		return wire.Refusal(connect.CodeInvalidArgument, errors.New("this can lose confirmed decisions, so it needs a reason"))
@@ -75,6 +75,7 @@ func (c *controller) onRecord(ctx context.Context, what, reason string, act func
 	return nil
 }
 
+// recordOverrulings sends the audit records on this controller's disk to the leader, and then removes them.
 func (c *controller) recordOverrulings(ctx context.Context, leader *client.Client) error {
 	c.overruling.Lock()
 	names, _ := fs.Glob(os.DirFS(c.DataDir), overrulingPrefix+"*")

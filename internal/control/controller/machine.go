@@ -14,7 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
-// A machine is the replicated state as Raft sees it, and this controller's estimate of the fleet's clock.
+// A machine is Raft's state machine. It holds the replicated state, and this controller's estimate of the fleet's clock.
 type machine struct {
 	// The lock also covers the term's Leader, which reads the state.
 	sync.Mutex
@@ -28,7 +28,7 @@ func newMachine() *machine {
 	return &machine{state: state.New(), clock: state.StartClock(clock.Boot())}
 }
 
-// now needs the lock.
+// now returns the fleet's time and the wall clock. The caller holds the lock.
 func (m *machine) now() *api.Stamp {
 	return &api.Stamp{FleetMs: m.clock.Read(clock.Boot()).Milliseconds(), WallUnixMs: clock.Wall().UnixMilli()}
 }
@@ -39,7 +39,7 @@ func (m *machine) memberListVersion() uint64 {
 	return m.state.MemberList().GetVersion()
 }
 
-// Apply returns a state.Result.
+// Apply applies one committed log entry, and returns a state.Result.
 func (m *machine) Apply(entry *raft.Log) any {
 	cmd := &api.Command{}
 	if err := proto.Unmarshal(entry.Data, cmd); err != nil {
@@ -53,11 +53,12 @@ func (m *machine) Apply(entry *raft.Log) any {
 	m.Lock()
 	defer m.Unlock()
 	result := m.state.Apply(entry.Index, cmd)
-	m.keepUp()
+	m.followClock()
 	return result
 }
 
-func (m *machine) keepUp() {
+// followClock adjusts a follower's estimate of the fleet's clock to the log. A leader's own clock is the fleet's.
+func (m *machine) followClock() {
 	if m.leading == nil || m.leading.Err() != nil {
 		m.clock.Follow(clock.Boot(), m.state)
 	}
@@ -83,7 +84,7 @@ func (m *machine) Restore(from io.ReadCloser) error {
 	m.Lock()
 	defer m.Unlock()
 	m.state = state
-	m.keepUp()
+	m.followClock()
 	return nil
 }
 

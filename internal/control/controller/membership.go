@@ -30,10 +30,10 @@ const (
 	moveBurst, moveEvery = 5, time.Minute
 )
 
-// membership is the Membership service.
+// membership implements the Membership service, which issues and renews certificates.
 type membership struct{}
 
-// An enrolment waits for the next entry.
+// An enrolment is a request that waits to be batched into the next log entry.
 type enrolment struct {
 	*api.Enrolment
 	done chan state.Enrolled
@@ -55,7 +55,7 @@ func (membership) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Creden
 	t := termOf(ctx)
 	e := &enrolment{&api.Enrolment{TokenHash: tokenHash(req.TokenSecret), Node: req.Node}, make(chan state.Enrolled, 1)}
 
-	// Anybody can call this, so nothing gets as far as the log that the log would not take.
+	// Anybody can call this, so check the request first: a stranger must not be able to fill the log with bad ones.
 	_, err := read(ctx, func(t *term) (*api.Node, uint64, error) {
 		n, err := t.state.CheckEnrolment(e.Enrolment)
 		e.Node = n
@@ -76,7 +76,7 @@ func (membership) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Creden
 	return t.credentials(t.Identity.Authority(), enrolled.Node)
 }
 
-// keepEnrolling puts all the enrolments that are waiting into one entry.
+// keepEnrolling proposes the waiting enrolments in batches, one log entry for each batch, until the term ends.
 func (t *term) keepEnrolling() {
 	for {
 		var batch []*enrolment
@@ -89,7 +89,8 @@ func (t *term) keepEnrolling() {
 		for size, more := 0, true; more && size < maxEnrolmentBytes; {
 			select {
 			case e := <-t.enrolments:
-				batch, size = append(batch, e), size+proto.Size(e)
+				batch = append(batch, e)
+				size += proto.Size(e)
 			default:
 				more = false
 			}
@@ -113,13 +114,15 @@ func (t *term) keepEnrolling() {
 	}
 }
 
-// Renew certifies what the log says of the caller, and only for the key that the log has.
+// Renew issues a new certificate. Its contents come from the replicated state, not from the old certificate, and the
+// caller's key must be the one on record.
 func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Credentials, error) {
 	t, who := termOf(ctx), caller(ctx)
 	if who == nil {
 		return nil, refusal(&state.Rejection{Kind: state.Denied, Message: "only a node that has enrolled can renew"})
 	}
-	// Taken first, or a stranger who asks during the first rotation could be given a certificate under the new keys.
+	// Take the authority before the check below. Otherwise the first rotation could come between the two, and an admin
+	// who is not on record would get a certificate under the new keys.
 	authority := t.Identity.Authority()
 	n, err := read(ctx, func(t *term) (*api.Node, uint64, error) {
 		switch n := t.state.Node(who.Name); {
@@ -144,6 +147,7 @@ func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Creden
 	return t.credentials(authority, n)
 }
 
+// move records a node's new address.
 func (t *term) move(ctx context.Context, n *api.Node) error {
 	if err := fleet.CheckNode(n); err != nil {
 		return wire.Refusal(connect.CodeInvalidArgument, err)

@@ -17,10 +17,10 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
-// control is the Control service. Its orders are here, and its reads in reads.go.
+// control implements the Control service. Its orders are here, and its reads in reads.go.
 type control struct{ *controller }
 
-// done carries out an order that has nothing to say but that it was.
+// done carries out an order whose answer is empty.
 func done(ctx context.Context, cmd *api.Command) (*api.Done, error) {
 	if _, err := termOf(ctx).order(ctx, cmd); err != nil {
 		return nil, err
@@ -28,8 +28,8 @@ func done(ctx context.Context, cmd *api.Command) (*api.Done, error) {
 	return &api.Done{}, nil
 }
 
-// orderThenLook carries out an order, and answers with how things stand after it.
-func orderThenLook[T any](
+// orderThenRead carries out an order, and then calls look to build the answer from the state after it.
+func orderThenRead[T any](
 	ctx context.Context, cmd *api.Command, look func(t *term, rollout string) (*T, uint64, error),
 ) (*T, error) {
 	result, err := termOf(ctx).order(ctx, cmd)
@@ -38,7 +38,7 @@ func orderThenLook[T any](
 	}
 	answer, err := peek(ctx, func(t *term) (*T, uint64, error) { return look(t, result.Rollout) })
 	if failed, ok := err.(*connect.Error); ok {
-		// The order has been carried out, so whatever went wrong now is no refusal.
+		// The order has been carried out, so this must not be reported as a refusal.
 		return nil, connect.NewError(failed.Code(), failed.Unwrap())
 	}
 	return answer, err
@@ -56,7 +56,7 @@ func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (
 	if req.Retry {
 		cmd.LiftBars = answer.BarredBuilds
 	}
-	return orderThenLook(ctx, cmd, func(t *term, _ string) (*api.ApplyServiceResponse, uint64, error) {
+	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.ApplyServiceResponse, uint64, error) {
 		svc, err := t.state.Service(spec.Name)
 		if err != nil {
 			return nil, 0, err
@@ -67,7 +67,7 @@ func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (
 	})
 }
 
-// replacedSettings says what became of the settings that a service file is about to replace.
+// replacedSettings reports the bars and the withdrawal that happened under the settings that spec is about to replace.
 func replacedSettings(state *state.State, spec *api.Service, retry bool) *api.ApplyServiceResponse {
 	svc, err := state.Service(spec.Name)
 	if err != nil {
@@ -98,7 +98,7 @@ func (control) Rebuild(ctx context.Context, req *api.RebuildRequest) (*api.Done,
 
 func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
 	cmd := &api.Command{Service: req.Service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}
-	return orderThenLook(ctx, cmd, func(t *term, _ string) (*api.RegisterBuildResponse, uint64, error) {
+	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.RegisterBuildResponse, uint64, error) {
 		svc, err := t.state.Service(req.Service)
 		if err != nil {
 			return nil, 0, err
@@ -112,12 +112,12 @@ func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildReques
 
 func (control) StartRollout(ctx context.Context, req *api.StartRolloutRequest) (*api.Rollout, error) {
 	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_StartRollout{StartRollout: req}}
-	return orderThenLook(ctx, cmd, lookAtRollout)
+	return orderThenRead(ctx, cmd, readRollout)
 }
 
 func (control) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Rollout, error) {
 	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Rollback{Rollback: req}}
-	return orderThenLook(ctx, cmd, lookAtRollout)
+	return orderThenRead(ctx, cmd, readRollout)
 }
 
 func (control) LiftBar(ctx context.Context, req *api.LiftBarRequest) (*api.Done, error) {
@@ -131,12 +131,12 @@ func (c control) Steer(ctx context.Context, req *api.SteerRequest) (*api.Rollout
 	}
 	req.Rollout = r.Id
 	cmd := &api.Command{Key: req.Key, Service: r.Service, Kind: &api.Command_Steer{Steer: req}}
-	return orderThenLook(ctx, cmd, lookAtRollout)
+	return orderThenRead(ctx, cmd, readRollout)
 }
 
 func (control) ChangeNode(ctx context.Context, req *api.ChangeNodeRequest) (*api.Node, error) {
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_ChangeNode{ChangeNode: req}}
-	return orderThenLook(ctx, cmd, func(t *term, _ string) (*api.Node, uint64, error) {
+	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.Node, uint64, error) {
 		return t.state.Node(req.Name), t.state.DecidedIndex(), nil
 	})
 }
@@ -160,7 +160,7 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
 	}
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}
-	return orderThenLook(ctx, cmd, func(t *term, _ string) (*api.CreateTokenResponse, uint64, error) {
+	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.CreateTokenResponse, uint64, error) {
 		created, err := t.state.Token(record.Hash)
 		return &api.CreateTokenResponse{
 			Token: token.String(), ExpiresUnixMs: created.GetCreated().GetWallUnixMs() + created.GetTtlMs(),

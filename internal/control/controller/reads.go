@@ -23,8 +23,9 @@ const (
 
 func limit(asked uint32) int { return int(min(cmp.Or(asked, defaultLimit), maxLimit)) }
 
-// lookAtService is a read of one service. Its answer rests only on that service's entries, unless there is none.
-func lookAtService[T any](name string, look func(*term, *state.Service) *T) func(*term) (*T, uint64, error) {
+// readService adapts a function of one service for read. The answer depends only on that service's log entries, but
+// "there is no such service" depends on all of them.
+func readService[T any](name string, look func(*term, *state.Service) *T) func(*term) (*T, uint64, error) {
 	return func(t *term) (*T, uint64, error) {
 		svc, err := t.state.Service(name)
 		if err != nil {
@@ -34,6 +35,7 @@ func lookAtService[T any](name string, look func(*term, *state.Service) *T) func
 	}
 }
 
+// restsOn returns the log index that must be durable before an answer about these services may be sent.
 func restsOn(t *term, services ...*state.Service) uint64 {
 	var index uint64
 	for _, svc := range services {
@@ -64,7 +66,7 @@ func describeService(t *term, svc *state.Service) *api.GetServiceResponse {
 }
 
 func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api.GetServiceResponse, error) {
-	return read(ctx, lookAtService(req.Service, describeService))
+	return read(ctx, readService(req.Service, describeService))
 }
 
 func (control) ListServices(ctx context.Context, _ *api.ListServicesRequest) (*api.ListServicesResponse, error) {
@@ -86,7 +88,7 @@ func (control) GetBuild(ctx context.Context, req *api.GetBuildRequest) (*api.Bui
 	})
 }
 
-func lookAtRollout(t *term, id string) (*api.Rollout, uint64, error) {
+func readRollout(t *term, id string) (*api.Rollout, uint64, error) {
 	svc, r, err := t.state.FindRollout(id)
 	switch {
 	case err != nil:
@@ -107,9 +109,9 @@ func (control) GetRollout(ctx context.Context, req *api.GetRolloutRequest) (*api
 		ended = r.GetEnding() != nil && (t.leader.MayShow(svc) || t.leader.Inevitable(r))
 		return ended || err != nil
 	})
-	look := func(t *term) (*api.Rollout, uint64, error) { return lookAtRollout(t, req.Rollout) }
+	look := func(t *term) (*api.Rollout, uint64, error) { return readRollout(t, req.Rollout) }
 
-	// An entry that a majority stored during the call confirms the leader as well as asking would.
+	// If a majority has stored an entry that was proposed during this call, that already confirms this leader.
 	t.machine.Lock()
 	confirmed := ended && t.proposedAt.After(began)
 	t.machine.Unlock()
@@ -149,7 +151,7 @@ func (control) GetCommit(ctx context.Context, req *api.GetCommitRequest) (*api.G
 }
 
 func (control) ListCommits(ctx context.Context, req *api.ListCommitsRequest) (*api.ListCommitsResponse, error) {
-	return read(ctx, lookAtService(req.Service, func(_ *term, svc *state.Service) *api.ListCommitsResponse {
+	return read(ctx, readService(req.Service, func(_ *term, svc *state.Service) *api.ListCommitsResponse {
 		list := &api.ListCommitsResponse{}
 		commits := svc.Commits
 		if req.Newest {
@@ -185,7 +187,8 @@ func (control) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.L
 		list := &api.ListHostsResponse{}
 		for number := range roaring.Values(hosts) {
 			if host := t.state.Host(number); fleet.Selects(req.Selector, host) {
-				if list.Total++; number > req.AfterNumber && len(list.Hosts) < limit(req.Limit) {
+				list.Total++
+				if number > req.AfterNumber && len(list.Hosts) < limit(req.Limit) {
 					list.Hosts = append(list.Hosts, t.leader.HostStatus(host, services))
 				}
 			}
@@ -203,7 +206,7 @@ func (control) ListAudit(ctx context.Context, req *api.ListAuditRequest) (*api.L
 	})
 }
 
-// statusService is the Status service, answered from the same board as relays keep.
+// statusService implements the Status service. The leader answers from a board of its own, as each relay does.
 type statusService struct{}
 
 func (statusService) GetStatus(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {

@@ -18,11 +18,11 @@ import (
 )
 
 const (
-	// justBacked is how recently a majority must have stored an entry for an order to skip asking it again. If the
-	// majority has gone since, the order's fate is unknown rather than refused, which is still the truth.
-	justBacked = 200 * time.Millisecond
-	// settleTimeout bounds each wait of a call: for the term to begin, and for its answer to be durable.
-	settleTimeout = 5 * time.Second
+	// An order skips confirming the majority if a majority has stored an entry within recentMajority. If the majority
+	// has been lost since, the caller is told that the outcome is unknown, not that it was refused, which is still true.
+	recentMajority = 200 * time.Millisecond
+	// durableTimeout bounds each wait of a call: for the term to begin, and for its answer to be durable.
+	durableTimeout = 5 * time.Second
 
 	maxKeyBytes     = 128
 	maxCommandBytes = 1 << 20
@@ -52,7 +52,7 @@ func (t *term) order(ctx context.Context, cmd *api.Command) (state.Result, error
 	return out.Result, nil
 }
 
-// admit is all that comes before the log, so whatever fails here is refused for certain.
+// admit makes the checks that come before a command is proposed, so any failure here is certainly a refusal.
 func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 	if len(cmd.Key) > maxKeyBytes || proto.Size(cmd) > maxCommandBytes {
 		return &state.Rejection{Kind: state.Invalid, Message: "the request, or its key, is too large"}
@@ -66,7 +66,7 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 	)
 	who := caller(ctx)
 	err := t.awaitDurable(ctx, func() bool {
-		backed = time.Since(t.backedAt) < justBacked
+		backed = time.Since(t.backedAt) < recentMajority
 		cmd.Stranger = t.state.Stranger(who)
 		introduce, denied = t.state.Recognise(who, cmd)
 		return true
@@ -91,7 +91,7 @@ func (t *term) submit(cmd *api.Command) leaderdriver.Outcome {
 }
 
 func (t *term) awaitDurable(ctx context.Context, ready func() bool) error {
-	bounded, cancel := context.WithTimeout(ctx, settleTimeout)
+	bounded, cancel := context.WithTimeout(ctx, durableTimeout)
 	defer cancel()
 	err := t.await(bounded, ready)
 	if errors.Is(err, context.DeadlineExceeded) {
@@ -100,8 +100,8 @@ func (t *term) awaitDurable(ctx context.Context, ready func() bool) error {
 	return err
 }
 
-// read answers from the replicated state, linearizably. look runs under the lock, must copy what it returns, and says which
-// entry the answer rests on.
+// read answers from the replicated state, linearizably. look runs under the lock, and must copy what it returns. It also
+// returns the index of the newest log entry that the answer depends on, and read waits until that entry is durable.
 func read[T any](ctx context.Context, look func(*term) (answer *T, restsOn uint64, err error)) (*T, error) {
 	t := termOf(ctx)
 	if err := t.raft.Confirm(ctx); err != nil {
@@ -110,7 +110,8 @@ func read[T any](ctx context.Context, look func(*term) (answer *T, restsOn uint6
 	return peek(ctx, look)
 }
 
-// peek is read without the confirmation, for a call that has just had one, or whose answer may be out of date.
+// peek is read without confirming the majority. It is for a call that has just confirmed it, or that can accept a
+// stale answer.
 func peek[T any](ctx context.Context, look func(*term) (*T, uint64, error)) (*T, error) {
 	t := termOf(ctx)
 	var (
@@ -148,7 +149,7 @@ func refusal(err error) error {
 		return wire.Refusal(rejectionCodes[rejection.Kind], rejection)
 	}
 	if !errors.Is(err, rollout.ErrBusy) && !errors.Is(err, rollout.ErrStuck) && !errors.Is(err, errNotDurable) {
-		err = fmt.Errorf("no majority of controllers stands behind this one (%w): `fleetwave doctor` shows which are down", err)
+		err = fmt.Errorf("this controller cannot reach a majority of the controllers (%w): `fleetwave doctor` shows which are down", err)
 	}
 	return wire.Refusal(connect.CodeUnavailable, err)
 }

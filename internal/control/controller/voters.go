@@ -20,7 +20,8 @@ import (
 // voteTimeout bounds one attempt to give or take a vote. A new controller goes on catching up after it.
 const voteTimeout = 10 * time.Second
 
-// ChangeController keeps every voter in the member list at all times, because that is where the boot guard looks for peers.
+// ChangeController adds, promotes or removes a controller. Every voter must be in the member list at all times, because
+// a restarting controller looks for its peers there. So a removal takes the vote first, and only then changes the list.
 func (control) ChangeController(ctx context.Context, req *api.ChangeControllerRequest) (*api.Done, error) {
 	t := termOf(ctx)
 	if !t.changingControllers.TryLock() {
@@ -54,7 +55,7 @@ func (control) ChangeController(ctx context.Context, req *api.ChangeControllerRe
 		_, err = t.order(ctx, cmd)
 	}
 	if failed, ok := errors.AsType[*connect.Error](err); ok {
-		err = failed.Unwrap() // The vote has changed, so whatever went wrong now is no refusal.
+		err = failed.Unwrap() // The vote has already changed, so this must not be reported as a refusal.
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
@@ -83,10 +84,11 @@ func (c control) Restore(ctx context.Context, in *connect.ClientStream[api.Backu
 	var backup []byte
 	var reason string
 	for in.Receive() {
-		reason, backup = cmp.Or(reason, in.Msg().Reason), append(backup, in.Msg().Data...)
+		reason = cmp.Or(reason, in.Msg().Reason)
+		backup = append(backup, in.Msg().Data...)
 		if len(backup) > consensus.MaxStateBytes {
 			return nil, wire.Refusal(connect.CodeInvalidArgument,
-				fmt.Errorf("a backup has at most %d bytes", consensus.MaxStateBytes))
+				fmt.Errorf("a backup cannot be larger than %d bytes", consensus.MaxStateBytes))
 		}
 	}
 	if in.Err() != nil {
@@ -98,7 +100,8 @@ func (c control) Restore(ctx context.Context, in *connect.ClientStream[api.Backu
 	}
 	response := &api.RestoreResponse{}
 	return response, c.onRecord(ctx, what, reason, func() (err error) {
-		// Even if every log and every mark is gone, the member list's version tells how far epochs had come.
+		// Epochs must keep rising. Even if all logs and high-water marks are lost, the member list's version gives a term
+		// that the fleet had reached.
 		response.Voters, err = c.raft.Restore(backup, c.Identity.MemberList().GetVersion()/leaderdriver.SerialsPerTerm)
 		return err
 	})

@@ -30,7 +30,8 @@ var webhookClient = &http.Client{
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
 
-// keepNotifying delivers the oldest notice for each receiver of each service, so that one that is down delays no other.
+// keepNotifying delivers the oldest notice for each receiver of each service, in parallel, so that a
+// receiver that is down delays no other.
 func (t *term) keepNotifying() {
 	type queue struct{ service, url string }
 	var busy sync.Map
@@ -39,7 +40,8 @@ func (t *term) keepNotifying() {
 			if !t.leader.MayShow(svc) {
 				continue
 			}
-			// A queue that falls free halfway through must not be taken up with a later notice.
+			// Consider only each receiver's first notice. If its delivery ended during this loop, a later notice could
+			// otherwise jump the queue.
 			seen := map[string]bool{}
 			for _, notice := range svc.Outbox {
 				if seen[notice.Url] {
@@ -55,15 +57,15 @@ func (t *term) keepNotifying() {
 				}
 			}
 		}
-		return false // for as long as the term lasts
+		return false // keep being called until the term ends
 	})
 }
 
 // deliver returns once the notice has left the outbox, or the term is over.
 func (t *term) deliver(svc *state.Service, notice *api.Notice) {
 	for pause := firstWebhookPause; ; pause = min(2*pause, maxWebhookPause) {
-		body, owed := t.notification(svc, notice)
-		if !owed {
+		body, pending := t.notification(svc, notice)
+		if !pending {
 			return
 		}
 		err := t.post(notice, body)
@@ -80,17 +82,19 @@ func (t *term) deliver(svc *state.Service, notice *api.Notice) {
 	}
 }
 
-func (t *term) notification(svc *state.Service, notice *api.Notice) (body []byte, owed bool) {
+// notification returns the body of a notice, once the service's state may be shown. It also reports whether the notice
+// is still in the outbox.
+func (t *term) notification(svc *state.Service, notice *api.Notice) (body []byte, pending bool) {
 	_ = t.await(t.ctx, func() bool {
 		if !t.leader.MayShow(svc) {
 			return false
 		}
 		_, rollout, _ := t.state.FindRollout(notice.Rollout)
 		body, _ = protojson.Marshal(&api.Notification{Type: notice.Type, Rollout: rollout}) // It was parsed, so it is valid.
-		owed = slices.Contains(svc.Outbox, notice)
+		pending = slices.Contains(svc.Outbox, notice)
 		return true
 	})
-	return body, owed && t.ctx.Err() == nil
+	return body, pending && t.ctx.Err() == nil
 }
 
 func (t *term) post(notice *api.Notice, body []byte) error {

@@ -57,7 +57,7 @@ type Fleet struct {
 	Config
 	Nodes []*api.Node
 
-	claim     net.Listener
+	claim     net.Listener // reserves this fleet's block of loopback addresses
 	processes map[string]*process
 	stopping  context.Context
 	stop      context.CancelFunc
@@ -68,7 +68,7 @@ type process struct {
 	exited chan struct{}
 }
 
-// Start returns once every node has joined and the leader hears every host.
+// Start returns once every node has joined and every host is reporting to the leader.
 func Start(ctx context.Context, cfg Config) (_ *Fleet, err error) {
 	if cfg.HostsPerRegion < 1 || cfg.HostsPerRegion > MaxHostsPerRegion {
 		return nil, fmt.Errorf("a region can have 1 to %d hosts", MaxHostsPerRegion)
@@ -161,7 +161,7 @@ func (f *Fleet) MetricsAddress(n *api.Node) string {
 	return netip.AddrPortFrom(address.Addr(), address.Port()+metricsOffset).String()
 }
 
-// Halt stops one node as an init system would, and returns once it has gone. An agent's programs go on.
+// Halt stops one node as an init system would, and returns once it has gone. An agent's programs keep running.
 func (f *Fleet) Halt(n *api.Node) {
 	if p := f.processes[n.Name]; p != nil {
 		p.Signal(syscall.SIGTERM)
@@ -171,7 +171,7 @@ func (f *Fleet) Halt(n *api.Node) {
 	}
 }
 
-// Restart halts a node if it runs, and starts it from whatever Program is now.
+// Restart halts a node if it runs, and starts it again from the file that is now at Program.
 func (f *Fleet) Restart(n *api.Node) error {
 	f.Halt(n)
 	return f.spawn(n, "")
@@ -205,7 +205,7 @@ func (f *Fleet) start(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := f.awaitWhole(ctx, admin); err != nil {
+	if err := f.awaitAllJoined(ctx, admin); err != nil {
 		return err
 	}
 	return c.RefreshMemberList(ctx)
@@ -239,14 +239,15 @@ func (f *Fleet) spawn(n *api.Node, token string) error {
 	f.processes[n.Name] = p
 	go func() {
 		defer close(p.exited)
-		if cmd.Wait(); f.stopping.Err() == nil {
+		cmd.Wait()
+		if f.stopping.Err() == nil {
 			f.Log.Warn("a node has stopped", "name", n.Name, "how", cmd.ProcessState, "log", log.Name())
 		}
 	}()
 	return nil
 }
 
-func (f *Fleet) awaitWhole(ctx context.Context, admin *identity.Identity) error {
+func (f *Fleet) awaitAllJoined(ctx context.Context, admin *identity.Identity) error {
 	hosts, servers := len(f.Of(api.Role_ROLE_HOST)), len(f.Of(api.Role_ROLE_RELAY))+len(f.Of(api.Role_ROLE_STORE))
 	var controllers []*client.Client
 	for _, n := range f.Of(api.Role_ROLE_CONTROLLER) {
@@ -281,7 +282,8 @@ func (f *Fleet) Stop() error {
 	var stopped sync.WaitGroup
 	for i, n := range f.Nodes {
 		stopped.Go(func() {
-			if f.Halt(n); n.Role == api.Role_ROLE_HOST {
+			f.Halt(n)
+			if n.Role == api.Role_ROLE_HOST {
 				errs[i] = agent.StopPrograms(f.dataDir(n.Name))
 			}
 		})

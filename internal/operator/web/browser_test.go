@@ -167,7 +167,7 @@ func TestWatchingARollout(t *testing.T) {
 	b.sees("#main", "2,997 racks")
 	b.sees("#liveness", "Live")
 	f.server.Close()
-	b.sees("#stale", "No word from the fleet's leader")
+	b.sees("#stale", "No update from the fleet's leader")
 	b.photograph("stale")
 }
 

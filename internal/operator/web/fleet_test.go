@@ -25,18 +25,18 @@ const (
 	oldBuild  = "31ab07c9d4e25566778899aabbccddee9f2c41d7e0ab5566778899aabbccddee"
 	aCommit   = "c0ffee4a1b2c3d4e5f60718293a4b5c6d7e8f901"
 	buildSize = 10e9
-	// A host writes its own trouble, and may have been broken into.
+	// This text comes from a host, which may be compromised.
 	hostileTrouble = `<img src=x onerror="document.title='owned'">`
 )
 
-// A scriptedFleet is a controller, behind real TLS, that tells of a rollout to 120,000 hosts.
+// A scriptedFleet is a controller, behind real TLS, that reports a rollout to 120,000 hosts.
 type scriptedFleet struct {
 	apiconnect.UnimplementedControlHandler
 	board     *statusapi.Board
 	server    *wire.Server
 	links     chan string
 	rollbacks chan *api.RollbackRequest
-	answers   chan error // to rollbacks
+	answers   chan error // what the next Rollback call returns
 }
 
 func startDashboard(t *testing.T, role api.Role) *scriptedFleet {
@@ -79,7 +79,7 @@ func stamp(s int64) *api.Stamp {
 	return &api.Stamp{FleetMs: 1000 * s, WallUnixMs: time.Now().UnixMilli() + 1000*(s-95)}
 }
 
-// corvane is 9 regions of 333 racks of 40, with the build so far along.
+// corvane is 9 regions of 333 racks of 40, at the given point of a rollout.
 func corvane(progress float64) *api.ServiceStatus {
 	random := rand.New(rand.NewPCG(1, 1))
 	s := &api.ServiceStatus{

@@ -21,13 +21,13 @@ import (
 
 const (
 	maxCallBytes = 64 << 10
-	// frameEvery is the shortest gap between two statuses of a kind. Those in between are skipped.
+	// frameEvery is the shortest gap between two events of the same name. Statuses that arrive in between are skipped.
 	frameEvery = 200 * time.Millisecond
 )
 
 var encode = protojson.MarshalOptions{EmitDefaultValues: true}
 
-// proxy passes on the few calls that the pages make, as JSON.
+// proxy forwards the page's JSON calls to the fleet, with the operator's credentials.
 type proxy struct {
 	id     *identity.Identity
 	client *client.Client
@@ -69,7 +69,7 @@ func call[T any, Request message[T], Response proto.Message](
 			body, err = encode.Marshal(response)
 		}
 		if err != nil {
-			// A search that finds nothing is an answer, so the status stays 200 and the browser's console stays clean.
+			// Errors such as "not found" are normal here. Send them with status 200, or the browser would log each one.
 			body, _ = json.Marshal(map[string]any{"error": map[string]any{
 				"code": connect.CodeOf(err), "message": client.Message(err), "refused": client.Refused(err),
 			}})
@@ -80,7 +80,7 @@ func call[T any, Request message[T], Response proto.Message](
 }
 
 // status streams server-sent events: "all" has every service in brief, and "one" the chosen service with its racks.
-// They share a connection because a browser allows only six.
+// They share a connection because a browser opens at most six to one server.
 func (p *proxy) status(w http.ResponseWriter, r *http.Request) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -88,9 +88,9 @@ func (p *proxy) status(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 
 	type event struct {
-		name   string
-		status *api.StatusResponse
-		heard  time.Time
+		name     string
+		status   *api.StatusResponse
+		received time.Time
 	}
 	events := make(chan event)
 	watch := func(name string, request *api.StatusRequest) {
@@ -126,7 +126,7 @@ func (p *proxy) status(w http.ResponseWriter, r *http.Request) {
 		case <-ctx.Done():
 			return
 		case e := <-events:
-			held := time.Since(e.heard).Milliseconds()
+			held := time.Since(e.received).Milliseconds()
 			now := &api.StatusResponse{
 				Services: e.status.Services, AgeMs: e.status.AgeMs + held, FleetMs: e.status.FleetMs + held,
 			}

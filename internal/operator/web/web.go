@@ -1,12 +1,12 @@
 // Package web is the dashboard: plain files for a browser, and a proxy that calls the fleet for them.
 //
 // Browsers cannot present the fleet's Ed25519 certificates, so the dashboard runs on the operator's own machine and
-// calls with the operator's own identity. It can do what that role can, and nothing more. What needs guarding is the
-// step from the browser to here, against other users of the machine and other sites in the browser:
+// calls with the operator's own identity. It can do only what that role can. The connection from the browser to this
+// process is guarded against other users of the machine and other sites in the browser:
 //
 //   - It listens on loopback only, and answers only to a loopback Host, which defeats DNS rebinding.
 //   - A browser gets in with a link that works once, and is then known by a cookie.
-//   - Cookies ignore ports, so that one is confined to a secret path, which no other local server can ask for.
+//   - Cookies ignore ports, so the cookie is confined to a secret path, and the browser sends it to no other local server.
 //   - Calls must come from the dashboard's own origin, and no other page may frame it.
 package web
 
@@ -108,7 +108,7 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "The dashboard answers only to localhost.", http.StatusForbidden)
 	case r.Method != http.MethodGet && r.Header.Get("Origin") != "http://"+r.Host:
 		http.Error(w, "The dashboard takes calls only from its own pages.", http.StatusForbidden)
-	case r.URL.Path == "/" && g.spend(r.URL.Query().Get("token")):
+	case r.URL.Path == "/" && g.redeem(r.URL.Query().Get("token")):
 		http.SetCookie(w, &http.Cookie{
 			Name: cookieName, Value: g.cookie, Path: g.path + "/", HttpOnly: true, SameSite: http.SameSiteStrictMode,
 		})
@@ -120,8 +120,8 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// spend reports whether this is the token that is on offer, and if so offers another.
-func (g *guard) spend(token string) bool {
+// redeem reports whether this is the current one-time token and, if it is, replaces it.
+func (g *guard) redeem(token string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !same(token, g.token) {

@@ -1,5 +1,5 @@
-// Package statusapi answers the Status API from the leader's last word. The leader works each status out once, and
-// relays and controllers repeat it, so the number of watchers makes no difference to the node that decides.
+// Package statusapi answers the Status API from the leader's latest update. The leader computes each status once, and
+// relays and controllers repeat it, so the number of watchers adds no load to the leader.
 package statusapi
 
 import (
@@ -23,38 +23,38 @@ import (
 )
 
 const (
-	// A watcher hears at least every maxGap, so that it sees the age grow, and at most every minGap.
+	// A watcher gets an update at least every maxGap, so that it sees the age grow, and at most every minGap.
 	maxGap = time.Second
 	minGap = 50 * time.Millisecond
 )
 
 // Uncompressed is an option for the Status handler. Compressing each answer for each watcher would cost far more than
-// all the rest.
+// producing it.
 var Uncompressed = connect.WithCompressMinBytes(math.MaxInt32)
 
 // A Board holds the latest status of every service. It is safe for concurrent use. It does not check who is asking.
 type Board struct {
 	mu       sync.RWMutex
 	services map[string]*entry
-	names    []string      // sorted
-	heardAt  time.Duration // on the boot clock, which runs on while this process is frozen; 0 until then
-	ahead    time.Duration // how far the fleet's clock is ahead of the boot clock, at least
-	changed  wait.Signal   // of a change to any service
+	names    []string      // the keys of services, sorted
+	heardAt  time.Duration // the leader's last message, or 0; on the boot clock, which runs while this process is frozen
+	ahead    time.Duration // a lower bound on the fleet's clock minus the boot clock
+	changed  wait.Signal   // fired when any service changes
 }
 
 type entry struct {
 	full, brief *api.ServiceStatus // with and without racks
-	replaced    chan struct{}
+	replaced    chan struct{}      // closed when the service has a newer status, or is deleted
 }
 
 var _ apiconnect.StatusHandler = (*Board)(nil)
 
-// New returns a board that answers nobody until it has heard a leader.
+// New returns a board that answers every call with an error until Heard is called.
 func New() *Board {
 	return &Board{services: map[string]*entry{}, ahead: -clock.Boot()}
 }
 
-// Heard notes that the leader has just spoken, and so that what the board holds is current.
+// Heard records that a message from the leader has just arrived, which means that the board is current.
 func (b *Board) Heard() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -64,8 +64,8 @@ func (b *Board) Heard() {
 // Put records the statuses that have changed, and removes those marked deleted. They must not be modified afterwards.
 func (b *Board) Put(statuses []*api.ServiceStatus) { b.update(statuses, false) }
 
-// Reset is Put for a new leader's first word. Its clock may be behind the last one's. Services that it leaves out stay,
-// because it shows each only once that is safe.
+// Reset is Put for a new leader's first message, whose clock may be behind the previous leader's. Services that the
+// message leaves out are kept, because a new leader sends each status only once it is durable.
 func (b *Board) Reset(statuses []*api.ServiceStatus) { b.update(statuses, true) }
 
 func (b *Board) update(statuses []*api.ServiceStatus, newLeader bool) {
@@ -142,7 +142,7 @@ func (b *Board) read(req *api.StatusRequest) (*api.StatusResponse, <-chan struct
 	defer b.mu.RUnlock()
 	if b.heardAt == 0 {
 		return nil, nil, connect.NewError(connect.CodeUnavailable,
-			errors.New("this node has not heard a leader since it started: ask another, or try again shortly"))
+			errors.New("this node has had no update from a leader since it started: ask another, or try again shortly"))
 	}
 
 	names, changed := b.names, b.changed.Next()

@@ -14,7 +14,7 @@ import (
 // and it runs on while a process is frozen or the machine is suspended. Permits are counted on it.
 func Boot() time.Duration {
 	var ts unix.Timespec
-	// The call cannot block, so the runtime is not told of it: it would wake its monitor thread to watch over it.
+	// The call cannot block, so use RawSyscall: an ordinary system call would wake the Go runtime's monitor thread.
 	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&ts)), 0); err != 0 {
 		panic("clock: this kernel has no CLOCK_BOOTTIME: " + err.Error())
 	}
@@ -22,12 +22,12 @@ func Boot() time.Duration {
 }
 
 // OffsetFileEnv names a file that holds a duration, such as "-3h", to add to the wall clock. Linux cannot give one
-// process a wall clock of its own, so this is how a wrong clock is rehearsed on a shared machine.
+// process a wall clock of its own, so this is how a wrong clock is simulated on a shared machine.
 const OffsetFileEnv = "FLEETWAVE_CLOCK_OFFSET_FILE"
 
 var offsetFile = os.Getenv(OffsetFileEnv)
 
-// Wall returns the time of day, which may be hours wrong. It is for certificates, tokens and people.
+// Wall returns the time of day, which may be hours wrong. Use it only for certificates, tokens and display.
 func Wall() time.Time {
 	now := time.Now().Round(0)
 	if offsetFile == "" {

@@ -1,4 +1,4 @@
-// Package tail keeps the end of a command's output, which is where a failure explains itself.
+// Package tail keeps the end of a command's output, which usually says why it failed.
 package tail
 
 import (
@@ -22,14 +22,14 @@ func (b *Buffer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// String is trimmed, and is valid UTF-8 so that a message can carry it.
+// String returns the text without surrounding space, and as valid UTF-8, which a protobuf string must be.
 func (b *Buffer) String() string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return strings.TrimSpace(strings.ToValidUTF8(string(b.text), ""))
 }
 
-// LastLine is the last that is not blank.
+// LastLine returns the last line that is not blank.
 func (b *Buffer) LastLine() string {
 	text := b.String()
 	return text[strings.LastIndexByte(text, '\n')+1:]

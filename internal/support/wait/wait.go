@@ -1,4 +1,5 @@
-// Package wait is how goroutines wait: for a while, for a nudge, or for news that several of them want.
+// Package wait has three ways for a goroutine to wait: a sleep that can be cancelled, a wake-up for one loop, and a
+// signal for many waiters.
 package wait
 
 import (
@@ -31,7 +32,8 @@ type Signal struct {
 	waiting chan struct{}
 }
 
-// Next is closed by the next Fire. Take it before looking at what the signal is about, or under the same lock.
+// Next returns a channel that the next Fire closes. To miss no change, call it before reading the state that the signal
+// is about, or under the lock that guards that state.
 func (s *Signal) Next() <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()

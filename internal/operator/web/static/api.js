@@ -10,7 +10,8 @@ export async function call(method, request = {}) {
   return answer;
 }
 
-// watch calls on.all with every service in brief, and on.one with this service in full. It returns a way to stop.
+// watch calls on.all with a summary of every service, and on.one with this service's racks too. It returns a function
+// that stops watching.
 export function watch(service, on) {
   const events = new EventSource(`api/status?${new URLSearchParams({service})}`);
   for (const [name, see] of Object.entries(on)) events.addEventListener(name, e => see(JSON.parse(e.data)));

@@ -3,11 +3,12 @@
 import {call, watch} from './api.js';
 import {$, h, show} from './dom.js';
 import {duration, sentence} from './format.js';
-import {drawMap, steerMap} from './map.js';
+import {drawMap, listenToMap} from './map.js';
 import * as views from './views.js';
 
 const staleAfterMs = 3000;
-// Details are read from the controllers, not from a relay, so only when the status hints at news, or this often.
+// Details come from the leader and not from a relay, so they are read sparingly: every detailEveryMs or, when the status
+// changes, at most every detailGapMs.
 const detailEveryMs = 10_000, detailGapMs = 1000;
 const maxCommits = 50, maxRollouts = 12, maxHosts = 100;
 
@@ -16,7 +17,7 @@ const state = {
   service: '', rollout: '', // from the URL; no rollout means the latest
   services: null, status: null, detail: noDetail, mayOrder: false,
   currentAt: performance.now(), // when what is shown was last known to be current
-  clock: null, // a fleet time, and the moment here at which it was so
+  clock: null, // the fleet's clock, and the value of performance.now() when it was read
 };
 
 let frame = 0;
@@ -28,7 +29,7 @@ function render() {
     show($('liveness'), stale ? 'Stale' : state.services ? 'Live' : 'Connecting');
     $('stale').hidden = !stale;
     show($('stale'), stale && (state.services
-      ? `No word from the fleet's leader for ${duration(age)}. What you see is from before that.`
+      ? `No update from the fleet's leader for ${duration(age)}. This page may be out of date.`
       : 'No relay or controller has answered yet. `fleetwave doctor` can say why.'));
     show($('services'), views.serviceList(state.services ?? [], state.service));
     show($('main'), page(stale ? state.currentAt : began));
@@ -133,7 +134,7 @@ async function find(query) {
 // order is fixed when the dialog opens. It names the rollout, so the fleet refuses it if another has begun since, and
 // it keeps its key, so that trying again cannot roll back twice.
 let order;
-let doubted; // an order of which some attempt had an unknown fate
+let orderInDoubt; // the order, if the outcome of any attempt at it is unknown
 function askToRollBack() {
   const target = state.status && views.undoable(state.status, state.detail.history);
   if (!target || $('rollback')?.disabled !== false) return;
@@ -151,8 +152,8 @@ async function rollBack() {
     await call('Rollback', {...order, reason: $('reason').value});
     $('confirm').close();
   } catch (error) {
-    doubted = error.refused ? doubted : order;
-    show($('confirm-error'), doubted === order
+    orderInDoubt = error.refused ? orderInDoubt : order;
+    show($('confirm-error'), orderInDoubt === order
       ? `It is not known whether this was carried out: ${error.message}. Trying again is safe.` : `Refused: ${error.message}`);
   }
   $('really').disabled = false;
@@ -194,7 +195,7 @@ addEventListener('submit', e => {
 addEventListener('hashchange', navigate);
 addEventListener('visibilitychange', navigate);
 addEventListener('resize', render);
-steerMap($('main'), render, (region, rack) => find(`region=${region} rack=${rack}`));
+listenToMap($('main'), render, (region, rack) => find(`region=${region} rack=${rack}`));
 setInterval(render, 500);
 navigate();
 

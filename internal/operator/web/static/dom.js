@@ -4,7 +4,7 @@ export const $ = id => document.getElementById(id);
 
 const present = children => children.flat(Infinity).filter(c => c || c === 0);
 
-// h('a.big', {href}, 'text') makes an element. The attributes may be left out, and falsy children are.
+// h('a.big', {href}, 'text') makes an element. The attributes are optional, and falsy children are skipped.
 export function h(spec, ...children) {
   const [tag, ...classes] = spec.split('.');
   const element = document.createElement(tag);
@@ -19,7 +19,7 @@ export function h(spec, ...children) {
 }
 
 function setAttribute(element, name, value) {
-  // The content security policy forbids style attributes, but not this.
+  // The content security policy forbids style attributes, but allows setting cssText.
   if (name === 'style') element.style.cssText = value;
   else element.setAttribute(name, value);
 }
@@ -34,7 +34,7 @@ export function show(parent, ...children) {
     else if (old.nodeName !== next.nodeName) old.replaceWith(next);
     else if (old instanceof Text) { if (old.data !== next.data) old.data = next.data; }
     else {
-      // A canvas's size belongs to whoever draws on it.
+      // drawMap sets a canvas's size attributes, so they must not be removed.
       if (old.nodeName !== 'CANVAS') for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
       for (const {name, value} of next.attributes) if (old.getAttribute(name) !== value) setAttribute(old, name, value);
       show(old, ...next.childNodes);

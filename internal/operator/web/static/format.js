@@ -8,7 +8,7 @@ export const number = n => grouped.format(n);
 export const count = (n, noun) => `${number(n)} ${noun}${+n === 1 ? '' : 's'}`;
 export const short = id => id.slice(0, 12);
 
-// percent rounds down, so that it says 100% only of all.
+// percent rounds down, so that 100% always means all.
 export function percent(part, whole) {
   const tenths = whole > 0 ? 1000 * part / whole : 0;
   return tenths > 0 && tenths < 1 ? '<0.1%' : `${Math.floor(tenths) / 10}%`;

@@ -8,7 +8,8 @@ export const phases = {
   healthy: 'Healthy', starting: 'Switching', staged: 'Staged', fetching: 'Fetching', failing: 'Failing', silent: 'Silent',
 };
 
-// split puts each host in one phase. The fleet's counts overlap, so each takes only what is left by those before it.
+// split puts each host in one phase. The fleet's counts overlap (a healthy host also holds the build), so each phase
+// gets only the hosts that no earlier phase has taken.
 export function split(c) {
   if (!c) return [];
   const failing = Math.min(c.faltered, c.hosts);
@@ -93,7 +94,7 @@ function drawRack(pen, colours, counts, x, y, side) {
         pen.fillRect(x + i % across * dot, y + Math.floor(i / across) * dot, dot - 1, dot - 1);
       }
     } else if (n) {
-      // One host in trouble among forty must still show.
+      // A single failing or silent host must be visible even in a large rack.
       const top = side * (1 - (filled + n) / counts.hosts), least = phase === 'failing' || phase === 'silent' ? side / 3 : 0;
       pen.fillRect(x, y + top, side, Math.max(side * n / counts.hosts, least));
     }
@@ -101,8 +102,8 @@ function drawRack(pen, colours, counts, x, y, side) {
   }
 }
 
-// steerMap lets the pointer and the keys choose a rack. It calls changed when they move, and open on a click or Enter.
-export function steerMap(root, changed, open) {
+// listenToMap lets the pointer and the keys choose a rack. It calls changed when they move, and open on a click or Enter.
+export function listenToMap(root, changed, open) {
   const on = (type, handle) => root.addEventListener(type, e => {
     if (e.target.dataset?.region) handle(e, +e.target.dataset.region);
   });

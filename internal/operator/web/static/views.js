@@ -10,7 +10,7 @@ export const link = (service, rollout) => `#${new URLSearchParams(rollout ? {ser
 
 const succeeded = r => r.ending?.outcome === 'OUTCOME_SUCCEEDED';
 
-function standing(r) {
+function rolloutState(r) {
   if (!r) return ['idle', 'No build'];
   if (r.withdrawal) return ['bad', 'Withdrawn'];
   if (r.ending) return succeeded(r) ? ['good', 'Succeeded'] : ['bad', 'Rolled back'];
@@ -26,12 +26,12 @@ export const undoable = (status, history) => [status.rollout, ...history].find(r
 
 export const serviceList = (services, chosen) => services.map(s =>
   h('a', {href: link(s.service), 'aria-current': s.service === chosen && 'page'},
-    h('span', h('b', s.service), badge(s.frozenBecause ? ['warn', 'Frozen'] : standing(s.rollout))),
+    h('span', h('b', s.service), badge(s.frozenBecause ? ['warn', 'Frozen'] : rolloutState(s.rollout))),
     bar(split(s.counts), s.counts?.hosts)));
 
 export function servicePage({status, rollout, detail, now, mayOrder}) {
   const live = rollout?.id === status.rollout?.id, target = undoable(status, detail.history);
-  const top = h('div.title', h('h1', status.service), badge(standing(rollout)),
+  const top = h('div.title', h('h1', status.service), badge(rolloutState(rollout)),
     h('span.about', rollout && ['build ', h('code', short(rollout.release.build)), ` · ${bytes(rollout.release.sizeBytes)}`,
       rollout.release.commit && [' · commit ', search(rollout.release.commit, h('code', short(rollout.release.commit)))],
       ` · ordered by ${rollout.orderedBy}`]),
@@ -42,7 +42,7 @@ export function servicePage({status, rollout, detail, now, mayOrder}) {
       : h('a', {href: link(status.service)}, 'Back to what is happening now'));
   const story = rollout && [timelineCard(rollout, detail.build, now)];
   const notes = h('div.notes', live && waiting(status, now), rollout && verdict(rollout));
-  // A status names only a few of the missing.
+  // A status names only a few of the missing hosts, whereas the history has them all.
   const inFull = detail.history.find(r => r.id === rollout?.id && r.ending) ?? rollout;
   if (!live) return [top, notes, h('div.columns', h('div', commitsCard(status, rollout, detail), missingCard(rollout)),
     h('div', story, historyCard(detail.history, rollout)))];
@@ -189,7 +189,7 @@ function historyCard(history, shown) {
     history.map(r => r.id === shown?.id ? shown : r).map(r => [
       h('a', {href: link(r.service, r.id), 'aria-current': r === shown && 'true'}, clock(r.accepted)),
         h('code', r.release.build.slice(0, 8)),
-      r.ending && duration(r.ending.ended.fleetMs - r.accepted.fleetMs), badge(standing(r))])));
+      r.ending && duration(r.ending.ended.fleetMs - r.accepted.fleetMs), badge(rolloutState(r))])));
 }
 
 export function commitFound(found) {

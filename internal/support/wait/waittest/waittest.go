@@ -6,14 +6,14 @@ import (
 	"time"
 )
 
-// Poller returns a function that looks at a condition this often until it holds, and fails the test if that takes
-// longer than patience.
-func Poller(every, patience time.Duration) func(t testing.TB, what string, holds func() bool) {
+// Poller returns a function that checks a condition at the given interval until it holds, and fails the test if that
+// takes longer than timeout.
+func Poller(every, timeout time.Duration) func(t testing.TB, what string, holds func() bool) {
 	return func(t testing.TB, what string, holds func() bool) {
 		t.Helper()
 		for began := time.Now(); !holds(); time.Sleep(every) {
-			if time.Since(began) > patience {
-				t.Fatalf("gave up waiting, after %v: %s", patience, what)
+			if time.Since(began) > timeout {
+				t.Fatalf("gave up waiting, after %v: %s", timeout, what)
 			}
 		}
 	}
