@@ -45,7 +45,7 @@ func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*
 }
 
 func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error) {
-	return peek(ctx, func(t *term) (*api.ExtendClaimResponse, uint64, error) {
+	return readUnconfirmed(ctx, func(t *term) (*api.ExtendClaimResponse, uint64, error) {
 		return &api.ExtendClaimResponse{
 			Lost: !t.leader.ExtendClaim(t.machine.now(), caller(ctx).Name, req.Service, req.Commit),
 		}, 0, nil

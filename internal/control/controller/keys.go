@@ -48,7 +48,7 @@ func (c control) RetireKeys(ctx context.Context, req *api.KeysRequest) (*api.Don
 		}
 		// Check before proposing. The log remembers each order's answer by its key, so an order that it refused for
 		// coming too early could never be retried with the same key.
-		_, err := peek(ctx, func(t *term) (*api.Done, uint64, error) {
+		_, err := readUnconfirmed(ctx, func(t *term) (*api.Done, uint64, error) {
 			return nil, 0, t.state.CheckRenewalsOver(t.machine.now())
 		})
 		if err != nil {

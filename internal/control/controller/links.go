@@ -102,7 +102,7 @@ func (c *controller) receive(l *link) error {
 	return nil
 }
 
-// keepSending sends news and heartbeats until the link ends.
+// keepSending sends updates and heartbeats until the link ends.
 func (c *controller) keepSending(ctx context.Context, l *link) error {
 	for ctx.Err() == nil {
 		t, termChanged := c.currentTerm()

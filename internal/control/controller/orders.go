@@ -36,7 +36,7 @@ func orderThenRead[T any](
 	if err != nil {
 		return nil, err
 	}
-	answer, err := peek(ctx, func(t *term) (*T, uint64, error) { return look(t, result.Rollout) })
+	answer, err := readUnconfirmed(ctx, func(t *term) (*T, uint64, error) { return look(t, result.Rollout) })
 	if failed, ok := err.(*connect.Error); ok {
 		// The order has been carried out, so this must not be reported as a refusal.
 		return nil, connect.NewError(failed.Code(), failed.Unwrap())
@@ -46,7 +46,7 @@ func orderThenRead[T any](
 
 func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (*api.ApplyServiceResponse, error) {
 	spec := cmp.Or(req.Service, &api.Service{})
-	answer, err := peek(ctx, func(t *term) (*api.ApplyServiceResponse, uint64, error) {
+	answer, err := readUnconfirmed(ctx, func(t *term) (*api.ApplyServiceResponse, uint64, error) {
 		return replacedSettings(t.state, spec, req.Retry), 0, nil
 	})
 	if failed, ok := err.(*connect.Error); ok {

@@ -116,7 +116,7 @@ func (control) GetRollout(ctx context.Context, req *api.GetRolloutRequest) (*api
 	confirmed := ended && t.proposedAt.After(began)
 	t.machine.Unlock()
 	if confirmed {
-		return peek(ctx, look)
+		return readUnconfirmed(ctx, look)
 	}
 	return read(ctx, look)
 }

@@ -61,17 +61,17 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 		return &state.Rejection{Kind: state.Invalid, Message: err.Error() + ": upgrade the controllers first"}
 	}
 	var (
-		backed, introduce bool
-		denied            error
+		confirmed, introduce bool
+		denied               error
 	)
 	who := caller(ctx)
 	err := t.awaitDurable(ctx, func() bool {
-		backed = time.Since(t.backedAt) < recentMajority
+		confirmed = time.Since(t.majorityAt) < recentMajority
 		cmd.Stranger = t.state.Stranger(who)
 		introduce, denied = t.state.Recognise(who, cmd)
 		return true
 	})
-	if err == nil && !backed {
+	if err == nil && !confirmed {
 		err = t.raft.Confirm(ctx)
 	}
 	if err = cmp.Or(err, denied); err == nil && introduce {
@@ -107,12 +107,12 @@ func read[T any](ctx context.Context, look func(*term) (answer *T, restsOn uint6
 	if err := t.raft.Confirm(ctx); err != nil {
 		return nil, refusal(err)
 	}
-	return peek(ctx, look)
+	return readUnconfirmed(ctx, look)
 }
 
-// peek is read without confirming the majority. It is for a call that has just confirmed it, or that can accept a
+// readUnconfirmed is read without confirming the majority. It is for a call that has just confirmed it, or that can accept a
 // stale answer.
-func peek[T any](ctx context.Context, look func(*term) (*T, uint64, error)) (*T, error) {
+func readUnconfirmed[T any](ctx context.Context, look func(*term) (*T, uint64, error)) (*T, error) {
 	t := termOf(ctx)
 	var (
 		answer  *T

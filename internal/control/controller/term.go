@@ -47,10 +47,10 @@ type term struct {
 	leader   *rollout.Leader
 	statuses *statuses
 	moves    map[string]*rate.Limiter // by node
-	// moved fires whenever more of the log has become durable.
-	moved wait.Signal
-	// A majority last stored an entry of this term at backedAt. That entry was proposed at proposedAt.
-	backedAt, proposedAt time.Time
+	// durableChanged fires whenever more of the log has become durable.
+	durableChanged wait.Signal
+	// A majority last stored an entry of this term at majorityAt. That entry was proposed at proposedAt.
+	majorityAt, proposedAt time.Time
 
 	totals map[string]*totals
 }
@@ -123,7 +123,7 @@ func (e environment) Compare(request *rollout.Analysis, done func(rollout.Findin
 	})
 }
 
-func (e environment) Confirm(done func(backed bool)) {
+func (e environment) Confirm(done func(confirmed bool)) {
 	e.work.Go(func() {
 		err := e.raft.Confirm(e.ctx)
 		e.locked(func() { done(err == nil) })
@@ -136,7 +136,7 @@ func (e environment) Commit(cmd *api.Command, done func(leaderdriver.Outcome)) {
 		out := e.appendToLog(cmd)
 		e.locked(func() {
 			if out.Err == nil {
-				e.backedAt, e.proposedAt = time.Now(), proposedAt
+				e.majorityAt, e.proposedAt = time.Now(), proposedAt
 				e.logDecision(cmd, out.Result)
 			}
 			done(out)
@@ -174,7 +174,7 @@ func (e environment) MakeDurable(index uint64, done func()) {
 		e.locked(func() {
 			e.leader.SetSecrets(e.secrets())
 			done()
-			e.moved.Fire()
+			e.durableChanged.Fire()
 		})
 	})
 }
@@ -188,10 +188,10 @@ func (t *term) await(ctx context.Context, ready func() bool) error {
 	look := func() (bool, <-chan struct{}) {
 		t.machine.Lock()
 		defer t.machine.Unlock()
-		return t.leader.Begun() && ready(), t.moved.Next()
+		return t.leader.Begun() && ready(), t.durableChanged.Next()
 	}
 	for {
-		ok, moved := look()
+		ok, changed := look()
 		if t.ctx.Err() != nil {
 			// The state may already hold entries of a later term, and this one does not know whether those are durable.
 			return consensus.ErrDeposed
@@ -200,7 +200,7 @@ func (t *term) await(ctx context.Context, ready func() bool) error {
 			return nil
 		}
 		select {
-		case <-moved:
+		case <-changed:
 		case <-tick.C:
 		case <-t.ctx.Done():
 		case <-ctx.Done():
@@ -209,7 +209,7 @@ func (t *term) await(ctx context.Context, ready func() bool) error {
 	}
 }
 
-// logDecision needs the lock.
+// logDecision logs a command that has been applied. The caller holds the lock.
 func (t *term) logDecision(cmd *api.Command, result state.Result) {
 	kind := cmd.ProtoReflect().WhichOneof(cmd.ProtoReflect().Descriptor().Oneofs().ByName("kind"))
 	if kind == nil {
