@@ -17,7 +17,7 @@ func BenchmarkHost(b *testing.B) {
 	}
 	next := program(b, data)
 	m, store := next.Manifest, open(b, b.TempDir(), Options{Seed: true})
-	<-store.warm(mustFetch(b, store, old)).done
+	<-store.startIndex(mustFetch(b, store, old)).done
 	seed, host := mustFetch(b, store, next), open(b, b.TempDir(), Options{})
 	base := mustFetch(b, host, old)
 

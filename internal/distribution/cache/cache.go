@@ -1,4 +1,4 @@
-// Package cache keeps builds on a local disk, for hosts and stores alike. It takes pieces from anyone, and gives out
+// Package cache keeps builds on a local disk, for hosts and stores alike. It accepts pieces from anyone, and gives out
 // only what it has verified.
 //
 // The invariants, from which the order of every write follows:
@@ -9,7 +9,14 @@
 //     writing, so that it can be run.
 //  3. Every read is checked. A chunk that has changed on disk is no longer held, and is fetched again.
 //
-// A build lives in DIR/<build>/: "record" has its signature and manifest, "tree" its files, and "pieces" a cache.
+// A build lives in DIR/<build>/, where "record" has its signature and manifest, "tree" its files, and "pieces" the
+// encoded chunks that are being forwarded. In memory it is a Copy, which is made of these parts:
+//
+//	chunkSet  which chunks are held, and whether the build is whole
+//	tree      how the files are laid out, read and written on disk
+//	writer    the order of writes and syncs, which keeps the chunkSet true of the tree
+//	baseList  which earlier builds the incoming deltas may refer to
+//	encoder   the pieces that go out to peers
 package cache
 
 import (
@@ -31,10 +38,10 @@ import (
 )
 
 var (
-	// ErrBadPiece is the sender's fault: ask someone else.
+	// ErrBadPiece means that the sender is at fault, so the caller should ask another peer.
 	ErrBadPiece = artifact.ErrBadPiece
-	// ErrNoBase is nobody's fault: the piece is a delta, and the part of the base that it needs is missing or
-	// damaged here. Ask again; BaseFor now names no base for that chunk.
+	// ErrNoBase means that the piece is a delta, and the part of the base that it needs is missing or damaged here. The
+	// sender is not at fault. The caller should ask again: BaseFor now returns no base for that chunk.
 	ErrNoBase = artifact.ErrNoBase
 	// ErrMissing means that a chunk has not arrived yet, or was found damaged and dropped.
 	ErrMissing = errors.New("missing or damaged")
@@ -47,15 +54,18 @@ var (
 const (
 	// spareBytes is left free for everything else on the disk, such as the goal that an agent must be able to save.
 	spareBytes = 16 << 20
-	// guestWorkers bounds the cores, and the buffers, that one job of hashing or encoding takes on a host.
-	guestWorkers = 4
+	// maxHostWorkers bounds the cores, and the buffers, that one job of hashing or encoding takes on a host.
+	maxHostWorkers = 4
+	// maxRecent is how many of the latest builds are remembered. A new build looks for its chunks in them and in its base.
+	maxRecent = 4
 	// trashPrefix begins the name of a folder that is waiting to be deleted.
 	trashPrefix = "trash-"
 )
 
-// Options are the ways in which one cache differs from another. The zero value suits a host.
+// Options configure a cache. The zero value suits a host.
 type Options struct {
-	// Seed is for a store: it works on all cores, and spends memory on encoding deltas. A host only forwards them.
+	// Seed is set by a store. The cache then uses all cores, and spends memory on the indexes that encoding deltas
+	// needs. A host only forwards the deltas that it received.
 	Seed bool
 	// WriteProtect has Verify take the write permission off a build's files. It is for a host that cannot give programs
 	// a read-only mount.
@@ -64,15 +74,13 @@ type Options struct {
 	BeforeStep func(step Step, path string) error
 }
 
-// Cache is the builds in one folder, which it owns. It is safe for concurrent use, and holds no file open.
+// Cache holds the builds in one folder, which it owns. It is safe for concurrent use, and keeps no file open.
 type Cache struct {
-	dir          string
-	disk         disk
-	seed         bool
-	writeProtect bool
-	workers      int
-	indexes      indexes
-	haste        haste
+	dir     string
+	disk    disk
+	options Options
+	workers int
+	indexes indexes
 
 	encoding, decoding, checking buffers
 
@@ -89,11 +97,10 @@ func Open(dir string, o Options) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Cache{dir: dir, disk: disk{o.BeforeStep, syscall.Statfs}, seed: o.Seed, copies: map[string]*Copy{}}
-	d.writeProtect = o.WriteProtect
-	d.haste.changed.L = &d.haste.mu
-	if d.workers = runtime.GOMAXPROCS(0); !o.Seed {
-		d.workers = min(d.workers, guestWorkers)
+	d := &Cache{dir: dir, disk: disk{o.BeforeStep, syscall.Statfs}, options: o, copies: map[string]*Copy{}}
+	d.workers = runtime.GOMAXPROCS(0)
+	if !o.Seed {
+		d.workers = min(d.workers, maxHostWorkers)
 	}
 	d.encoding, d.decoding, d.checking = newBuffers(d.workers), newBuffers(d.workers), newBuffers(d.workers)
 	// Whatever the umask, a program's own user must be able to reach its files.
@@ -110,14 +117,14 @@ func Open(dir string, o Options) (*Cache, error) {
 			d.copies[m.ID()] = newCopy(d, m, signature)
 		}
 	}
-	d.discardCaches()
+	d.discardPieces()
 	return d, nil
 }
 
-// discardCaches frees the disk of all that builds can do without.
-func (d *Cache) discardCaches() {
+// discardPieces frees disk space by emptying the piece cache of every build.
+func (d *Cache) discardPieces() {
 	for _, c := range d.all() {
-		c.pieces.discard()
+		c.encoder.pieces.discard()
 	}
 }
 
@@ -127,9 +134,9 @@ func (d *Cache) all() []*Copy {
 	return slices.Collect(maps.Values(d.copies))
 }
 
-// Begin returns the copy of a build, ready for pieces. It makes one if there is room, keeps what an earlier attempt
-// left, and copies in every chunk that base or another recent build has, so it can take as long as copying the
-// build. It may be called again, to retry or to name another base. The caller has checked the signature.
+// Begin returns the copy of a build, ready for PutPiece, and creates it if there is room. It keeps what an earlier
+// attempt left, and copies in every chunk that base or another recent build has, so it can take as long as copying the
+// build. It may be called again, to retry or to name another base. The caller must have checked the signature.
 func (d *Cache) Begin(m *artifact.Manifest, signature *api.Signed, base string) (*Copy, error) {
 	c, err := d.admit(m, signature)
 	if err == nil {
@@ -149,39 +156,54 @@ func (d *Cache) admit(m *artifact.Manifest, signature *api.Signed) (*Copy, error
 		return c, nil
 	}
 	c := newCopy(d, m, signature)
-	c.begun = true
+	c.begun.Store(true)
 	if err := d.makeRoom(c); err != nil {
 		return nil, err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.copies[m.ID()] = c
-	d.recent = slices.Insert(d.recent[:min(len(d.recent), maxDonors)], 0, m.ID())
+	d.recent = slices.Insert(d.recent[:min(len(d.recent), maxRecent-1)], 0, m.ID())
 	return c, nil
 }
 
-// makeRoom gives up caches if a new build needs their room.
+// similarTo returns the other builds that are likely to have some of c's chunks: its base, and those begun lately.
+func (d *Cache) similarTo(c *Copy, base string) (others []*Copy) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, id := range slices.Concat([]string{base}, d.recent) {
+		if other := d.copies[id]; other != nil && other != c {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// makeRoom fails unless a new build fits, if need be after emptying the trash and the piece caches.
 func (d *Cache) makeRoom(c *Copy) error {
-	need := c.unallocatedBytes()
+	need := c.tree.unallocatedBytes()
 	err := d.checkSpace(need)
 	if errors.Is(err, ErrNoSpace) {
 		_ = d.EmptyTrash() // If it fails, the space is still lacking, and that is the error to report.
-		d.discardCaches()
+		d.discardPieces()
 		err = d.checkSpace(need)
 	}
 	return err
 }
 
-// checkSpace fails unless need bytes fit beside all that other copies have yet to write.
+// checkSpace fails unless need bytes fit beside the missing chunks of the builds that have been begun.
 func (d *Cache) checkSpace(need int64) error {
 	free, err := d.disk.free(d.dir)
 	if err != nil || need == 0 {
 		return err
 	}
 	for _, c := range d.all() {
-		free -= c.unwrittenBytes()
+		if c.begun.Load() {
+			free -= c.missingBytes()
+		}
 	}
-	if need += spareBytes; need > free {
+	need += spareBytes
+	if need > free {
 		return fmt.Errorf("%w: it needs %d MB and %d MB are free; make room, and it will be tried again",
 			ErrNoSpace, need/1e6+1, max(free, 0)/1e6)
 	}
@@ -195,7 +217,7 @@ func (d *Cache) Get(id string) (*Copy, bool) {
 	if c == nil {
 		return nil, false
 	}
-	c.resume()
+	c.scan()
 	return c, true
 }
 
@@ -217,8 +239,8 @@ func (d *Cache) Keep(ids []string) error {
 	return errors.Join(d.TrashAllBut(ids), d.EmptyTrash())
 }
 
-// TrashAllBut is the quick half of Keep: it only renames what is to go. Deleting large files can take many seconds, and
-// no new build should wait for that.
+// TrashAllBut is the quick half of Keep: it only renames the folders that are to be deleted. Deleting large files can
+// take many seconds, and no new build should wait for that.
 func (d *Cache) TrashAllBut(ids []string) error {
 	d.admitting.Lock()
 	defer d.admitting.Unlock()
@@ -260,10 +282,27 @@ func (d *Cache) EmptyTrash() error {
 	return nil
 }
 
-// forget ends a copy, and leaves its folder for the caller to remove. It needs admitting.
+// forget closes a copy, and leaves its folder for the caller to remove. The caller holds admitting.
 func (d *Cache) forget(c *Copy) {
-	c.retire()
+	c.writer.close()
+	c.encoder.pieces.close()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.copies, c.manifest.ID())
 }
+
+// buffers lends a fixed number of buffers, and so bounds both the memory and the cores that their users take.
+type buffers chan []byte
+
+func newBuffers(n int) buffers {
+	b := make(buffers, n)
+	for range n {
+		b <- nil
+	}
+	return b
+}
+
+// take waits for a free buffer, and returns it empty with a capacity of at least n.
+func (b buffers) take(n int) []byte { return slices.Grow((<-b)[:0], n) }
+
+func (b buffers) giveBack(buf []byte) { b <- buf }

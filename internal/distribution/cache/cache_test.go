@@ -21,7 +21,7 @@ import (
 )
 
 func TestTreeArrivesWhateverTheUmask(t *testing.T) {
-	s := tree(t)
+	s := sampleTree(t)
 	for _, umask := range []int{0, 0o077} {
 		old := syscall.Umask(umask)
 		c, err := fetch(open(t, t.TempDir()+"/builds", Options{}), s, "")
@@ -42,7 +42,7 @@ func TestBuildWithoutChunksIsWholeAtOnce(t *testing.T) {
 }
 
 func TestNothingIsHeldUntilVerified(t *testing.T) {
-	s := tree(t)
+	s := sampleTree(t)
 	c, err := open(t, t.TempDir(), Options{}).Begin(s.Manifest, signature, "")
 	check(t, err)
 	for _, i := range []int{-1, 0, 4} {
@@ -57,7 +57,7 @@ func TestNothingIsHeldUntilVerified(t *testing.T) {
 }
 
 func TestRestartKeepsExactlyTheGoodChunks(t *testing.T) {
-	s, dir := tree(t), t.TempDir()
+	s, dir := sampleTree(t), t.TempDir()
 	c, err := open(t, dir, Options{}).Begin(s.Manifest, signature, "")
 	check(t, err)
 	check(t, errors.Join(put(c, s, 0), put(c, s, 1), put(c, s, 3)))
@@ -72,7 +72,7 @@ func TestRestartKeepsExactlyTheGoodChunks(t *testing.T) {
 }
 
 func TestDamageIsFoundAndRepaired(t *testing.T) {
-	s := tree(t)
+	s := sampleTree(t)
 	for name, c := range map[string]struct {
 		harm func(dir string) error
 		lost bool
@@ -114,7 +114,7 @@ func TestDamageIsFoundAndRepaired(t *testing.T) {
 }
 
 func TestBitFlippedDuringTheDownloadNeverRuns(t *testing.T) {
-	s, d := tree(t), open(t, t.TempDir(), Options{})
+	s, d := sampleTree(t), open(t, t.TempDir(), Options{})
 	c, err := d.Begin(s.Manifest, signature, "")
 	check(t, err)
 	check(t, put(c, s, 0))
@@ -125,7 +125,7 @@ func TestBitFlippedDuringTheDownloadNeverRuns(t *testing.T) {
 }
 
 func TestDamagedBytesAreNeverServed(t *testing.T) {
-	c := mustFetch(t, open(t, t.TempDir(), Options{}), tree(t))
+	c := mustFetch(t, open(t, t.TempDir(), Options{}), sampleTree(t))
 	flip(t, c.Dir()+"/bin/server", 0)
 	_, err := c.Piece(0, "", nil)
 	wantError(t, err, ErrMissing)
@@ -133,7 +133,7 @@ func TestDamagedBytesAreNeverServed(t *testing.T) {
 		t.Error("the damaged chunk is still held")
 	}
 
-	flip(t, filepath.Join(c.dir, piecesName), 20)
+	flip(t, filepath.Join(c.tree.dir, piecesName), 20)
 	piece, err := c.Piece(3, "", nil)
 	check(t, err)
 	_, err = c.Manifest().Decode(3, piece, nil)
@@ -141,9 +141,9 @@ func TestDamagedBytesAreNeverServed(t *testing.T) {
 }
 
 func TestDamagedRecordCostsOnlyTheManifest(t *testing.T) {
-	s, dir := tree(t), t.TempDir()
+	s, dir := sampleTree(t), t.TempDir()
 	c := mustFetch(t, open(t, dir, Options{}), s)
-	flip(t, filepath.Join(c.dir, recordName), 150)
+	flip(t, filepath.Join(c.tree.dir, recordName), 150)
 	d := open(t, dir, Options{})
 	if ids := d.List(); len(ids) != 0 {
 		t.Fatalf("lists %v", ids)
@@ -178,7 +178,7 @@ func TestChunksOnThisDiskAreNotFetched(t *testing.T) {
 }
 
 func TestAWriteProtectedBuildIsStillRepaired(t *testing.T) {
-	s := tree(t)
+	s := sampleTree(t)
 	d := open(t, t.TempDir(), Options{WriteProtect: true})
 	c := mustFetch(t, d, s)
 	path := c.Dir() + "/bin/server"
@@ -238,7 +238,7 @@ func TestSpaceIsCheckedFirstAndPromisedOnce(t *testing.T) {
 
 func TestKeepRemovesTheRest(t *testing.T) {
 	dir := t.TempDir()
-	d, old := open(t, dir, Options{}), tree(t)
+	d, old := open(t, dir, Options{}), sampleTree(t)
 	kept, gone := mustFetch(t, d, program(t, text(99))), mustFetch(t, d, old)
 	check(t, os.Mkdir(dir+"/debris", 0o755))
 	check(t, d.Keep([]string{kept.Manifest().ID()}))
@@ -280,7 +280,7 @@ func TestEverythingAtOnce(t *testing.T) {
 }
 
 func FuzzParseRecord(f *testing.F) {
-	record, err := encodeRecord(tree(f).Manifest, signature)
+	record, err := encodeRecord(sampleTree(f).Manifest, signature)
 	check(f, err)
 	f.Add(record)
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -290,7 +290,7 @@ func FuzzParseRecord(f *testing.F) {
 	})
 }
 
-func TestCacheGivesWayToTheBuild(t *testing.T) {
+func TestPiecesAreDiscardedWhenTheDiskIsFull(t *testing.T) {
 	s := program(t, text(4*chunk))
 	full := func(step Step, path string) error {
 		if _, err := os.Stat(filepath.Dir(path) + "/../" + piecesName); step == StepWrite && err == nil {
@@ -301,13 +301,13 @@ func TestCacheGivesWayToTheBuild(t *testing.T) {
 	mustFetch(t, open(t, t.TempDir(), Options{BeforeStep: full}), s)
 }
 
-func TestIdleCacheIsThrownAway(t *testing.T) {
+func TestIdlePiecesAreDiscarded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := mustFetch(t, open(t, t.TempDir(), Options{}), program(t, text(chunk)))
-		_, err := os.Stat(c.pieces.path)
+		_, err := os.Stat(c.encoder.pieces.path)
 		check(t, err)
-		time.Sleep(cacheLife + time.Second)
-		_, err = os.Stat(c.pieces.path)
+		time.Sleep(pieceCacheLife + time.Second)
+		_, err = os.Stat(c.encoder.pieces.path)
 		wantError(t, err, os.ErrNotExist)
 	})
 }
@@ -323,7 +323,7 @@ func TestWhatIsDoneToFilesAfterAVerificationShows(t *testing.T) {
 		"another mode": func(path string) { check(t, os.Chmod(path, 0o400)) },
 		"a removal":    func(path string) { check(t, os.Remove(path)) },
 	} {
-		c := mustFetch(t, open(t, t.TempDir(), Options{}), tree(t))
+		c := mustFetch(t, open(t, t.TempDir(), Options{}), sampleTree(t))
 		if c.Untouched() {
 			t.Error("a build that was never read back passes")
 		}
@@ -337,7 +337,7 @@ func TestWhatIsDoneToFilesAfterAVerificationShows(t *testing.T) {
 	}
 }
 
-func TestAWriteBehindTheReadingIsFound(t *testing.T) {
+func TestAWriteToAPartThatVerifyHasReadIsFound(t *testing.T) {
 	s := program(t, random(1, 4<<20))
 	var left atomic.Int64
 	c := mustFetch(t, open(t, t.TempDir(), Options{BeforeStep: func(step Step, path string) error {

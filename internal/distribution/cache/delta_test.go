@@ -21,7 +21,7 @@ func newRelinked(t *testing.T) relinked {
 		data[i]++
 	}
 	r.next = program(t, slices.Insert(data, 99, 1, 2, 3)[:len(data)])
-	<-r.store.warm(mustFetch(t, r.store, r.old)).done
+	<-r.store.startIndex(mustFetch(t, r.store, r.old)).done
 	r.seed = mustFetch(t, r.store, r.next)
 	t.Cleanup(func() { check(t, r.store.Keep(nil)) }) // ends its work in the background
 	return r
@@ -79,10 +79,10 @@ func TestOneRequestHasTheRestEncoded(t *testing.T) {
 	r := newRelinked(t)
 	_, err := r.seed.Piece(7, r.old.Manifest.ID(), nil)
 	check(t, err)
-	r.seed.encodingAhead.Lock()
-	defer r.seed.encodingAhead.Unlock()
+	r.seed.encoder.ahead.Lock()
+	defer r.seed.encoder.ahead.Unlock()
 	for i := range r.next.Manifest.NumChunks() {
-		if !r.seed.pieces.knows(pieceKey{i, r.old.Manifest.ID()}) {
+		if !r.seed.encoder.pieces.knows(pieceKey{i, r.old.Manifest.ID()}) {
 			t.Errorf("chunk %d was not encoded", i)
 		}
 	}
@@ -140,7 +140,7 @@ func TestRestartedStoreStillMakesDeltas(t *testing.T) {
 	store := open(t, r.store.dir, Options{Seed: true})
 	defer store.Keep(nil)
 	seed, _ := store.Get(r.next.Manifest.ID())
-	<-store.warm(store.peek(r.old.Manifest.ID())).done
+	<-store.startIndex(store.peek(r.old.Manifest.ID())).done
 	next, _ := r.host(t, true)
 	wantShare(t, "the host", pull(t, next, seed), 0, 0.01)
 }

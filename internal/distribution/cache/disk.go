@@ -26,8 +26,9 @@ const (
 	StepRemove  Step = "remove"  // remove a file or a tree
 )
 
-// disk is every action that changes a cache or that chunks pass through. Each opens its file and closes it again,
-// which costs microseconds. In return open files need no bound, none is stale, and none stops a program from starting.
+// disk performs the cache's file operations, each as a Step that a test can intercept. Each opens its file and closes
+// it again, which costs microseconds. In return there are no open files to limit, to go stale, or to keep a program
+// from starting.
 type disk struct {
 	before func(Step, string) error
 	statfs func(string, *syscall.Statfs_t) error
@@ -50,8 +51,8 @@ func (d disk) step(step Step, path string, do func() error) (err error) {
 	}
 }
 
-// onFile is a step on an open file. It goes around package os, which would spend five more system calls on
-// finding that a file cannot be polled.
+// onFile opens a file for one step. It bypasses package os, which would spend five more system calls on finding that
+// the file cannot be polled.
 func (d disk) onFile(step Step, path string, flags int, do func(fd int) error) error {
 	return d.step(step, path, func() error {
 		fd, err := unix.Open(path, flags|unix.O_CLOEXEC|unix.O_NONBLOCK, 0o600)
@@ -84,8 +85,8 @@ func (d disk) write(path string, p []byte, offset int64) error {
 	return d.onFile(StepWrite, path, unix.O_WRONLY|unix.O_NOFOLLOW, write)
 }
 
-// view shows part of a file, from an offset that is a multiple of the page size, to look. Unlike a read it copies
-// nothing, and does not tell the kernel that the pages are in demand.
+// view maps part of a file into memory and passes it to look. The offset must be a multiple of the page size. Unlike a
+// read, this copies nothing and does not mark the pages as recently used.
 func (d disk) view(path string, offset int64, n int, look func([]byte)) error {
 	return d.onFile(StepRead, path, unix.O_RDONLY|unix.O_NOFOLLOW, func(fd int) (err error) {
 		mapped, err := unix.Mmap(fd, offset, n, unix.PROT_READ, unix.MAP_SHARED)
@@ -94,7 +95,7 @@ func (d disk) view(path string, offset int64, n int, look func([]byte)) error {
 		}
 		defer unix.Munmap(mapped)
 		_ = unix.Madvise(mapped, unix.MADV_SEQUENTIAL)
-		// A file that is cut short, or a failing disk, shows as a fault.
+		// Reading a truncated file or a failing disk through a mapping raises a memory fault.
 		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 		defer func() {
 			if fault := recover(); fault != nil {
@@ -172,7 +173,7 @@ func (d disk) replace(path, spare string, mode fs.FileMode) error {
 		if err := errors.Join(err, to.Chmod(mode), to.Close()); err != nil {
 			return err
 		}
-		// Synced first, or a power cut could trade a file with one bad chunk for an empty one.
+		// Sync before the rename, or a power cut could replace a file that has one bad chunk by an empty one.
 		if err := d.sync(spare); err != nil {
 			return err
 		}

@@ -11,9 +11,9 @@ import (
 	"testing"
 )
 
-// platter follows a cache's steps and remembers only what was synced: a file's bytes as of its last sync, and a
-// folder's entries as of its own. That is the least that POSIX promises after a power cut.
-type platter struct {
+// A syncedDisk is a model of a disk. It follows a cache's steps and remembers only what was synced: a file's bytes and a
+// folder's entries, each as of its last sync. That is the least that POSIX promises after a power cut.
+type syncedDisk struct {
 	mu      sync.Mutex
 	files   map[string][]byte
 	folders map[string][]entry
@@ -28,11 +28,11 @@ type entry struct {
 
 var errDead = errors.New("the machine is off")
 
-func newPlatter(cutAt int) *platter {
-	return &platter{files: map[string][]byte{}, folders: map[string][]entry{}, cutAt: cutAt}
+func newSyncedDisk(cutAt int) *syncedDisk {
+	return &syncedDisk{files: map[string][]byte{}, folders: map[string][]entry{}, cutAt: cutAt}
 }
 
-func (p *platter) beforeStep(step Step, path string) error {
+func (p *syncedDisk) beforeStep(step Step, path string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.steps++; p.steps > p.cutAt {
@@ -58,8 +58,8 @@ func (p *platter) beforeStep(step Step, path string) error {
 	return nil
 }
 
-// restore makes in to what a power cut would leave of the folder from.
-func (p *platter) restore(t *testing.T, from, to string) {
+// restore fills the folder to with what a power cut would leave of the folder from.
+func (p *syncedDisk) restore(t *testing.T, from, to string) {
 	for _, e := range p.folders[from] {
 		from, to := filepath.Join(from, e.name), filepath.Join(to, e.name)
 		switch {
@@ -75,7 +75,7 @@ func (p *platter) restore(t *testing.T, from, to string) {
 }
 
 // wantSurvival checks that a build which was reported whole is whole after a power cut, with no help from the cache.
-func (p *platter) wantSurvival(t *testing.T, root string, c *Copy) {
+func (p *syncedDisk) wantSurvival(t *testing.T, root string, c *Copy) {
 	t.Helper()
 	after := t.TempDir()
 	p.restore(t, root, after)
@@ -95,9 +95,9 @@ func (p *platter) wantSurvival(t *testing.T, root string, c *Copy) {
 const never = 1 << 30
 
 func TestPowerCutAtEveryStep(t *testing.T) {
-	s := tree(t)
+	s := sampleTree(t)
 	for cutAt := 0; ; cutAt++ {
-		root, p := t.TempDir(), newPlatter(cutAt)
+		root, p := t.TempDir(), newSyncedDisk(cutAt)
 		c, _ := fetch(open(t, root+"/builds", Options{BeforeStep: p.beforeStep}), s, "")
 		after := t.TempDir()
 		p.restore(t, root, after)
@@ -111,9 +111,9 @@ func TestPowerCutAtEveryStep(t *testing.T) {
 
 // A killed process leaves writes that look complete and were never synced.
 func TestKillAtEveryStepAndThenAPowerCut(t *testing.T) {
-	s := tree(t)
+	s := sampleTree(t)
 	for cutAt, finished := 0, false; !finished; cutAt++ {
-		root, p := t.TempDir(), newPlatter(cutAt)
+		root, p := t.TempDir(), newSyncedDisk(cutAt)
 		_, err := fetch(open(t, root+"/builds", Options{BeforeStep: p.beforeStep}), s, "")
 		finished, p.cutAt = err == nil, never
 		c := mustFetch(t, open(t, root+"/builds", Options{BeforeStep: p.beforeStep}), s)
@@ -121,13 +121,13 @@ func TestKillAtEveryStepAndThenAPowerCut(t *testing.T) {
 	}
 }
 
-// The retry is the swarm's: Begin again only if Begin failed, and otherwise put what is not held.
+// The test retries as the swarm does: it calls Begin again only if Begin failed, and then puts the missing chunks.
 func TestEveryStepMayFailOnce(t *testing.T) {
-	s := tree(t)
+	s := sampleTree(t)
 	for _, errno := range []error{syscall.ENOSPC, syscall.EIO} {
 		for failAt, failed := 1, true; failed; failAt++ {
 			var mu sync.Mutex
-			root, p, steps := t.TempDir(), newPlatter(never), 0
+			root, p, steps := t.TempDir(), newSyncedDisk(never), 0
 			d := open(t, root+"/builds", Options{BeforeStep: func(step Step, path string) error {
 				mu.Lock()
 				defer mu.Unlock()
@@ -184,7 +184,7 @@ func TestFileCutShortWhileItIsVerified(t *testing.T) {
 		}
 		return nil
 	}})
-	c := mustFetch(t, d, tree(t))
+	c := mustFetch(t, d, sampleTree(t))
 	armed.Store(true)
 	wantError(t, c.Verify(t.Context()), ErrMissing)
 }

@@ -55,8 +55,8 @@ func program(t testing.TB, data []byte) *artifact.Source {
 	return s
 }
 
-// tree is a build with an entry of every kind. Chunks 0 to 2 are bin/server, and chunk 3 is the small files.
-func tree(t testing.TB) *artifact.Source {
+// sampleTree is a build with an entry of every kind. Chunks 0 to 2 are bin/server, and chunk 3 is the small files.
+func sampleTree(t testing.TB) *artifact.Source {
 	dir := t.TempDir()
 	check(t, errors.Join(
 		os.Mkdir(dir+"/bin", 0o755), os.MkdirAll(dir+"/etc/empty", 0o755), os.Symlink("bin/server", dir+"/run"),
@@ -98,7 +98,7 @@ func mustFetch(t testing.TB, d *Cache, s *artifact.Source) *Copy {
 	return c
 }
 
-// wantWhole does not take the copy's word for it: its files must cut into the same build again.
+// wantWhole checks that the copy claims to be whole, and that its files really hash to the same build.
 func wantWhole(t testing.TB, c *Copy) {
 	t.Helper()
 	select {

@@ -9,15 +9,15 @@ import (
 )
 
 const (
-	// cacheLife is how long after its last use a build's cache is thrown away. By then the rollout has passed.
-	cacheLife = 5 * time.Minute
-	// maxPiecesPerChunk bounds a cache's entries, on average: the chunk alone, and against a few bases.
+	// pieceCacheLife is how long after its last use a build's pieces are discarded. By then its rollout has passed.
+	pieceCacheLife = 5 * time.Minute
+	// maxPiecesPerChunk bounds the average number of entries for a chunk: one without a base, and a few deltas.
 	maxPiecesPerChunk = 4
 )
 
-// pieceCache keeps the encoded pieces of one build, so that each is encoded once and then only forwarded. They lie
-// in one file that is never synced or read after a restart, which lets the kernel decide how many stay in memory.
-// It is only a cache: whatever goes wrong with it is a miss, and when it outgrows the build it starts again.
+// A pieceCache keeps the encoded pieces of one build, so that each is encoded once and then only forwarded. They are
+// appended to one file, which is never synced or read after a restart, so the kernel decides how many stay in memory.
+// Any failure is treated as a miss, and a cache that grows larger than the build is emptied.
 type pieceCache struct {
 	disk     disk
 	path     string
@@ -25,14 +25,14 @@ type pieceCache struct {
 
 	mu     sync.Mutex
 	slots  map[pieceKey]slot
-	end    int64 // of the file, which exists if this is not zero
+	end    int64 // the length of the file, which exists if this is not zero
 	expiry *time.Timer
 	closed bool
 }
 
 type pieceKey struct {
 	chunk int
-	base  string // empty for a piece that needs none
+	base  string // empty unless the piece is a delta
 }
 
 type slot struct {
@@ -41,12 +41,13 @@ type slot struct {
 	sum    artifact.Checksum
 }
 
-// get returns the piece under key, in buf. An empty one records that the encoding was tried and was no use.
+// get returns the piece for key, in buf. A nil piece that is known means that this encoding was tried and saved
+// nothing.
 func (p *pieceCache) get(key pieceKey, buf []byte) (piece []byte, known bool) {
 	p.mu.Lock()
 	s, known := p.slots[key]
 	if known {
-		p.expiry.Reset(cacheLife)
+		p.expiry.Reset(pieceCacheLife)
 	}
 	p.mu.Unlock()
 	if s.length == 0 {
@@ -76,18 +77,25 @@ func (p *pieceCache) put(key pieceKey, piece []byte) {
 	if p.closed {
 		return
 	}
-	if len(piece) > 0 {
-		if p.end == 0 && p.disk.create(p.path, 0, 0o600) != nil || p.disk.write(p.path, piece, p.end) != nil {
-			p.empty()
-			return
-		}
+	if len(piece) > 0 && p.appendToFile(piece) != nil {
+		p.empty()
+		return
 	}
 	if p.slots == nil {
-		p.slots, p.expiry = map[pieceKey]slot{}, time.AfterFunc(cacheLife, p.discard)
+		p.slots, p.expiry = map[pieceKey]slot{}, time.AfterFunc(pieceCacheLife, p.discard)
 	}
 	p.slots[key] = slot{p.end, int32(len(piece)), sum}
 	p.end += int64(len(piece))
-	p.expiry.Reset(cacheLife)
+	p.expiry.Reset(pieceCacheLife)
+}
+
+func (p *pieceCache) appendToFile(piece []byte) error {
+	if p.end == 0 {
+		if err := p.disk.create(p.path, 0, 0o600); err != nil {
+			return err
+		}
+	}
+	return p.disk.write(p.path, piece, p.end)
 }
 
 // discard gives the cache's memory and disk space back.
@@ -97,7 +105,7 @@ func (p *pieceCache) discard() {
 	p.empty()
 }
 
-// close ends the cache for good. Its file is deleted with the build's folder.
+// close empties the cache for good. Its file is deleted later, with the build's folder.
 func (p *pieceCache) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -105,13 +113,13 @@ func (p *pieceCache) close() {
 	p.empty()
 }
 
-// empty needs mu.
+// empty forgets every piece. The caller holds mu.
 func (p *pieceCache) empty() {
 	if p.expiry != nil {
 		p.expiry.Stop()
 	}
 	if !p.closed {
-		_ = p.disk.remove(p.path) // if it stays, it is overwritten or goes with its build
+		_ = p.disk.remove(p.path) // A file that stays is overwritten later, or deleted with its build.
 	}
 	p.slots, p.end = nil, 0
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
-// A record is the signature's length and CRC, the signature, and the manifest, which the folder's name vouches for.
+// A record file holds the signature's length and CRC, the signature, and the manifest. The manifest needs no checksum,
+// because the folder is named after its hash.
 const (
 	recordHeaderBytes = 8
 	maxRecordBytes    = artifact.MaxManifestBytes + 1<<16
@@ -22,10 +23,10 @@ const (
 var errBadRecord = errors.New("the record is damaged")
 
 func encodeRecord(m *artifact.Manifest, signature *api.Signed) ([]byte, error) {
-	sealed, err := proto.Marshal(signature)
-	b := binary.BigEndian.AppendUint32(nil, uint32(len(sealed)))
-	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(sealed))
-	return append(append(b, sealed...), m.Bytes()...), err
+	signed, err := proto.Marshal(signature)
+	b := binary.BigEndian.AppendUint32(nil, uint32(len(signed)))
+	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(signed))
+	return append(append(b, signed...), m.Bytes()...), err
 }
 
 func parseRecord(b []byte) (*artifact.Manifest, *api.Signed, error) {

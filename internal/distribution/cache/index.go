@@ -11,47 +11,29 @@ import (
 const (
 	// maxIndexBytes bounds the memory of a store's indexes: 8 bases of 10 GB, or 64 of 200 MB.
 	maxIndexBytes = 512 << 20
-	// indexPatience is how long requests wait for an index. After that an idle link costs more than whole chunks do.
-	indexPatience = 2 * time.Second
+	// maxIndexWait is how long requests wait for an index to be built. After that, leaving the link idle costs more
+	// than sending whole chunks.
+	maxIndexWait = 2 * time.Second
 )
 
-type streamFunc func(p []byte, offset int64) error
+type readFunc func(p []byte, offset int64) error
 
-func (read streamFunc) ReadAt(p []byte, offset int64) (int, error) {
+func (read readFunc) ReadAt(p []byte, offset int64) (int, error) {
 	if err := read(p, offset); err != nil {
 		return 0, err
 	}
 	return len(p), nil
 }
 
-func (c *Copy) asBase(read streamFunc) artifact.Base {
+func (c *Copy) asBase(read readFunc) artifact.Base {
 	return artifact.Base{Manifest: c.manifest, Stream: read}
 }
 
-// readChecked is readAt, but fails rather than give bytes that are missing or damaged.
-func (c *Copy) readChecked(p []byte, offset int64) error {
-	m := c.manifest
-	spare := c.cache.checking.take(m.ChunkBytes())
-	defer func() { c.cache.checking <- spare }()
-	for i, end := m.ChunksIn(offset, int64(len(p))); i < end; i++ {
-		skip, buf := max(offset-m.ChunkOffset(i), 0), spare
-		if skip == 0 && len(p) >= m.ChunkLen(i) {
-			buf = p
-		}
-		plain, err := c.ReadChunk(i, buf)
-		if err != nil {
-			return err
-		}
-		p = p[copy(p, plain[skip:]):]
-	}
-	return nil
-}
-
-// indexes are the bases that a store can make deltas against.
+// indexes holds a store's indexes of recent bases. A delta can be encoded only against a base that is indexed.
 type indexes struct {
-	building sync.Mutex // one at a time, since each takes all cores
+	building sync.Mutex // allows one index to be built at a time, since each uses all cores
 	mu       sync.Mutex
-	jobs     []*indexJob // the last used comes first
+	jobs     []*indexJob // the most recently used first
 }
 
 type indexJob struct {
@@ -61,9 +43,9 @@ type indexJob struct {
 	index    *artifact.Index // set under indexes.mu, before done is closed
 }
 
-// awaitIndex is nil on a host, if the base is not here, or if indexing it is taking long.
+// awaitIndex returns the index of a base. It returns nil on a host, if the base is not here, or after maxIndexWait.
 func (d *Cache) awaitIndex(id string) *artifact.Index {
-	job := d.warm(d.peek(id))
+	job := d.startIndex(d.peek(id))
 	if job == nil {
 		return nil
 	}
@@ -76,9 +58,9 @@ func (d *Cache) awaitIndex(id string) *artifact.Index {
 	return job.index
 }
 
-// warm starts indexing a base on a store, unless that has been done. It does not block.
-func (d *Cache) warm(base *Copy) *indexJob {
-	if !d.seed || base == nil {
+// startIndex starts indexing a base on a store, unless that has been done. It does not block.
+func (d *Cache) startIndex(base *Copy) *indexJob {
+	if !d.options.Seed || base == nil {
 		return nil
 	}
 	x := &d.indexes
@@ -89,7 +71,7 @@ func (d *Cache) warm(base *Copy) *indexJob {
 		x.jobs = slices.Insert(slices.Delete(x.jobs, i, i+1), 0, job)
 		return job
 	}
-	job := &indexJob{base: base, deadline: time.Now().Add(indexPatience), done: make(chan struct{})}
+	job := &indexJob{base: base, deadline: time.Now().Add(maxIndexWait), done: make(chan struct{})}
 	x.jobs = slices.Insert(x.jobs, 0, job)
 	go x.build(job)
 	return job
@@ -98,9 +80,9 @@ func (d *Cache) warm(base *Copy) *indexJob {
 func (x *indexes) build(job *indexJob) {
 	defer close(job.done)
 	base := job.base
-	base.resume()
+	base.scan()
 	var index *artifact.Index
-	if base.HeldBytes() == base.manifest.Size() {
+	if base.missingBytes() == 0 {
 		x.building.Lock()
 		// A delta made from a damaged base would decode wrongly on every host, and they would blame this store.
 		index, _ = artifact.NewIndex(base.asBase(base.readChecked), base.cache.workers)
@@ -112,9 +94,9 @@ func (x *indexes) build(job *indexJob) {
 	room := maxIndexBytes
 	x.jobs = slices.DeleteFunc(x.jobs, func(j *indexJob) bool {
 		if j.index == nil {
-			return j == job // it failed, and the next request tries again
+			return j == job // This job failed. Removing it lets the next request try again.
 		}
 		room -= j.index.Size()
-		return room < 0 || j.base.isCollected()
+		return room < 0 || j.base.isClosed()
 	})
 }

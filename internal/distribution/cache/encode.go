@@ -1,0 +1,94 @@
+package cache
+
+import (
+	"sync"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+)
+
+// Piece returns the smallest available piece of chunk i for a peer that holds base, which may be "". The piece is in
+// buf, if that has the capacity for the chunk. The error is ErrMissing if the chunk is not held, or was damaged.
+func (c *Copy) Piece(i int, base string, buf []byte) ([]byte, error) {
+	if !c.Has(i) {
+		return nil, c.errMissing(i)
+	}
+	if base != "" {
+		if piece := c.encoder.delta(i, base, buf); piece != nil {
+			return piece, nil
+		}
+	}
+	piece, err := c.encoder.encodeOnce(pieceKey{chunk: i}, buf, artifact.Encode)
+	if piece == nil && err == nil {
+		return c.ReadChunk(i, buf)
+	}
+	return piece, err
+}
+
+// An encoder turns a copy's chunks into pieces for peers, and encodes each piece only once.
+type encoder struct {
+	copy   *Copy
+	pieces pieceCache
+
+	chunkLocks [256]sync.Mutex // indexed by chunk, so that peers who ask at the same time share one encoding
+	ahead      sync.Mutex      // held by the background pass that makes deltas before they are asked for
+}
+
+// delta returns chunk i as a delta against base. It returns nil if none is cached and no worthwhile one can be made.
+func (e *encoder) delta(i int, base string, buf []byte) []byte {
+	if piece, known := e.pieces.get(pieceKey{i, base}, buf); known {
+		return piece
+	}
+	c := e.copy
+	index := c.cache.awaitIndex(base)
+	if index == nil {
+		return nil
+	}
+	encode := func(i int, buf []byte) []byte {
+		piece, _ := e.encodeOnce(pieceKey{i, base}, buf, func(plain, spare []byte) []byte {
+			return index.Delta(plain, c.manifest.ChunkOffset(i), spare)
+		})
+		return piece
+	}
+	piece := encode(i, buf)
+	// A peer that gets one useful delta will ask for the rest. Its requests are served one at a time, so encode the
+	// rest now, in parallel.
+	if piece != nil && e.ahead.TryLock() {
+		go func() {
+			defer e.ahead.Unlock()
+			_ = c.manifest.EachChunk((c.cache.workers+1)/2, func(i int, buf []byte) error {
+				if c.Has(i) && !e.pieces.knows(pieceKey{i, base}) {
+					encode(i, buf)
+				}
+				return nil
+			})
+		}()
+	}
+	return piece
+}
+
+// encodeOnce returns the piece for key, and calls encode only if the piece is not cached. If encode makes nothing
+// smaller than the chunk, this call returns what it did make, and later calls return nil.
+func (e *encoder) encodeOnce(key pieceKey, buf []byte, encode func(plain, spare []byte) []byte) ([]byte, error) {
+	if piece, known := e.pieces.get(key, buf); known {
+		return piece, nil
+	}
+	lock := &e.chunkLocks[key.chunk%len(e.chunkLocks)]
+	lock.Lock()
+	defer lock.Unlock()
+	if piece, known := e.pieces.get(key, buf); known {
+		return piece, nil
+	}
+	plain, err := e.copy.ReadChunk(key.chunk, buf)
+	if err != nil {
+		return nil, err
+	}
+	spare := e.copy.cache.encoding.take(len(plain))
+	defer e.copy.cache.encoding.giveBack(spare)
+	piece := encode(plain, spare)
+	if piece == nil || len(piece) == len(plain) {
+		e.pieces.put(key, nil)
+		return piece, nil
+	}
+	e.pieces.put(key, piece)
+	return append(plain[:0], piece...), nil
+}

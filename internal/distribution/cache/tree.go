@@ -1,0 +1,243 @@
+package cache
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+)
+
+// The entries of a build's folder.
+const (
+	recordName = "record" // the signature and the manifest
+	treeName   = "tree"   // the build's files
+	piecesName = "pieces" // the pieceCache
+	spareName  = "spare"  // a temporary file, while one of the build's files is being replaced
+)
+
+// blockBytes is what a file system is assumed to round each file up to.
+const blockBytes = 4096
+
+// A tree is a build's files on disk. It alone knows how an entry of the manifest is created, compared, read and written,
+// so new kinds of entries and of metadata belong here. It has no state and no locks: a writer orders the changes to it.
+type tree struct {
+	disk      disk
+	manifest  *artifact.Manifest
+	signature *api.Signed
+	dir       string // the build's folder in the cache
+}
+
+func (t *tree) root() string { return t.dir + "/" + treeName }
+
+func (t *tree) path(file int) string { return t.root() + "/" + t.manifest.Files[file].Path }
+
+// read fills p from an offset in the stream of all the build's files. It does not check the bytes.
+func (t *tree) read(p []byte, offset int64) error {
+	for extent, part := range t.manifest.Extents(p, offset) {
+		if err := t.disk.read(t.path(extent.File), part, extent.Offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeChunk writes chunk i into the files that hold it, and adds them to dirty.
+func (t *tree) writeChunk(i int, plain []byte, dirty *dirtySet) error {
+	for extent, part := range t.manifest.Extents(plain, t.manifest.ChunkOffset(i)) {
+		path := t.path(extent.File)
+		if err := t.disk.write(path, part, extent.Offset); err != nil {
+			return err
+		}
+		dirty.add(path, extent.File, len(part))
+	}
+	return nil
+}
+
+// addAllPaths adds to dirty every path that must be synced for the build to survive a power cut.
+func (t *tree) addAllPaths(dirty *dirtySet) {
+	cacheDir := filepath.Dir(t.dir)
+	for _, path := range []string{filepath.Dir(cacheDir), cacheDir, t.dir, t.dir + "/" + recordName, t.root()} {
+		dirty.add(path, noChunks, 0)
+	}
+	for i, f := range t.manifest.Files {
+		if f.Size > 0 {
+			dirty.add(t.path(i), i, 0)
+		} else if f.Kind != artifact.Symlink {
+			dirty.add(t.path(i), noChunks, 0)
+		}
+	}
+}
+
+// layOut makes the record and every entry match the manifest, apart from the contents of files. It serves both to create
+// a tree and to repair one, and writes nothing if all is well. It calls lost with each range of chunks whose bytes it
+// finds gone. Files that the manifest does not name are left alone, since a running program may have made them.
+func (t *tree) layOut(lost func(first, end int)) (changed bool, err error) {
+	folder := artifact.File{Kind: artifact.Folder}
+	for _, dir := range []string{t.dir, t.root()} {
+		if entryMatches(dir, folder) {
+			continue
+		}
+		changed = true
+		if err := t.putEntry(dir, folder); err != nil {
+			return true, err
+		}
+	}
+	rewritten, err := t.putRecord()
+	if err != nil {
+		return true, err
+	}
+	for i, f := range t.manifest.Files {
+		if entryMatches(t.path(i), f) {
+			continue
+		}
+		changed = true
+		first, end := t.manifest.ChunksOf(i)
+		if info, err := os.Lstat(t.path(i)); err != nil || !info.Mode().IsRegular() {
+			lost(first, end)
+		} else if info.Size() < f.Size {
+			lost(first+int(info.Size()/int64(t.manifest.ChunkBytes())), end)
+		}
+		if err := t.putEntry(t.path(i), f); err != nil {
+			return true, err
+		}
+	}
+	return changed || rewritten, nil
+}
+
+// putRecord writes the record unless it is correct. Writing in place is safe, because only a useless record is overwritten.
+func (t *tree) putRecord() (rewritten bool, err error) {
+	path := filepath.Join(t.dir, recordName)
+	want, err := encodeRecord(t.manifest, t.signature)
+	if err != nil {
+		return false, err
+	}
+	file := artifact.File{Size: int64(len(want))}
+	found := make([]byte, len(want))
+	if entryMatches(path, file) && t.disk.read(path, found, 0) == nil && bytes.Equal(found, want) {
+		return false, nil
+	}
+	if err := t.putEntry(path, file); err != nil {
+		return true, err
+	}
+	return true, t.disk.write(path, want, 0)
+}
+
+// entryMatches reports whether path has the kind, mode, size and target of f.
+func entryMatches(path string, f artifact.File) bool {
+	if f.Kind == artifact.Symlink {
+		target, err := os.Readlink(path)
+		return err == nil && target == f.Target
+	}
+	info, err := os.Lstat(path)
+	if f.Kind == artifact.Folder {
+		return err == nil && info.Mode()&^fs.ModeSetgid == f.Mode() // A folder inherits setgid from its parent.
+	}
+	return err == nil && info.Mode()|ownerWrites == f.Mode() && info.Size() == f.Size // The file may be write-protected.
+}
+
+// putEntry makes path match f, and keeps the contents of a file or folder that is already there.
+func (t *tree) putEntry(path string, f artifact.File) error {
+	if info, err := os.Lstat(path); err == nil {
+		if f.Kind == artifact.Symlink || info.Mode().Type() != f.Mode().Type() {
+			err = t.disk.remove(path)
+		} else {
+			err = t.disk.chmod(path, f.Mode())
+		}
+		if err != nil || entryMatches(path, f) {
+			return err
+		}
+	}
+	switch f.Kind {
+	case artifact.Folder:
+		return t.disk.mkdir(path)
+	case artifact.Symlink:
+		return t.disk.symlink(f.Target, path)
+	}
+	if err := t.disk.create(path, f.Size, f.Mode()); !errors.Is(err, unix.ETXTBSY) {
+		return err
+	}
+	if err := t.unshare(path, f); err != nil {
+		return err
+	}
+	return t.disk.create(path, f.Size, f.Mode())
+}
+
+// unshare replaces a file by a copy of itself, so that writing to it does not affect whoever else uses the old inode.
+func (t *tree) unshare(path string, f artifact.File) error {
+	return t.disk.replace(path, filepath.Join(t.dir, spareName), f.Mode())
+}
+
+// unshareRunning makes the files of chunk i writable. Linux forbids writing to a file from which a program is running.
+func (t *tree) unshareRunning(i int, plain []byte) error {
+	for extent := range t.manifest.Extents(plain, t.manifest.ChunkOffset(i)) {
+		path := t.path(extent.File)
+		if err := t.disk.write(path, nil, 0); !errors.Is(err, unix.ETXTBSY) {
+			continue
+		}
+		if err := t.unshare(path, t.manifest.Files[extent.File]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeProtect takes the write permission off the build's files, as far as it can. Folders keep theirs, or the data
+// folder could not be deleted in the usual way.
+func (t *tree) writeProtect() {
+	for i, f := range t.manifest.Files {
+		if info, err := os.Lstat(t.path(i)); err == nil && f.Mode().IsRegular() && info.Mode() == f.Mode() {
+			_ = t.disk.chmod(t.path(i), f.Mode()&^ownerWrites)
+		}
+	}
+}
+
+// unallocatedBytes returns the disk space that the build needs beyond what its files already take.
+func (t *tree) unallocatedBytes() (need int64) {
+	for i, f := range t.manifest.Files {
+		if info, err := os.Lstat(t.path(i)); err == nil {
+			need += max(0, f.Size-info.Sys().(*syscall.Stat_t).Blocks*512)
+		} else {
+			need += f.Size + blockBytes
+		}
+	}
+	return need
+}
+
+// mappedChunkMatches checks chunk i against its checksum through a memory mapping, which is cheaper than a read. False is
+// not conclusive: it is also the answer for a chunk that spans several files. buf must have the chunk's length.
+func (t *tree) mappedChunkMatches(i int, sum artifact.Checksum, buf []byte) (matches bool) {
+	for extent, part := range t.manifest.Extents(buf, t.manifest.ChunkOffset(i)) {
+		if len(part) == len(buf) {
+			_ = t.disk.view(t.path(extent.File), extent.Offset, len(part), func(b []byte) {
+				matches = artifact.Sum(b) == sum
+			})
+		}
+	}
+	return matches
+}
+
+// A fileVersion changes whenever a file is written, replaced or has its mode changed. It uses ctime because, unlike
+// mtime, no program can set that back.
+type fileVersion struct {
+	inode uint64
+	ctime unix.Timespec
+}
+
+// versions returns the version of each entry. That of a folder is zero, because a running program may add files to it.
+func (t *tree) versions() []fileVersion {
+	versions := make([]fileVersion, len(t.manifest.Files))
+	for i, f := range t.manifest.Files {
+		var stat unix.Stat_t
+		if f.Kind != artifact.Folder && unix.Lstat(t.path(i), &stat) == nil {
+			versions[i] = fileVersion{stat.Ino, stat.Ctim}
+		}
+	}
+	return versions
+}
