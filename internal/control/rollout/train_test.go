@@ -3,6 +3,7 @@ package rollout_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +43,24 @@ func TestOneTrainCarriesAllThatWaitAndTheNextIsStaged(t *testing.T) {
 	r.runUntil("c7 live", func() bool { return r.stageOf("c7") == "live" })
 	if len(r.Svc().Rollouts) != 2 {
 		t.Errorf("it took %d rollouts", len(r.Svc().Rollouts))
+	}
+}
+
+// A builder that polls between `git reset --hard` and `git commit --amend` reports two force pushes. The first queues
+// the commit again, so its newest record is not the one that shipped.
+func TestADroppedCommitIsKnownToHaveShippedAlthoughItWasQueuedAgain(t *testing.T) {
+	r := newRig(t, 20, threeWaves())
+	r.mergeAndBuild("c1", "c2")
+	r.runUntil("c2 live", func() bool { return r.stageOf("c2") == "live" })
+	shippedIn := r.Svc().CommitByID("c1").ShippedIn
+	for _, tip := range []string{"c1", "amended"} {
+		r.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: &api.ObserveCommitsRequest{
+			After: r.Svc().Head, Rewritten: true, Commits: []*api.Commit{{Id: tip}},
+		}}})
+	}
+	where := r.leader.Where(r.Stamp(), r.Svc(), r.Svc().CommitByID("c1"))
+	if where.Stage != "dropped" || where.Rollout != shippedIn || !strings.Contains(where.Explanation, "it shipped in") {
+		t.Errorf("the commit is %s (rollout %q): %s", where.Stage, where.Rollout, where.Explanation)
 	}
 }
 

@@ -79,6 +79,9 @@ func fortune(where *api.GetCommitResponse) int {
 // Where says how far a commit has come, and where its time went. The caller may keep the answer.
 func (l *Leader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *api.GetCommitResponse {
 	l.now = now
+	if c.Dropped {
+		c = cmp.Or(shippedRecord(svc, c.Id), c)
+	}
 	where := &api.GetCommitResponse{Service: svc.Name(), Commit: proto.CloneOf(c), HostCount: uint32(count(l.state.Members(svc)))}
 
 	var carrier *api.Rollout
@@ -92,6 +95,17 @@ func (l *Leader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *api.G
 	where.Stage, where.Explanation = l.stageOf(svc, c, carrier)
 	l.divideTime(where, svc, c, carrier)
 	return where
+}
+
+// shippedRecord returns the newest record under which a commit shipped, or nil. A commit has several records if a force
+// push queued it again, as winding the branch back to it does.
+func shippedRecord(svc *state.Service, id string) *api.Commit {
+	for _, c := range slices.Backward(svc.Commits) {
+		if c.Id == id && c.ShippedIn != "" {
+			return c
+		}
+	}
+	return nil
 }
 
 // hostsRunning returns the hosts that are healthy on a release that contains the commit.
