@@ -122,7 +122,7 @@ func TestRotateTheKeysUnderLoad(t *testing.T) {
 	fleet := devtest.Start(t)
 	controllers, hosts := fleet.Of(api.Role_ROLE_CONTROLLER), fleet.Of(api.Role_ROLE_HOST)
 	loaded, wiped, away := hosts[0], hosts[1], hosts[2]
-	fleet.Do(t, prepare(t, fleet, "old", "sealed-long-ago", "0s")...)
+	fleet.Do(t, prepare(t, fleet, "old", "signed-long-ago", "0s")...)
 	fleet.Do(t, prepare(t, fleet, "web", "before", "0s")...)
 	clients := supervisortest.StartLoad(addressOf("web", loaded), 2)
 	defer clients.Stop(t)
@@ -205,7 +205,7 @@ func TestRotateTheKeysUnderLoad(t *testing.T) {
 	fleet.Do(t, "drain", "--data", data)
 	devtest.Run(t, "sh", "-c", `chmod -R u+w "$0" && rm -r "$0"`, data)
 	restart(t, fleet, wiped)
-	awaitVersion(t, "old", "sealed-long-ago", wiped)
+	awaitVersion(t, "old", "signed-long-ago", wiped)
 
 	fleet.Do(t, prepare(t, fleet, "web", "after", "0s")...)
 	clients.Await(t, "after")

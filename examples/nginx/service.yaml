@@ -4,7 +4,7 @@ name: nginx
 run:
   command: sh start.sh
   listen: ":8783"
-  stop_signal: SIGQUIT    # nginx's word for "finish your requests"
+  stop_signal: SIGQUIT    # nginx's signal for "finish your requests"
   health:
     http: /
 

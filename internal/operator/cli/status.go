@@ -85,11 +85,11 @@ func serviceState(s *api.ServiceStatus) string {
 }
 
 func describePending(p *api.PendingSettings) string {
-	fate := "go out with the next rollout"
+	outlook := "go out with the next rollout"
 	if p.WithdrawnWith != "" {
-		fate = "were withdrawn with rollout " + p.WithdrawnWith + " and stay out until they are applied again"
+		outlook = "were withdrawn with rollout " + p.WithdrawnWith + " and stay out until they are applied again"
 	}
-	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), fate)
+	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), outlook)
 }
 
 func describeOverdue(o *api.OverdueHosts) string {
