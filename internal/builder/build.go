@@ -20,66 +20,68 @@ import (
 
 const (
 	extendEvery = 400 * time.Millisecond
-	// publishTimeout is a rollout's whole deadline: by then another builder may as well try.
+	// publishTimeout bounds an upload. After a rollout's whole deadline, another builder may as well try.
 	publishTimeout = fleet.MaxDeadline
 
-	// After a failure of its own a job rests, for longer each time, so that a sound builder gets the commit.
-	minRest = 3 * time.Second
-	maxRest = 30 * time.Second
-	// idleGap spaces out claims that come back empty at once.
+	// After a failure that is this builder's fault, a job backs off so that a healthy builder gets the commit.
+	minBackoff = 3 * time.Second
+	maxBackoff = 30 * time.Second
+	// idleGap is the pause after a request for a commit that returned none.
 	idleGap = 200 * time.Millisecond
 
-	// A build that fails with less than this free on its disk is not held against the commit.
+	// A build that fails with less than this free on its disk is not blamed on the commit.
 	minFreeBytes = 16 << 20
 )
 
 var errClaimLost = errors.New("the claim has passed to another builder, or the commit is no longer needed")
 
-// A commitError is a failure that may be the commit's. It is reported, and the commit is blamed if a second attempt fails
-// too. Every other error is this builder's own, and only lets the claim lapse.
+// A commitError is a failure that the commit may have caused. It is reported to the controllers, who blame the commit
+// if a second attempt fails too. Any other error is this builder's fault: it is not reported, and the claim expires.
 type commitError struct{ error }
 
 func badCommit(format string, args ...any) error { return commitError{fmt.Errorf(format, args...)} }
 
 // work is one job: it builds one commit after another.
 func (b *builder) work(ctx context.Context) {
-	trouble := complaint{log: b.log, what: "asking for a commit to build"}
-	for pause, rest := time.Duration(0), minRest; wait.Sleep(ctx, pause); {
+	failures := retryLog{log: b.log, what: "asking for a commit to build"}
+	for pause, backoff := time.Duration(0), minBackoff; wait.Sleep(ctx, pause); {
 		b.claiming.Lock()
 		claim, err := call(ctx, b.controllers.ClaimCommit, &api.ClaimCommitRequest{Unreadable: b.unreadable()})
 		b.claiming.Unlock()
-		if trouble.note(ctx, err); claim.GetCommit() == nil {
+		failures.note(ctx, err)
+		if claim.GetCommit() == nil {
 			pause = idleGap
 			continue
 		}
 		log := b.log.With("service", claim.Service.GetName(), "commit", fleet.Short(claim.Commit.Id))
 		log.Info("building")
-		b.figures.running.Add(1)
-		result, err := b.fulfil(ctx, claim)
-		b.figures.running.Add(-1)
+		b.counters.running.Add(1)
+		result, err := b.runClaim(ctx, claim)
+		b.counters.running.Add(-1)
 		switch {
 		case err == nil:
 			if result.Failure == "" {
-				b.figures.built.Add(1)
+				b.counters.built.Add(1)
 			} else {
-				b.figures.failed.Add(1)
+				b.counters.failed.Add(1)
 			}
 			log.Info("finished",
 				"build", fleet.Short(result.Build), "failure", result.Failure, "took", fleet.Millis(result.TookMs))
-			pause, rest = 0, minRest
+			pause, backoff = 0, minBackoff
 		case errors.Is(err, errClaimLost) || ctx.Err() != nil:
 			log.Info("stopped building", "reason", err)
 			pause = 0
 		default:
-			b.figures.abandoned.Add(1)
-			log.Error("cannot build here; leaving the commit to another builder", "err", err, "resting", rest)
-			pause, rest = rest, min(2*rest, maxRest)
+			b.counters.abandoned.Add(1)
+			log.Error("cannot build here; leaving the commit to another builder", "err", err, "backoff", backoff)
+			pause, backoff = backoff, min(2*backoff, maxBackoff)
 		}
 	}
 }
 
-// fulfil sees one claim through, and returns what it told the controllers.
-func (b *builder) fulfil(ctx context.Context, job *api.ClaimCommitResponse) (*api.FinishCommitRequest, error) {
+// runClaim builds a claimed commit, extending the claim meanwhile. It returns the result that it reported to the
+// controllers.
+func (b *builder) runClaim(ctx context.Context, job *api.ClaimCommitResponse) (*api.FinishCommitRequest, error) {
 	service, commit := job.Service, job.Commit.Id
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -104,14 +106,15 @@ func (b *builder) fulfil(ctx context.Context, job *api.ClaimCommitResponse) (*ap
 		headline, _, _ := strings.Cut(err.Error(), "\n")
 		fmt.Fprintf(log, "\nfleetwave: %s\n", headline)
 	}
-	background.Go(func() { log.Close() }) // which may wait for a store, and the train should not
+	background.Go(func() { log.Close() }) // Closing may wait for a store, which must not delay the result.
 
 	result := &api.FinishCommitRequest{
 		Service: service.Name, Commit: commit, Build: build, TookMs: time.Since(began).Milliseconds(),
 		Attempt: job.Commit.Rebuilds + 1,
 	}
 	if _, blamed := errors.AsType[commitError](err); blamed {
-		// A builder that was frozen wakes to a timeout that is not the commit's fault.
+		// If this builder was frozen, the build timed out through no fault of the commit. The claim is then lost, so
+		// check.
 		if b.hasLost(ctx, claim) {
 			return nil, errClaimLost
 		}
@@ -123,7 +126,8 @@ func (b *builder) fulfil(ctx context.Context, job *api.ClaimCommitResponse) (*ap
 	return result, err
 }
 
-// hasLost extends a claim. With no answer the build goes on: the next leader will want it as much as the last.
+// hasLost extends a claim, and reports whether the controllers say that it is lost. If they do not answer the build
+// goes on, since the next leader will want it too.
 func (b *builder) hasLost(ctx context.Context, claim *api.ExtendClaimRequest) bool {
 	answer, _ := call(ctx, b.controllers.ExtendClaim, claim)
 	return answer.GetLost()
@@ -138,11 +142,11 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, log i
 	if err != nil {
 		return "", err
 	}
-	tree, free := space.take(account)
+	tree, free := space.takeCheckout(account)
 	if job.CleanCheckout {
-		tree.markSuspect()
+		tree.markNotReusable()
 	}
-	output, err := makeOutput(ctx, space, tree, service, commit, log)
+	output, err := attempt{space, tree, service, commit, log}.makeOutput(ctx)
 	if err != nil {
 		free()
 		return "", err
@@ -155,9 +159,10 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, log i
 		free()
 		return "", err
 	}
-	// Until a second region has the build, this checkout is its only spare copy. The job does not wait for that, and
-	// only the latest is kept, so a store that stays down neither stops builds nor fills the disk.
-	space.hold(func(ctx context.Context) {
+	// Until a second region has the build, this checkout has its only spare copy, so the checkout stays reserved. The
+	// job does not wait for that, and only the latest build is reserved, so a store that stays down neither stops
+	// builds nor fills the disk.
+	space.setBackgroundTask(func(ctx context.Context) {
 		defer free()
 		if err := awaitReady(ctx); err != nil && ctx.Err() == nil {
 			b.log.Warn("a build did not reach two regions", "build", fleet.Short(output.Manifest.ID()), "err", err)
@@ -166,83 +171,97 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, log i
 	return output.Manifest.ID(), nil
 }
 
-// makeOutput checks a commit out, builds it, and cuts the result.
-func makeOutput(
-	ctx context.Context, space *workspace, tree checkout, service *api.Service, commit string, log io.Writer,
-) (*artifact.Source, error) {
-	src := service.GetSource()
-	if err := space.mirror.obtain(ctx, src, commit); err != nil {
+// An attempt is one try at building one commit, in a checkout that it has to itself.
+type attempt struct {
+	space   *workspace
+	tree    checkout
+	service *api.Service
+	commit  string
+	log     io.Writer
+}
+
+// makeOutput checks the commit out, builds it, and hashes and verifies the result.
+func (a attempt) makeOutput(ctx context.Context) (*artifact.Source, error) {
+	src := a.service.GetSource()
+	if err := a.space.mirror.obtain(ctx, src, a.commit); err != nil {
 		return nil, err
 	}
-	if err := tree.prepare(ctx, commit, src.Output); ctx.Err() == nil {
-		if space.mirror.judge(err); err != nil {
-			return nil, err
-		}
+	err := a.tree.prepare(ctx, a.commit, src.Output)
+	if ctx.Err() == nil {
+		a.space.mirror.recordOutcome(err)
 	}
-	if err := runCommand(ctx, space, tree, service, commit, log); err != nil {
-		return nil, err
-	}
-	output, err := tree.cut(src.Output)
 	if err != nil {
 		return nil, err
 	}
-	if err := verifyOutput(ctx, space, tree, service, commit, log); err != nil {
+	if err := a.runBuildCommand(ctx); err != nil {
+		return nil, err
+	}
+	output, err := a.tree.cut(src.Output)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.runVerifyCommand(ctx); err != nil {
 		return nil, err
 	}
 	for _, warning := range output.Warnings() {
-		fmt.Fprintln(log, "fleetwave: warning:", warning)
+		fmt.Fprintln(a.log, "fleetwave: warning:", warning)
 	}
 	return output, nil
 }
 
-// runCommand runs the service's build command, and decides whose fault it is if that fails.
-func runCommand(ctx context.Context, space *workspace, tree checkout, service *api.Service, commit string, log io.Writer) error {
-	timeout := fleet.Millis(service.Source.BuildTimeoutMs)
-	limited, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	said := tail.Buffer{MaxBytes: tailBytes}
-	err := tree.shell(limited, service.Name, commit, service.Source.BuildCommand, io.MultiWriter(&said, log))
+func (a attempt) timeout() time.Duration { return fleet.Millis(a.service.Source.BuildTimeoutMs) }
 
+// shell runs one of the service's commands in the checkout, and returns the end of its output.
+func (a attempt) shell(ctx context.Context, command string) (output string, timedOut bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, a.timeout())
+	defer cancel()
+	last := tail.Buffer{MaxBytes: tailBytes}
+	out := io.MultiWriter(&last, a.log)
+	account := a.tree.account.with("FLEETWAVE_COMMIT="+a.commit, "FLEETWAVE_SERVICE="+a.service.Name)
+	err = account.run(ctx, a.tree.dir, out, out, "sh", "-c", command)
+	return last.String(), ctx.Err() != nil, err
+}
+
+// runBuildCommand runs source.build. If that fails, it decides whether the commit or this builder is at fault.
+func (a attempt) runBuildCommand(ctx context.Context) error {
+	output, timedOut, err := a.shell(ctx, a.service.Source.BuildCommand)
 	exit, exited := errors.AsType[*sandbox.ExitError](err)
 	switch {
 	case err == nil:
-		tree.markSound()
+		a.tree.markReusable()
 		return nil
 	case ctx.Err() != nil || !exited:
 		return err
-	case diskFull(tree.dir, said.String()):
-		return fmt.Errorf("the build command failed with this builder's disk full: make room in %s", space.dir)
-	case limited.Err() != nil:
-		return badCommit("the build command was still running after %v: fix it, or raise source.timeout\n%s", timeout, &said)
+	case diskFull(a.tree.dir, output):
+		return fmt.Errorf("the build command failed with this builder's disk full: make room in %s", a.space.dir)
+	case timedOut:
+		return badCommit("the build command was still running after %v: fix it, or raise source.timeout\n%s", a.timeout(), output)
 	case !killed(exit):
-		tree.markSound()
-	case !space.again(mishap{commit, "killed"}):
+		a.tree.markReusable()
+	case !a.space.isRepeat(unclearFailure{a.commit, "killed"}):
 		return fmt.Errorf("the build command was killed (%w): is this builder out of memory?", exit)
 	}
-	return badCommit("the build command failed: %v\n%s", exit, &said)
+	return badCommit("the build command failed: %v\n%s", exit, output)
 }
 
-// verifyOutput lets the build vouch for what was hashed. From the hash on, damage is noticed by whoever reads a chunk;
-// before it, only the build knows what it wrote. A first failure is put down to this builder's disk.
-func verifyOutput(ctx context.Context, space *workspace, tree checkout, service *api.Service, commit string, log io.Writer) error {
-	if service.Source.VerifyCommand == "" {
+// runVerifyCommand runs source.verify, after the output has been hashed. Later damage is caught by the hashes, but only
+// the build itself can tell whether the bytes were right before that. The first failure is blamed on this builder's disk.
+func (a attempt) runVerifyCommand(ctx context.Context) error {
+	if a.service.Source.VerifyCommand == "" {
 		return nil
 	}
-	limited, cancel := context.WithTimeout(ctx, fleet.Millis(service.Source.BuildTimeoutMs))
-	defer cancel()
-	said := tail.Buffer{MaxBytes: tailBytes}
-	err := tree.shell(limited, service.Name, commit, service.Source.VerifyCommand, io.MultiWriter(&said, log))
+	output, _, err := a.shell(ctx, a.service.Source.VerifyCommand)
 	if err == nil {
 		return nil
 	}
-	tree.markSuspect()
+	a.tree.markNotReusable()
 	if _, exited := errors.AsType[*sandbox.ExitError](err); ctx.Err() != nil || !exited {
 		return err
 	}
-	if diskFull(tree.dir, said.String()) || !space.again(mishap{commit, "refused"}) {
-		return fmt.Errorf("source.verify refused the output (%w): is the disk under %s full, or failing?\n%s", err, space.dir, &said)
+	if diskFull(a.tree.dir, output) || !a.space.isRepeat(unclearFailure{a.commit, "refused"}) {
+		return fmt.Errorf("source.verify refused the output (%w): is the disk under %s full, or failing?\n%s", err, a.space.dir, output)
 	}
-	return badCommit("source.verify refused the output, also of a second build: %v\n%s", err, &said)
+	return badCommit("source.verify refused the output, also of a second build: %v\n%s", err, output)
 }
 
 // killed reports whether a command, or the last one that it ran, was ended from outside.
@@ -255,9 +274,10 @@ func killed(exit *sandbox.ExitError) bool {
 	return signal == syscall.SIGKILL || signal == syscall.SIGTERM || signal == syscall.SIGINT || signal == syscall.SIGHUP
 }
 
-// diskFull also goes by what a command said, since one that fails may clear up after itself.
-func diskFull(dir, said string) bool {
+// diskFull reports whether a command failed for lack of space. It also reads the command's output, because a command
+// that fails may delete its files and so free the space again.
+func diskFull(dir, output string) bool {
 	var disk syscall.Statfs_t
-	return strings.Contains(strings.ToLower(said), syscall.ENOSPC.Error()) ||
+	return strings.Contains(strings.ToLower(output), syscall.ENOSPC.Error()) ||
 		syscall.Statfs(dir, &disk) == nil && disk.Blocks > 0 && disk.Bavail*uint64(disk.Bsize) < minFreeBytes
 }

@@ -1,10 +1,10 @@
-// Package builder turns merged commits into published builds. It watches each service's branch and tells the
-// controllers what is new; it claims commits from their queue, runs the service's own build command on each, and
-// hands the output to a store.
+// Package builder turns merged commits into published builds. It watches each service's branch and reports new commits
+// to the controllers. It claims commits from their queue, runs the service's build command on each, and uploads the
+// output to a store.
 //
-// Builders do not know of each other. Every one watches every branch and the controllers take the first word, and a
-// claim that is not extended passes to another. So all that a builder keeps on disk is a cache, and whenever it is in
-// trouble it can simply let go.
+// Builders do not know of each other. Each watches every branch, and the controllers accept the first report of a
+// commit. A claim that is not extended passes to another builder. So a builder's disk is only a cache, and a builder
+// that has a problem can simply stop extending its claim.
 package builder
 
 import (
@@ -50,7 +50,7 @@ type Config struct {
 	BuildUser string
 	// BuildUIDs is the range, as FIRST-LAST, from which those users get their numbers. Empty means DefaultBuildUIDs.
 	BuildUIDs string
-	// WebhookListen, if set, is where to take news of pushes from senders that know the secret in WebhookSecretFile.
+	// WebhookListen, if set, is the address for push webhooks. Their senders must know the secret in WebhookSecretFile.
 	WebhookListen, WebhookSecretFile string
 }
 
@@ -75,9 +75,9 @@ type builder struct {
 	log         *slog.Logger
 	dir         string
 	users       *buildUsers // nil if builds run as the builder
-	figures     figures
-	// One job asks at a time, so that commits that come together go to different machines, and a builder that is
-	// frozen sits on one at most.
+	counters    counters
+	// claiming lets one job at a time ask for a commit. Commits that arrive together then go to different builders, and
+	// a builder that freezes while it asks delays at most one.
 	claiming sync.Mutex
 
 	mu         sync.Mutex
@@ -97,10 +97,10 @@ func run(ctx context.Context, cfg Config, c controllers, s stores) error {
 		return fmt.Errorf("builder: %w", err)
 	}
 	b.controllers, b.stores = c, s
-	cfg.Metrics.AddRole(b.figures.measure)
+	cfg.Metrics.AddRole(b.counters.measure)
 	defer func() {
 		for _, space := range b.workspaces {
-			space.hold(nil)
+			space.setBackgroundTask(nil)
 		}
 	}()
 
@@ -146,11 +146,12 @@ func open(cfg Config) (*builder, error) {
 func (b *builder) followServices(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
-	trouble := complaint{log: b.log, what: "listing the services"}
+	failures := retryLog{log: b.log, what: "listing the services"}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = listEvery {
 		list, err := call(ctx, b.controllers.ListServices, &api.ListServicesRequest{})
-		b.figures.led.Store(err == nil)
-		if trouble.note(ctx, err); err != nil {
+		b.counters.hasLeader.Store(err == nil)
+		failures.note(ctx, err)
+		if err != nil {
 			continue
 		}
 		listed := map[string]*api.GetServiceResponse{}
@@ -159,8 +160,8 @@ func (b *builder) followServices(ctx context.Context) {
 				listed[s.Service.Name] = s
 			}
 		}
-		b.rewatch(ctx, listed, &watching)
-		b.tidy(listed)
+		b.updateWatchers(ctx, listed, &watching)
+		b.removeUnusedWorkspaces(listed)
 	}
 }
 
@@ -169,13 +170,14 @@ type fleetStores struct {
 	client *client.Client
 }
 
-// ofCommit registers a build as a commit's, so that the next train's hosts can fetch it while it is being stored.
-type ofCommit struct {
+// commitRegistry adds the commit to each registration, so that hosts can fetch the build for the next train while it is
+// still being stored.
+type commitRegistry struct {
 	*client.Client
 	commit string
 }
 
-func (o ofCommit) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
+func (o commitRegistry) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
 	req.Commit = o.commit
 	return o.Client.RegisterBuild(ctx, req)
 }
@@ -183,7 +185,7 @@ func (o ofCommit) RegisterBuild(ctx context.Context, req *api.RegisterBuildReque
 func (f fleetStores) publish(
 	ctx context.Context, service, commit string, build *artifact.Source,
 ) (func(context.Context) error, error) {
-	p, err := publish.Register(ctx, ofCommit{f.client, commit}, f.id, service, build)
+	p, err := publish.Register(ctx, commitRegistry{f.client, commit}, f.id, service, build)
 	if err != nil {
 		return nil, err
 	}
@@ -200,21 +202,21 @@ func (f fleetStores) openLog(service, commit string) io.WriteCloser {
 	return publish.OpenLog(f.id, service, commit)
 }
 
-// call asks the controllers something, and bounds how long the client keeps trying.
+// call makes one call to the controllers, with a timeout.
 func call[Req, Resp any](ctx context.Context, method func(context.Context, Req) (Resp, error), req Req) (Resp, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return method(ctx, req)
 }
 
-// A complaint logs a failure that is retried often: when it begins, once a minute while it lasts, and when it ends.
-type complaint struct {
+// A retryLog logs a failure that is retried often: when it begins, once a minute while it lasts, and when it ends.
+type retryLog struct {
 	log      *slog.Logger
 	what     string
 	loggedAt time.Time
 }
 
-func (c *complaint) note(ctx context.Context, err error) {
+func (c *retryLog) note(ctx context.Context, err error) {
 	switch {
 	case ctx.Err() != nil:
 	case err != nil && time.Since(c.loggedAt) > time.Minute:

@@ -28,7 +28,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
-// A world is a real repository, and the least that will do for controllers and stores.
+// A world is a real git repository, with minimal fakes of the controllers and the stores.
 type world struct {
 	t       *testing.T
 	repo    string
@@ -102,7 +102,7 @@ func (w *world) builder(cfg Config) *builder {
 	return b
 }
 
-// until waits for a condition, which it looks at under the lock.
+// until waits for a condition, which it evaluates with the lock held.
 func (w *world) until(what string, done func() bool) {
 	w.t.Helper()
 	waittest.Poller(10*time.Millisecond, time.Minute)(w.t, what, func() bool {
@@ -189,14 +189,14 @@ func (w *world) Write(p []byte) (int, error) {
 
 // outcome builds a commit, and says how that went.
 func (w *world) outcome(b *builder, commit string) string {
-	result, err := b.fulfil(w.t.Context(), &api.ClaimCommitResponse{Service: w.service, Commit: &api.Commit{Id: commit}})
+	result, err := b.runClaim(w.t.Context(), &api.ClaimCommitResponse{Service: w.service, Commit: &api.Commit{Id: commit}})
 	switch {
 	case err != nil:
 		return "let go: " + err.Error()
 	case result.Failure != "":
 		return "blamed: " + result.Failure
 	}
-	b.workspaces["web"].hold(nil)
+	b.workspaces["web"].setBackgroundTask(nil)
 	return "built: " + w.builds[result.Build]
 }
 
@@ -235,7 +235,7 @@ func TestTheControllersFollowTheBranch(t *testing.T) {
 		t.Helper()
 		space, release := b.workspace("web")
 		defer release()
-		if err := b.look(t.Context(), &watcher{service: "web", source: w.service.Source}, space.mirror); err != nil {
+		if err := b.poll(t.Context(), &watcher{service: "web", source: w.service.Source}, space.mirror); err != nil {
 			t.Fatal(err)
 		}
 		var got []string
@@ -297,7 +297,7 @@ func TestTheControllersFollowTheBranch(t *testing.T) {
 	}
 }
 
-func TestBlameFallsWhereItBelongs(t *testing.T) {
+func TestAFailureIsBlamedOnTheCommitOrTheBuilder(t *testing.T) {
 	w := newWorld(t)
 	b := w.builder(Config{})
 	killer := "kill -s KILL $$"
@@ -341,7 +341,7 @@ func TestBlameFallsWhereItBelongs(t *testing.T) {
 	}
 }
 
-func TestAnOutputThatTheBuildDisownsIsNeverPublished(t *testing.T) {
+func TestAnOutputThatFailsVerificationIsNeverPublished(t *testing.T) {
 	w := newWorld(t)
 	w.service.Source.VerifyCommand = "cksum < out | cmp - sum"
 	b := w.builder(Config{})
@@ -388,7 +388,7 @@ func TestADamagedMirrorIsReplaced(t *testing.T) {
 		t.Fatal(err)
 	}
 	os.RemoveAll(filepath.Join(space.dir, "checkout-0"))
-	for range maxStrikes {
+	for range maxMirrorFailures {
 		if got := w.outcome(b, commit); !strings.HasPrefix(got, "let go") {
 			t.Fatalf("a damaged mirror gave %q", got)
 		}
@@ -457,9 +457,9 @@ func FuzzWebhook(f *testing.F) {
 		answer, pushed := httptest.NewRecorder(), ""
 		webhook{[]byte("secret"), func(branch string) { pushed = branch }}.ServeHTTP(answer, req)
 
-		genuine := gitHubKey == "secret" || gitLabToken == "secret"
-		if refused := answer.Code == http.StatusUnauthorized; refused == genuine ||
-			body == push && (pushed == "main") != genuine {
+		authentic := gitHubKey == "secret" || gitLabToken == "secret"
+		if refused := answer.Code == http.StatusUnauthorized; refused == authentic ||
+			body == push && (pushed == "main") != authentic {
 			t.Errorf("answered %d, and nudged %q", answer.Code, pushed)
 		}
 	})

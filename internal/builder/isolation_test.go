@@ -28,13 +28,13 @@ func (w *world) isolatingBuilder(data string) *builder {
 func (w *world) buildAs(b *builder, name, commit string) string {
 	service := proto.CloneOf(w.service)
 	service.Name = name
-	result, err := b.fulfil(w.t.Context(), &api.ClaimCommitResponse{Service: service, Commit: &api.Commit{Id: commit}})
+	result, err := b.runClaim(w.t.Context(), &api.ClaimCommitResponse{Service: service, Commit: &api.Commit{Id: commit}})
 	if err != nil || result.Failure != "" {
 		return fmt.Sprint("failed: ", err, result.GetFailure())
 	}
 	space, release := b.workspace(name)
 	defer release()
-	space.hold(nil)
+	space.setBackgroundTask(nil)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.builds[result.Build]

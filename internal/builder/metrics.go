@@ -6,20 +6,20 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 )
 
-// figures are what a builder counts.
-type figures struct {
+// counters are what a builder counts.
+type counters struct {
 	running                  atomic.Int64
 	built, failed, abandoned atomic.Uint64
-	led                      atomic.Bool
+	hasLeader                atomic.Bool
 }
 
-func (f *figures) measure(p *metrics.Scrape) {
+func (f *counters) measure(p *metrics.Scrape) {
 	p.Gauge("builder_running", "Builds that are running here.", float64(f.running.Load()))
 	const builds = "Builds that worked, that failed because of the commit, and that failed because of this builder."
 	p.Counter("builder_builds_total", builds, f.built.Load(), "result", "built")
 	p.Counter("builder_builds_total", builds, f.failed.Load(), "result", "failed")
 	p.Counter("builder_builds_total", builds, f.abandoned.Load(), "result", "abandoned")
-	if !f.led.Load() {
+	if !f.hasLeader.Load() {
 		p.Unhealthy("connected to no leader")
 	}
 }

@@ -20,11 +20,11 @@ import (
 const (
 	// pollTimeout bounds asking a remote for its tip.
 	pollTimeout = 20 * time.Second
-	// maxStrikes is how many failures in a row, with the remote answering, it takes to suspect the mirror itself.
-	maxStrikes = 3
+	// maxMirrorFailures is how many consecutive failures make the builder assume that the mirror is damaged.
+	maxMirrorFailures = 3
 
-	maxTextBytes = 200 // of a subject or an author
-	maxMerged    = 250
+	maxTextBytes = 200 // the limit for a commit's subject or author
+	maxMerged    = 250 // how many of the commits that one merge brings in are reported
 
 	tipRef = "refs/heads/tip"
 )
@@ -34,9 +34,9 @@ const (
 type mirror struct {
 	dir string
 
-	mu      sync.Mutex // held while fetching
-	opened  bool
-	strikes int
+	mu       sync.Mutex // held while fetching
+	opened   bool       // the repository exists, and has no stale lock files
+	failures int        // consecutive failures that were not the remote's
 }
 
 func (m *mirror) account() account { return self().with("GIT_DIR=" + m.dir) }
@@ -80,12 +80,12 @@ func (m *mirror) fetchLocked(ctx context.Context, src *api.Source, refspec strin
 	address, login := hideLogin(src.Repository)
 	_, err := m.account().with(login...).git(ctx, m.dir, "fetch", "--quiet", "--no-tags", "--no-write-fetch-head", "--", address, refspec)
 	if err != nil {
-		m.opened = false // it may have been cut short
+		m.opened = false // An interrupted fetch can leave lock files.
 	}
 	return err
 }
 
-// obtain makes sure that a commit is here. One that a force push took off the branch can often still be had by its id.
+// obtain fetches a commit unless it is here. A commit that a force push removed can often still be fetched by its id.
 func (m *mirror) obtain(ctx context.Context, src *api.Source, commit string) error {
 	if m.has(ctx, commit) {
 		return nil
@@ -108,7 +108,7 @@ func (m *mirror) open(ctx context.Context) error {
 	if m.opened {
 		return nil
 	}
-	// The workspace admits nobody until it has been given to its service's builds.
+	// The workspace stays private until buildUsers.admit opens it to the service's user.
 	if err := errors.Join(os.MkdirAll(filepath.Dir(m.dir), 0o700), os.MkdirAll(m.dir, 0o755)); err != nil {
 		return err
 	}
@@ -125,24 +125,27 @@ func (m *mirror) open(ctx context.Context) error {
 	return err
 }
 
-// judge takes the outcome of work that the remote cannot be blamed for. A mirror that keeps failing is thrown away,
-// since git does not repair damaged objects.
-func (m *mirror) judge(err error) {
+// recordOutcome counts a failure of the mirror, or resets the count if err is nil. A mirror that keeps failing is
+// deleted, since git does not repair damaged objects.
+func (m *mirror) recordOutcome(err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.strikes++; err == nil {
-		m.strikes = 0
-	} else if m.strikes >= maxStrikes {
-		m.strikes, m.opened = 0, false
-		_ = os.RemoveAll(m.dir) // the next fetch says so if it is still in the way
+	if err == nil {
+		m.failures = 0
+		return
+	}
+	m.failures++
+	if m.failures >= maxMirrorFailures {
+		m.failures, m.opened = 0, false
+		_ = os.RemoveAll(m.dir) // If this fails, the next fetch reports it.
 	}
 }
 
-// news is how a branch differs from what the controllers know of it.
-type news struct {
+// A branchChange is how a branch differs from what the controllers know of it.
+type branchChange struct {
 	commits   []commit // oldest first, each containing the one before
-	rewritten bool
-	fork      string
+	rewritten bool     // a force push has removed the commits after fork
+	fork      string   // the last commit that is still on the branch, or "" if none is
 }
 
 type commit struct {
@@ -157,40 +160,41 @@ func (c commit) firstParent() string {
 	return c.parents[0]
 }
 
-// since returns what has happened between the controllers' head and the tip. History from before a service's first
-// commit is not news, so where the two share none, the tip stands for it all.
-func (m *mirror) since(ctx context.Context, src *api.Source, head, tip string) (news, error) {
+// since returns how the branch has changed from the controllers' head to the tip. If there is no head yet, or the two
+// have no history in common, it reports only the tip: older commits are not to be built.
+func (m *mirror) since(ctx context.Context, src *api.Source, head, tip string) (branchChange, error) {
 	if head == "" || m.obtain(ctx, src, head) != nil {
 		commits, err := m.log(ctx, "-1", tip)
-		return news{commits: commits, rewritten: head != ""}, err
+		return branchChange{commits: commits, rewritten: head != ""}, err
 	}
 	line, err := m.log(ctx, tip, "^"+head)
 	switch {
 	case err != nil:
-		return news{}, err
+		return branchChange{}, err
 	case len(line) == 0:
-		// The branch was wound back. Its tip is queued anew, because the fleet may be running what came after.
+		// The branch was reset to an earlier commit. Queue that commit again, because the fleet may be running a later
+		// one.
 		if line, err = m.log(ctx, "-1", tip); err != nil {
-			return news{}, err
+			return branchChange{}, err
 		}
-		return news{commits: line, rewritten: true, fork: line[0].firstParent()}, nil
+		return branchChange{commits: line, rewritten: true, fork: line[0].firstParent()}, nil
 	case line[0].firstParent() == head:
-		return news{commits: line}, nil
+		return branchChange{commits: line}, nil
 	}
-	// The head may have come back in as the second parent of a merge, as after a careless `git pull`. Then nothing was
-	// dropped, but the line before that merge does not contain the head, and so cannot be shipped after it.
+	// The head may be the second parent of a merge, as after a careless `git pull`. Then nothing was dropped. The
+	// commits before that merge do not contain the head, though, so they cannot ship after it and are skipped.
 	for i, c := range line {
 		if len(c.parents) < 2 {
 			continue
 		}
 		if contains, err := m.contains(ctx, c.Id, head); err != nil || contains {
-			return news{commits: line[i:]}, err
+			return branchChange{commits: line[i:]}, err
 		}
 	}
 	if fork := line[0].firstParent(); fork != "" {
-		return news{commits: line, rewritten: true, fork: fork}, nil
+		return branchChange{commits: line, rewritten: true, fork: fork}, nil
 	}
-	return news{commits: line[len(line)-1:], rewritten: true}, nil
+	return branchChange{commits: line[len(line)-1:], rewritten: true}, nil
 }
 
 func (m *mirror) contains(ctx context.Context, descendant, ancestor string) (bool, error) {
@@ -223,7 +227,7 @@ func (m *mirror) log(ctx context.Context, revisions ...string) ([]commit, error)
 	return commits, nil
 }
 
-// merged lists the other commits that arrive with c when it follows the commit before.
+// merged lists the commits that the merge c brings in, beyond those that the commit before already contains.
 func (m *mirror) merged(ctx context.Context, c commit, before string) ([]string, error) {
 	if len(c.parents) < 2 {
 		return nil, nil

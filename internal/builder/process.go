@@ -35,7 +35,7 @@ type account struct {
 // self is the builder's own account. Its environment may hold the token that it enrolled with, which is not passed on.
 func self() account {
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "FLEETWAVE_") })
-	return account{env: env, launch: guarded}
+	return account{env: env, launch: runInProcessGroup}
 }
 
 func (a account) mkdir(dir string) error {
@@ -54,14 +54,14 @@ func (a account) run(ctx context.Context, dir string, stdout, stderr io.Writer, 
 	return a.launch(ctx, sandbox.Command{Args: args, Dir: dir, Env: a.env, User: a.credential}, stdout, stderr)
 }
 
-// supervised runs a command that a commit can influence, and leaves nothing of it behind.
-func supervised(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
+// runSandboxed runs a command that a commit can influence. None of its processes outlives it.
+func runSandboxed(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
 	return c.Run(ctx, nil, stdout, stderr)
 }
 
-// guarded runs one of the builder's own git commands, and leaves nothing of its process group behind, even if the builder
-// is killed meanwhile. It is cheaper than a sandbox, which matters because every branch is polled every second.
-func guarded(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
+// runInProcessGroup runs one of the builder's own git commands. Its process group is killed when it ends, or when the
+// builder dies. This is cheaper than a sandbox, which matters because every branch is polled every second.
+func runInProcessGroup(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
 	// The kernel can tie a child's life to ours, but not a grandchild's. So the group is led by a guard, which kills it
 	// when the guard's input closes: below, or when this process dies.
 	guard := exec.Command("sh", "-c", "read _; kill -s KILL 0")
@@ -87,13 +87,14 @@ func guarded(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) e
 	return cmd.Run()
 }
 
-// git returns what a git command prints, or an error with what it complained of.
+// git returns the output of a git command. If the command fails, the error includes the end of its stderr.
 func (a account) git(ctx context.Context, dir string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, gitTimeout)
 	defer cancel()
 	var stdout bytes.Buffer
 	stderr := tail.Buffer{MaxBytes: tailBytes}
-	// The ceiling keeps git from taking a repository that encloses the data folder for one of ours that is damaged.
+	// If one of our repositories is damaged, the ceiling keeps git from using a repository that encloses the data
+	// folder instead.
 	a = a.with("GIT_TERMINAL_PROMPT=0", "GIT_CEILING_DIRECTORIES="+filepath.Dir(dir))
 	command := []string{"git", "-c", "gc.autoDetach=false", "-c", "maintenance.autoDetach=false", "-c", "core.fsmonitor=false"}
 	if err := a.run(ctx, dir, &stdout, &stderr, append(command, args...)...); err != nil {

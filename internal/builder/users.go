@@ -30,9 +30,9 @@ type buildUsers struct {
 	name              string
 	group             uint32
 	firstUID, lastUID uint32
-	workspaces        string // the folder that has them all
-	temporary         string // the folder in which each command gets one of its own
-	namespaces        bool   // whether this builder may create them
+	workspaces        string // the folder that contains every workspace
+	temporary         string // the folder that contains each command's temporary folder
+	namespaces        bool   // whether this builder can create namespaces
 
 	mu sync.Mutex // held while a number is chosen
 }
@@ -61,9 +61,7 @@ func newBuildUsers(cfg Config, data, workspaces string) (*buildUsers, error) {
 		cfg.Log.Warn("builds cannot have namespaces, so all services share /tmp and see each other's command lines: "+
 			"give the builder CAP_SYS_ADMIN", "err", err)
 	}
-	// Earlier versions kept one home there for all services.
-	err = errors.Join(os.RemoveAll(filepath.Join(data, "home")), os.RemoveAll(u.temporary), os.Mkdir(u.temporary, mode))
-	if err != nil {
+	if err := errors.Join(os.RemoveAll(u.temporary), os.Mkdir(u.temporary, mode)); err != nil {
 		return nil, err
 	}
 	trial := u.account(u.lastUID, workspaces)
@@ -124,7 +122,8 @@ func (u *buildUsers) freeUID(service string) (uint32, error) {
 
 func homeIn(workspace string) string { return filepath.Join(workspace, "home") }
 
-// account has none of the builder's environment, in which its credentials for git may be.
+// account returns the account of a build user. It has none of the builder's environment, which may hold credentials for
+// git.
 func (u *buildUsers) account(uid uint32, workspace string) account {
 	return account{
 		credential: &syscall.Credential{Uid: uid, Gid: u.group, Groups: []uint32{uid}},
@@ -165,7 +164,7 @@ func (u *buildUsers) launch(ctx context.Context, workspace string, c sandbox.Com
 		{Source: tmp, Target: "/tmp"}, {Source: tmp, Target: "/var/tmp"},
 		{Target: "/dev/shm"}, {Target: "/dev/mqueue"}, {Target: "/run/lock"},
 		{Source: passwd, Target: "/etc/passwd"},
-		{Source: workspace, Target: workspace, Create: true}, // in case it lies in one of those
+		{Source: workspace, Target: workspace, Create: true}, // The workspace may lie under one of the folders that are replaced above.
 	}}
 	return c.Run(ctx, nil, stdout, stderr)
 }
@@ -176,13 +175,13 @@ func (b *builder) account(space *workspace) (account, error) {
 		return b.users.admit(space.dir)
 	}
 	a := self()
-	a.launch = supervised
+	a.launch = runSandboxed
 	return a, nil
 }
 
-// discardForeignWorkspaces removes the workspaces that were last used under another setting of --build-user. What builds
-// wrote while they could reach each other is not to be trusted, and nor may the builder's own user run git in a checkout
-// that a less trusted one wrote.
+// discardForeignWorkspaces removes the workspaces that were made with --build-user if it is now unset, and the reverse.
+// Files that builds wrote while they could reach each other cannot be trusted, and the builder's own user must not run
+// git in a checkout that a less trusted user wrote.
 func (b *builder) discardForeignWorkspaces() error {
 	entries, err := os.ReadDir(b.dir)
 	for _, entry := range entries {

@@ -20,21 +20,21 @@ import (
 // maxBatch bounds the commits in one call, and so in one entry of the controllers' log.
 const maxBatch = 100
 
-// maxGistBytes bounds what the controllers are told of a failure. The log has all of it.
-const maxGistBytes = 300
+// maxSummaryBytes bounds the description of a failure that the controllers get. The builder's log has all of it.
+const maxSummaryBytes = 300
 
 // A watcher follows one service's branch.
 type watcher struct {
 	service string
 	source  *api.Source
-	head    atomic.Value // string: the controllers' newest commit, as last heard. Only a hint that there is work.
-	failure atomic.Value // string: why the last look failed, if it did
+	head    atomic.Value // string: the controllers' newest commit, possibly outdated; only used to skip needless fetches
+	failure atomic.Value // string: why the last poll failed, or ""
 	nudged  chan struct{}
 	stop    context.CancelFunc
 }
 
-// rewatch starts and stops watchers to match the services.
-func (b *builder) rewatch(ctx context.Context, listed map[string]*api.GetServiceResponse, watching *sync.WaitGroup) {
+// updateWatchers starts and stops watchers to match the services.
+func (b *builder) updateWatchers(ctx context.Context, listed map[string]*api.GetServiceResponse, watching *sync.WaitGroup) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for name, w := range b.watchers {
@@ -56,7 +56,7 @@ func (b *builder) rewatch(ctx context.Context, listed map[string]*api.GetService
 	}
 }
 
-// nudge makes the watchers of a branch look now.
+// nudge makes the watchers of a branch poll now.
 func (b *builder) nudge(branch string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -83,19 +83,19 @@ func (b *builder) unreadable() map[string]string {
 func (b *builder) watch(ctx context.Context, w *watcher) {
 	space, release := b.workspace(w.service)
 	defer release()
-	trouble := complaint{log: b.log.With("service", w.service), what: "watching the branch"}
+	failures := retryLog{log: b.log.With("service", w.service), what: "watching the branch"}
 	for {
-		// Builders that polled in step would see a commit no sooner than one alone.
+		// The jitter spreads the polls of several builders, so that together they see a commit sooner.
 		every := fleet.Millis(w.source.PollMs)
 		next := time.After(every - rand.N(every/4+1))
-		err := b.look(ctx, w, space.mirror)
-		trouble.note(ctx, err)
+		err := b.poll(ctx, w, space.mirror)
+		failures.note(ctx, err)
 		// The controllers need not be told of their own failures.
-		gist := ""
+		summary := ""
 		if err != nil && connect.CodeOf(err) == connect.CodeUnknown {
-			gist, _, _ = strings.Cut(err.Error(), "\n")
+			summary, _, _ = strings.Cut(err.Error(), "\n")
 		}
-		w.failure.Store(fleet.Clip(gist, maxGistBytes))
+		w.failure.Store(fleet.Clip(summary, maxSummaryBytes))
 		select {
 		case <-ctx.Done():
 			return
@@ -105,32 +105,33 @@ func (b *builder) watch(ctx context.Context, w *watcher) {
 	}
 }
 
-// look tells the controllers whatever they do not know of the branch.
-func (b *builder) look(ctx context.Context, w *watcher, m *mirror) error {
+// poll reports to the controllers any commits on the branch that they do not know yet.
+func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 	if tip, err := remoteTip(ctx, b.dir, w.source); err != nil || tip == w.head.Load() {
 		return err
 	}
-	// The head is read before the tip. The other way round, a commit that another builder reported in between would
-	// look like one that a force push had removed.
+	// Read the controllers' head before fetching the tip. In the other order, a commit that another builder reported in
+	// between would seem to have been removed by a force push.
 	known, err := call(ctx, b.controllers.GetService, &api.GetServiceRequest{Service: w.service})
 	if err != nil || !proto.Equal(known.Service.GetSource(), w.source) {
 		return err
 	}
-	var found news
+	var found branchChange
 	tip, err := m.fetch(ctx, w.source)
 	if err == nil && tip != known.Head {
 		found, err = m.since(ctx, w.source, known.Head, tip)
 	}
 	if err != nil {
 		if ctx.Err() == nil {
-			m.judge(err)
+			m.recordOutcome(err)
 		}
 		return err
 	}
 
-	if err := b.observe(ctx, w.service, m, known.Head, found); err != nil && b.headHasMoved(ctx, w.service, known.Head) {
-		return nil // another builder was first, and the next look makes sure that it told all
-	} else if err != nil {
+	if err := b.observe(ctx, w.service, m, known.Head, found); err != nil {
+		if b.headHasMoved(ctx, w.service, known.Head) {
+			return nil // Another builder reported first. The next poll checks that it reported everything.
+		}
 		return err
 	}
 	w.head.Store(tip)
@@ -142,8 +143,8 @@ func (b *builder) headHasMoved(ctx context.Context, service, from string) bool {
 	return err == nil && now.Head != from
 }
 
-// observe passes news on in batches, each of which is taken only if it follows the one before.
-func (b *builder) observe(ctx context.Context, service string, m *mirror, head string, found news) error {
+// observe reports a change in batches. The controllers accept a batch only if it follows their current head.
+func (b *builder) observe(ctx context.Context, service string, m *mirror, head string, found branchChange) error {
 	req := &api.ObserveCommitsRequest{Service: service, After: head, Rewritten: found.rewritten, Fork: found.fork}
 	before := head
 	if found.rewritten {
@@ -155,7 +156,8 @@ func (b *builder) observe(ctx context.Context, service string, m *mirror, head s
 			if c.Merged, err = m.merged(ctx, c, before); err != nil {
 				return err
 			}
-			req.Commits, before = append(req.Commits, c.Commit), c.Id
+			req.Commits = append(req.Commits, c.Commit)
+			before = c.Id
 		}
 		if _, err := call(ctx, b.controllers.ObserveCommits, req); err != nil {
 			return err

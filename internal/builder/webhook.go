@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// A push with more to say than this is found by the next poll.
+	// A larger webhook is refused. The next poll finds its commits anyway.
 	maxWebhookBytes       = 4 << 20
 	maxWebhookConnections = 32
 	webhookTimeout        = 10 * time.Second
@@ -47,8 +47,8 @@ func (b *builder) serveWebhooks(ctx context.Context, address, secretFile string)
 	return nil
 }
 
-// A webhook takes GitHub's and GitLab's news of a push. All that it does is bring the next poll forward: commits are
-// only ever learnt from the repository, so a lost, repeated or forged call can change nothing that is built.
+// A webhook handles GitHub's and GitLab's push events. It only brings the next poll forward. Commits are always learnt
+// from the repository, so a lost, repeated or forged call cannot change what is built.
 type webhook struct {
 	secret []byte
 	pushed func(branch string)
@@ -64,7 +64,7 @@ func (h webhook) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusRequestEntityTooLarge)
 		return
 	}
-	if !h.genuine(r.Header, body) {
+	if !h.authentic(r.Header, body) {
 		http.Error(w, "X-Hub-Signature-256 or X-Gitlab-Token does not match the builder's secret", http.StatusUnauthorized)
 		return
 	}
@@ -79,7 +79,7 @@ func (h webhook) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(http.StatusNoContent)
 }
 
-func (h webhook) genuine(header http.Header, body []byte) bool {
+func (h webhook) authentic(header http.Header, body []byte) bool {
 	mac := hmac.New(sha256.New, h.secret)
 	mac.Write(body)
 	signature := "sha256=" + hex.EncodeToString(mac.Sum(nil))

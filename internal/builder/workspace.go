@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,43 +17,45 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/tail"
 )
 
-// A workspace is one service's folder: its mirror, its builds' home, and a checkout for each build that has ever run at
-// once. Only the builder can add or replace those, so their names can be trusted. What is inside the last two cannot.
+// A workspace is one service's folder. It holds the mirror, the home folder of the service's builds, and one checkout
+// for each concurrent build. Only the builder can add or replace these entries, so their paths can be trusted. The
+// contents of the home folder and the checkouts cannot.
 type workspace struct {
 	dir    string
 	mirror *mirror
-	users  int // under the builder's lock
+	refs   int // how many watchers and builds are using it; guarded by builder.mu
 
-	mu      sync.Mutex
-	busy    map[int]bool
-	mishaps []mishap
-	letGo   func() // ends the present hold
+	mu              sync.Mutex
+	busy            map[int]bool // the numbers of the checkouts in use
+	unclearFailures []unclearFailure
+	stopBackground  func() // stops the background task, and waits for it
 }
 
 // workspace returns a service's workspace, which is not removed until it has been released.
 func (b *builder) workspace(service string) (space *workspace, release func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if space = b.workspaces[service]; space == nil {
+	space = b.workspaces[service]
+	if space == nil {
 		dir := filepath.Join(b.dir, service)
 		space = &workspace{dir: dir, mirror: &mirror{dir: filepath.Join(dir, "mirror.git")}, busy: map[int]bool{}}
 		b.workspaces[service] = space
 	}
-	space.users++
+	space.refs++
 	return space, func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		space.users--
+		space.refs--
 	}
 }
 
-// tidy removes the workspaces of services that are gone.
-func (b *builder) tidy(listed map[string]*api.GetServiceResponse) {
+// removeUnusedWorkspaces removes the workspaces of services that are gone.
+func (b *builder) removeUnusedWorkspaces(listed map[string]*api.GetServiceResponse) {
 	entries, _ := os.ReadDir(b.dir)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, e := range entries {
-		if space := b.workspaces[e.Name()]; listed[e.Name()] != nil || space != nil && space.users > 0 {
+		if space := b.workspaces[e.Name()]; listed[e.Name()] != nil || space != nil && space.refs > 0 {
 			continue
 		}
 		delete(b.workspaces, e.Name())
@@ -64,48 +65,50 @@ func (b *builder) tidy(listed map[string]*api.GetServiceResponse) {
 	}
 }
 
-// hold runs a task in the background, in place of the one before, which it ends. A nil task only does that.
-func (w *workspace) hold(task func(context.Context)) {
+// setBackgroundTask starts a task in the background, and stops the previous one. With nil it only stops the previous
+// one.
+func (w *workspace) setBackgroundTask(task func(context.Context)) {
 	ctx, cancel := context.WithTimeout(context.Background(), publishTimeout)
 	var running sync.WaitGroup
 	if task != nil {
 		running.Go(func() { task(ctx) })
 	}
 	w.mu.Lock()
-	previous := w.letGo
-	w.letGo = func() { cancel(); running.Wait() }
+	previous := w.stopBackground
+	w.stopBackground = func() { cancel(); running.Wait() }
 	w.mu.Unlock()
 	if previous != nil {
 		previous()
 	}
 }
 
-// A mishap is a failure that may be this builder's fault, and is the commit's if it happens twice.
-type mishap struct{ commit, what string }
+// An unclearFailure may be the fault of this builder or of the commit. The commit is blamed if it happens twice.
+type unclearFailure struct{ commit, what string }
 
-const keptMishaps = 256
+const maxUnclearFailures = 256
 
-// again notes a mishap, and reports whether it has happened before.
-func (w *workspace) again(m mishap) bool {
+// isRepeat records a failure, and reports whether it has happened before.
+func (w *workspace) isRepeat(m unclearFailure) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if slices.Contains(w.mishaps, m) {
+	if slices.Contains(w.unclearFailures, m) {
 		return true
 	}
-	w.mishaps = append(w.mishaps[max(0, len(w.mishaps)-keptMishaps):], m)
+	w.unclearFailures = append(w.unclearFailures[max(0, len(w.unclearFailures)-maxUnclearFailures):], m)
 	return false
 }
 
-// A checkout is a working tree that is kept from one build to the next, with whatever its .gitignore names, so that
-// builds are incremental. Everything inside it is done as the build's account: a build can leave hooks and links there.
+// A checkout is a working tree. It is kept from one build to the next, with the files that .gitignore names, so that
+// builds are incremental. Commands in it always run as the build's account, because a build can leave hooks and
+// symlinks there.
 type checkout struct {
 	dir     string
 	mirror  *mirror
 	account account
 }
 
-// take returns the first checkout that is free, which is also the warmest.
-func (w *workspace) take(a account) (c checkout, release func()) {
+// takeCheckout reserves the first free checkout. Always preferring the first keeps its caches up to date.
+func (w *workspace) takeCheckout(a account) (c checkout, release func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	i := 0
@@ -120,22 +123,20 @@ func (w *workspace) take(a account) (c checkout, release func()) {
 	}
 }
 
-// soundMark exists while the last build here ran to its end. One that was cut short may have left half-written files
-// that look up to date.
-func (c checkout) soundMark() string { return c.dir + ".sound" }
+// reusableMarker is a file that exists if the last build here ran to its end. An interrupted build may have left
+// half-written files that look up to date, so its checkout is not reused.
+func (c checkout) reusableMarker() string { return c.dir + ".reusable" }
 
-func (c checkout) markSound() { _ = os.WriteFile(c.soundMark(), nil, 0o644) }
+func (c checkout) markReusable() { _ = os.WriteFile(c.reusableMarker(), nil, 0o644) }
 
-func (c checkout) markSuspect() { _ = os.Remove(c.soundMark()) }
-
-// shell runs one of the service's commands here.
-func (c checkout) shell(ctx context.Context, service, commit, command string, out io.Writer) error {
-	return c.account.with("FLEETWAVE_COMMIT="+commit, "FLEETWAVE_SERVICE="+service).run(ctx, c.dir, out, out, "sh", "-c", command)
-}
+func (c checkout) markNotReusable() { _ = os.Remove(c.reusableMarker()) }
 
 // prepare checks a commit out, and makes sure that no earlier build's output is there to be taken for this one's.
 func (c checkout) prepare(ctx context.Context, commit, output string) error {
-	if os.Remove(c.soundMark()) == nil && filepath.Clean(output) != "." && c.move(ctx, commit, output) == nil {
+	// The marker is removed for as long as the build runs, so that a crash leaves the checkout unmarked.
+	wasReusable := os.Remove(c.reusableMarker()) == nil
+	outputIsWholeCheckout := filepath.Clean(output) == "."
+	if wasReusable && !outputIsWholeCheckout && c.update(ctx, commit, output) == nil {
 		return nil
 	}
 	if err := c.recreate(ctx); err != nil {
@@ -145,7 +146,7 @@ func (c checkout) prepare(ctx context.Context, commit, output string) error {
 	return err
 }
 
-func (c checkout) move(ctx context.Context, commit, output string) error {
+func (c checkout) update(ctx context.Context, commit, output string) error {
 	// The output goes first, so that the checkout restores any part of it that is in the repository.
 	if err := c.account.run(ctx, c.dir, nil, nil, "rm", "-rf", "--", filepath.Clean(output)); err != nil {
 		return err
@@ -168,16 +169,16 @@ func (c checkout) recreate(ctx context.Context) error {
 	if err := c.account.mkdir(c.dir); err != nil {
 		return err
 	}
-	said := tail.Buffer{MaxBytes: tailBytes}
+	output := tail.Buffer{MaxBytes: tailBytes}
 	const script = `git init --quiet --template= && printf '%s\n' "$0" > .git/objects/info/alternates`
-	if err := c.account.run(ctx, c.dir, &said, &said, "sh", "-c", script, filepath.Join(c.mirror.dir, "objects")); err != nil {
-		return fmt.Errorf("making %s: %w: %s", c.dir, err, &said)
+	if err := c.account.run(ctx, c.dir, &output, &output, "sh", "-c", script, filepath.Join(c.mirror.dir, "objects")); err != nil {
+		return fmt.Errorf("making %s: %w: %s", c.dir, err, &output)
 	}
 	return nil
 }
 
-// cut takes the build's output. The builder can read what the build cannot, its own keys for one, so it follows no link
-// out of the checkout: not even one that another build of the service makes later.
+// cut hashes the build's output. The builder can read files that the build cannot, such as its own keys, so it follows
+// no symlink out of the checkout, not even one that is created later.
 func (c checkout) cut(output string) (*artifact.Source, error) {
 	root, err := filepath.EvalSymlinks(c.dir)
 	if err != nil {

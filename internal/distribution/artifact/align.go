@@ -6,21 +6,22 @@ import (
 )
 
 const (
-	lookahead  = 64 // the bytes over which two alignments are compared
-	goodEnough = 52 // of those: with this many equal, no other alignment is looked for
-	switchGain = 10 // of those: what another alignment must gain to be worth a new copy
-	gramStep   = 4  // the distance between the positions of the old bytes that can be looked up
-	candidates = 4  // on each side of the expected place
-	equalScore = 4  // what an equal byte earns a copy, where a different one costs 1
+	lookahead  = 64 // how many bytes are compared to score an alignment
+	goodEnough = 52 // the score from which no other alignment is looked for
+	switchGain = 10 // how much more another alignment must score to be worth a new copy
+	gramStep   = 4  // the distance between the positions of the old bytes that the gramTable holds
+	candidates = 4  // how many matches from the gramTable are tried on each side of the expected position
+	equalScore = 4  // what an equal byte adds to a copy's score, from which a different byte subtracts 1
 	minCopy    = 16
 )
 
 // copyOp is a part of a chunk that is nearly the same as a part of the old bytes.
 type copyOp struct{ at, from, length int }
 
-// aligner finds the copies that make up a chunk. Like bsdiff it follows one alignment of new and old for as long as
-// no other is clearly better, across any number of changed bytes. Unlike bsdiff it sorts no suffixes: it tries the
-// alignments that the index suggests, and only if those fail does it look at short strings of the old bytes.
+// aligner finds the copies that make up a chunk. An alignment is a shift between the chunk and the old bytes. Like
+// bsdiff, the aligner follows one alignment across any number of changed bytes, until another is clearly better. Unlike
+// bsdiff it builds no suffix array: it tries the alignments that the index suggests, and only if those fail does it
+// search for 8-byte strings (grams) in the old bytes.
 type aligner struct {
 	plain, old []byte
 	hints      []copyOp // in the chunk's order
@@ -51,15 +52,16 @@ func (a *aligner) align() {
 		}
 		from, best := a.search(at, at+shift, hints)
 		if best < score+switchGain {
-			// New bytes are crossed ever faster. An odd stride still meets every position of a gram.
+			// Take longer steps the longer nothing matches. The step is odd so that it still meets the positions in the
+			// gramTable.
 			misses++
 			at += 1 + misses/256*2
 			continue
 		}
-		current = a.handOver(current, copyOp{at: at, from: from})
+		current = a.switchCopy(current, copyOp{at: at, from: from})
 		at, misses = at+max(1, a.exact(at, from)), 0
 	}
-	a.handOver(current, copyOp{at: len(a.plain)})
+	a.switchCopy(current, copyOp{at: len(a.plain)})
 }
 
 // search finds the place in the old bytes that is most like the chunk at this position, preferring those near expected.
@@ -70,10 +72,11 @@ func (a *aligner) search(at, expected int, hints []copyOp) (from, best int) {
 		}
 	}
 	if len(hints) > 0 {
-		if try(hints[0].from - hints[0].at + at); best >= goodEnough {
+		try(hints[0].from - hints[0].at + at)
+		if best >= goodEnough {
 			return from, best
 		} else if best < lookahead/2 {
-			best = 0 // no more than chance
+			best = 0 // Such a score is no better than chance.
 		}
 	}
 	places := a.grams.find(a.old, load(a.plain, at))
@@ -89,9 +92,9 @@ func (a *aligner) search(at, expected int, hints []copyOp) (from, best int) {
 	return from, best
 }
 
-// handOver ends one copy and starts the next, which may reach back. Each stretches as far as pays, and where they
-// overlap they meet at the best point. It returns next with its new start.
-func (a *aligner) handOver(last, next copyOp) copyOp {
+// switchCopy ends the last copy and starts the next. The last is extended forwards and the next backwards for as long
+// as their scores grow, and if they overlap they are split at the best point. It returns next with its new start.
+func (a *aligner) switchCopy(last, next copyOp) copyOp {
 	room := next.at - last.at
 	last.length = a.reach(last.at, last.from, min(room, len(a.old)-last.from), +1)
 	back := a.reach(next.at-1, next.from-1, min(room, next.from), -1)
@@ -112,7 +115,7 @@ func (a *aligner) handOver(last, next copyOp) copyOp {
 	return copyOp{at: next.at - back, from: next.from - back}
 }
 
-// reach gives the length, up to limit and in the direction of step, over which equal bytes most outweigh others.
+// reach returns the length, up to limit and in the direction of step, at which a copy has its highest score.
 func (a *aligner) reach(at, from, limit, step int) (length int) {
 	score, best := 0, 0
 	for n := 0; n < limit; {
@@ -191,7 +194,7 @@ func (t *gramTable) find(old []byte, gram uint64) []int32 {
 	return t.places[t.ends[bucket]:t.ends[bucket+1]]
 }
 
-// build is a counting sort.
+// build groups the positions of the old bytes by the hash of their gram, with a counting sort.
 func (t *gramTable) build(old []byte) {
 	n := max(len(old)-8+gramStep, 0) / gramStep
 	t.built, t.shift = true, 64-bits.Len(uint(n/2))

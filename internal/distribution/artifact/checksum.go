@@ -2,8 +2,8 @@ package artifact
 
 import "hash/crc32"
 
-// Checksum tells whether bytes that this process has already checked by SHA-256 are still the same, at a small part
-// of the cost. It guards against accidents on a local disk. It is never stored, and never taken from a peer.
+// A Checksum detects accidental changes on the local disk to bytes that this process has already checked by SHA-256, at
+// a small fraction of the cost. It is never stored, and never accepted from a peer.
 type Checksum uint32
 
 // Sum gives the checksum of b.

@@ -7,11 +7,11 @@ import (
 	"strings"
 )
 
-// Warnings names what in the build will make its deltas large, and says how to avoid it. So far that is compressed
+// Warnings describes what in the build will make its deltas large, and how to avoid it. It looks only for compressed
 // debug sections: one changed byte changes all the rest of such a section, so it is sent whole every time.
 func (s *Source) Warnings() (warnings []string) {
 	for _, f := range s.Manifest.Files {
-		// Below a fiftieth of the build it costs no more than a relink does anyway.
+		// A section smaller than this costs no more than an ordinary relink does.
 		least := max(s.Manifest.Size()/50, MaxChunkBytes)
 		if f.Size < least {
 			continue
@@ -26,7 +26,7 @@ func (s *Source) Warnings() (warnings []string) {
 	return warnings
 }
 
-// compressedDebugBytes is zero for anything but a sound ELF file.
+// compressedDebugBytes returns the size of a file's compressed debug sections, or zero if it is not a valid ELF file.
 func compressedDebugBytes(path string) (n int64) {
 	defer func() { _ = recover() }() // package elf warns that a malformed file can make it panic
 	f, err := elf.Open(path)

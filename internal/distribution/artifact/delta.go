@@ -9,9 +9,9 @@ import (
 	"slices"
 )
 
-// A delta gives a chunk as nearly exact copies of parts of an earlier build, the base. A linker moves addresses all
-// through a program, so exact copies are short; but nearly exact ones are long, and what must be added to them is
-// sparse and repetitive. After the codec's byte come:
+// A delta describes a chunk as approximate copies of parts of an earlier build, the base, plus corrections. A linker
+// shifts addresses all through a program, so exact matches are short. Approximate matches are long, and their
+// corrections are sparse and repetitive. After the codec's byte come:
 //
 //	the first baseTagBytes of the base's name
 //	the windows, as a count and then a gap and a length for each: the parts of the base's stream to be read
@@ -32,7 +32,7 @@ const (
 	maxWindows   = 64
 )
 
-// windowBudget bounds the bytes of the base that a delta may have read for it.
+// windowBudget bounds how many bytes of the base a decoder reads for one delta.
 func windowBudget(chunkLen int) int64 { return int64(2*chunkLen + 4*MinChunkBytes) }
 
 // ErrNoBase means that a delta could not be decoded because its base could not be read.
@@ -62,7 +62,7 @@ func (b Base) read(windows []span, buf []byte) ([]byte, error) {
 	return buf, nil
 }
 
-// BaseOf gives the start of the name of the build that a piece of chunk i needs. It is empty unless that is a delta.
+// BaseOf returns a prefix of the id of the base that a piece of chunk i needs, or "" if the piece is not a delta.
 func (m *Manifest) BaseOf(i int, piece []byte) string {
 	if len(piece) >= m.ChunkLen(i) || len(piece) <= baseTagBytes || piece[0] != codecDelta {
 		return ""
@@ -70,8 +70,8 @@ func (m *Manifest) BaseOf(i int, piece []byte) string {
 	return hex.EncodeToString(piece[1:][:baseTagBytes])
 }
 
-// DecodeDelta is Decode for a piece that BaseOf names a base for. ErrBadPiece blames the sender only if base.Stream
-// fails rather than give damaged bytes.
+// DecodeDelta is Decode for a delta. ErrBadPiece proves the sender at fault only if base.Stream checks what it reads,
+// since a damaged base also gives a wrong hash.
 func (m *Manifest) DecodeDelta(i int, piece, buf []byte, base Base) ([]byte, error) {
 	d := patchers.get()
 	defer patchers.put(d)
@@ -97,12 +97,15 @@ func (p *patcher) patch(plain, piece []byte, base Base) (err error) {
 	for range r.number(maxWindows) {
 		offset := end + r.number(base.Manifest.Size()-end)
 		length := r.number(min(budget, base.Manifest.Size()-offset))
-		p.windows, end, budget = append(p.windows, span{offset, length}), offset+length, budget-length
+		p.windows = append(p.windows, span{offset, length})
+		end = offset + length
+		budget -= length
 	}
 	var streams [numStreams][]byte
 	for s := range streams {
 		length := int(r.number(int64(len(plain))))
-		if streams[s] = r.bytes(int64(length)); len(streams[s]) < length {
+		streams[s] = r.bytes(int64(length))
+		if len(streams[s]) < length {
 			p.buffers[s] = slices.Grow(p.buffers[s][:0], length)
 			if streams[s], err = decoder().DecodeAll(streams[s], p.buffers[s][:0:length]); err != nil {
 				return err
@@ -129,13 +132,14 @@ func assemble(plain, old, copies, literals []byte) bool {
 		skip := r.number(int64(min(len(plain), len(literals))))
 		length := r.number(int64(len(plain)) - skip)
 		jump := r.number(4 * int64(len(old)+MaxChunkBytes))
-		from += skip + (jump>>1 ^ -(jump & 1))
+		from += skip + (jump>>1 ^ -(jump & 1)) // The jump is signed, in zigzag encoding.
 		if from < 0 || from+length > int64(len(old)) {
 			return false
 		}
 		copy(plain, literals[:skip])
 		copy(plain[skip:], old[from:from+length])
-		plain, literals, from = plain[skip+length:], literals[skip:], from+length
+		plain, literals = plain[skip+length:], literals[skip:]
+		from += length
 	}
 	return !r.failed && len(literals) == len(plain) && copy(plain, literals) == len(plain)
 }
@@ -143,8 +147,8 @@ func assemble(plain, old, copies, literals []byte) bool {
 // maxCarryBytes bounds how far one correction can carry: to the end of a 32-bit word.
 const maxCarryBytes = 4
 
-// correct applies the corrections in order. With carries, one shift of all addresses is always the same digits,
-// whatever the addresses were.
+// correct applies the corrections in order. Because they carry, shifting all addresses by one amount always takes the
+// same digits whatever the addresses were, and so compresses well.
 func correct(plain, gaps, digits []byte) bool {
 	at := 0
 	for _, digit := range digits {

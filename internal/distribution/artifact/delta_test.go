@@ -114,14 +114,14 @@ func TestDeltaTellsAMissingBaseFromABadPiece(t *testing.T) {
 	}
 }
 
-// thrifty fails the test if a decoder reads outside the base, or more of it than a delta may ask for.
-type thrifty struct {
+// boundedBase fails the test if a decoder reads outside the base, or more of it than a delta may ask for.
+type boundedBase struct {
 	*testing.T
 	data   []byte
 	budget int64
 }
 
-func (r *thrifty) ReadAt(p []byte, offset int64) (int, error) {
+func (r *boundedBase) ReadAt(p []byte, offset int64) (int, error) {
 	if r.budget -= int64(len(p)); r.budget < 0 {
 		r.Fatal("read too much of the base")
 	}
@@ -134,7 +134,7 @@ func FuzzDecodeDelta(f *testing.F) {
 	x, m := indexOf(f, cutTree(f, map[string][]byte{"f": old})), cutTree(f, map[string][]byte{"f": data}).Manifest
 	f.Add(x.Delta(data, 0, nil))
 	f.Fuzz(func(t *testing.T, piece []byte) {
-		plain, err := m.DecodeDelta(0, piece, nil, Base{x.base.Manifest, &thrifty{t, old, windowBudget(len(data))}})
+		plain, err := m.DecodeDelta(0, piece, nil, Base{x.base.Manifest, &boundedBase{t, old, windowBudget(len(data))}})
 		if err == nil && !bytes.Equal(plain, data) || err != nil && !errors.Is(err, ErrBadPiece) {
 			t.Fatalf("gave other bytes, or did not blame the piece: %v", err)
 		}

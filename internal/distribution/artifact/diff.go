@@ -28,8 +28,10 @@ func (x *Index) Delta(plain []byte, offset int64, buf []byte) []byte {
 	}
 	d := differs.get()
 	defer differs.put(d)
-	if d.hits = x.hits(d.hits[:0], plain, 0, len(plain)); len(d.hits) == 0 {
-		// A table in which every entry changed has no anchor in common, but has seldom moved far.
+	d.hits = x.hits(d.hits[:0], plain, 0, len(plain))
+	if len(d.hits) == 0 {
+		// No anchor matches. That happens when every entry of a table has changed, and a table seldom moves far, so try
+		// the same offset in the base.
 		d.hits = append(d.hits, hit{0, offset})
 	}
 	windows := chooseWindows(d.hits, len(plain), x.base.Manifest.Size())
@@ -45,19 +47,19 @@ func (x *Index) Delta(plain []byte, offset int64, buf []byte) []byte {
 	}
 	piece := d.pack(buf[:0], x.base.Manifest.ID(), windows)
 
-	// Most deltas are too small for compression alone to be worth trying.
-	rival := len(plain)
+	// Compare with plain compression only if the delta is large enough for that to have a chance.
+	withoutDelta := len(plain)
 	if len(piece) > len(plain)/16 {
 		d.packed = slices.Grow(d.packed[:0], len(plain))
-		rival = len(Encode(plain, d.packed))
+		withoutDelta = len(Encode(plain, d.packed))
 	}
-	if !worthwhile(len(piece), rival) {
+	if !worthwhile(len(piece), withoutDelta) {
 		return nil
 	}
 	return piece
 }
 
-// placeHints turns hits in the base into places in the windows.
+// placeHints converts hits from offsets in the base to offsets in the concatenated windows.
 func placeHints(hints []copyOp, hits []hit, windows []span) []copyOp {
 	for _, h := range hits {
 		before := int64(0)
@@ -72,8 +74,8 @@ func placeHints(hints []copyOp, hits []hit, windows []span) []copyOp {
 	return hints
 }
 
-// fillStreams writes down the copies, does what the decoder will do with them, and corrects what is then wrong.
-// It returns false if a stream is longer than a decoder accepts.
+// fillStreams encodes the copies, applies them as the decoder will, and adds a correction for each byte that is then
+// wrong. It returns false if a stream is longer than a decoder accepts.
 func (d *differ) fillStreams() bool {
 	copies, literals := d.streams[streamCopies][:0], d.streams[streamLiterals][:0]
 	at, from := 0, 0
@@ -92,7 +94,8 @@ func (d *differ) fillStreams() bool {
 	gaps, digits := d.streams[streamGaps][:0], d.streams[streamDigits][:0]
 	for at := 0; ; at++ {
 		gap := commonPrefix(d.plain[at:], d.predicted[at:])
-		if at += gap; at == len(d.plain) {
+		at += gap
+		if at == len(d.plain) {
 			break
 		}
 		digit := d.plain[at] - d.predicted[at]

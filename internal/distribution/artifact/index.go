@@ -8,22 +8,24 @@ import (
 
 // The figures here and in align.go come from trials on real programs: see journal/deltas.md.
 const (
-	anchorBytes  = 24 // longer anchors mislead less often, but fewer survive a relink
-	anchorRarity = 6  // one position in 64
+	anchorBytes  = 24 // the length of an anchor; longer ones give fewer false matches, but fewer survive a relink
+	anchorRarity = 6  // one position in 2^anchorRarity is an anchor
 
-	skipStretches   = 4 // after two hits that agree
+	skipStretches   = 4 // how far the search skips ahead after two hits that agree
 	minStretchBytes = 512
 	maxStretches    = 4_000_000 // which bounds an index at 64 MiB
 
-	// An entry of the index is the top of an anchor's hash, above its offset in the base or else common.
+	// An entry of the index holds the top 24 bits of an anchor's hash, and below them the anchor's offset in the base.
+	// That offset is common if the anchor occurs more than once.
 	offsetMask = 1<<40 - 1
 	common     = offsetMask
 )
 
 // Index finds where in a base the bytes of a new chunk came from. It is safe for concurrent use.
 //
-// Some positions are anchors, chosen by the bytes there, so that both builds choose alike. The index holds only
-// the first anchor of each stretch of the base, so making it costs little more than reading the base.
+// Some positions are anchors. Whether one is depends only on the bytes there, so both builds have their anchors in the
+// same content. The base is divided into stretches of equal length, and only the first anchor of each is indexed, so
+// that building the index costs little more than reading the base.
 type Index struct {
 	base    Base
 	stretch int
@@ -114,7 +116,7 @@ func (x *Index) hits(found []hit, plain []byte, start, end int) []hit {
 		entry := x.slots[hash&uint64(len(x.slots)-1)].Load()
 		if (entry^hash)&^offsetMask == 0 && entry&offsetMask != common && entry != 0 {
 			h := hit{at, int64(entry & offsetMask)}
-			// While the builds keep in step, more hits would say nothing new.
+			// While the two builds stay aligned, further hits would add nothing.
 			if len(found) > 0 && h.agrees(found[len(found)-1]) {
 				at += skipStretches * x.stretch
 			}
@@ -124,7 +126,7 @@ func (x *Index) hits(found []hit, plain []byte, start, end int) []hit {
 	return found
 }
 
-// related says, from a few samples, whether the base has any of plain.
+// related samples plain, and reports whether any of the samples occurs in the base.
 func (x *Index) related(plain []byte) bool {
 	const samples = 8
 	var found [4]hit

@@ -5,9 +5,9 @@ import (
 	"sort"
 )
 
-// ChunkBytesFor picks the chunk size for a build: the least power of two that is 8 times the root of its size, which
-// is 128 KiB for 200 MB and 1 MiB for 10 GB. Each hop of a swarm delays a build by one chunk and each chunk costs
-// some messages, and the sum of the two is least near a root.
+// ChunkBytesFor picks the chunk size for a build: the smallest power of two that is at least 8 times the square root of
+// its size. That is 128 KiB for 200 MB, and 1 MiB for 10 GB. Large chunks add delay at each hop of the swarm and small
+// ones add messages, and the sum of the two costs is least near the square root.
 func ChunkBytesFor(size int64) int {
 	n := int64(MinChunkBytes)
 	for n < MaxChunkBytes && n*n < 64*size {
@@ -23,11 +23,11 @@ func ChunkBytesFor(size int64) int {
 // whole, so that a tree of many does not become as many chunks.
 type layout struct {
 	chunkBytes  int
-	fileStarts  []int64 // offsets in the stream, and then its end
-	chunkStarts []int64 // likewise
+	fileStarts  []int64 // the offset of each file in the stream, followed by the stream's length
+	chunkStarts []int64 // the same for each chunk
 }
 
-// newLayout gives up, before it takes the memory, if there would be more than maxChunks.
+// newLayout returns false, without allocating them all, if there would be more than maxChunks chunks.
 func newLayout(files []File, chunkBytes, maxChunks int) (layout, bool) {
 	l := layout{chunkBytes: chunkBytes, fileStarts: make([]int64, 0, len(files)+1)}
 	full := int64(chunkBytes)
@@ -72,7 +72,7 @@ func (l *layout) ChunksIn(offset, n int64) (first, end int) {
 	if n == 0 {
 		return 0, 0
 	}
-	return holding(l.chunkStarts, offset), holding(l.chunkStarts, offset+n-1) + 1
+	return lastAtOrBefore(l.chunkStarts, offset), lastAtOrBefore(l.chunkStarts, offset+n-1) + 1
 }
 
 // ChunksOf is ChunksIn for all of Files[file].
@@ -91,7 +91,7 @@ type Extent struct {
 func (l *layout) Extents(p []byte, offset int64) iter.Seq2[Extent, []byte] {
 	return func(yield func(Extent, []byte) bool) {
 		for len(p) > 0 {
-			file := holding(l.fileStarts, offset)
+			file := lastAtOrBefore(l.fileStarts, offset)
 			n := min(int64(len(p)), l.fileStarts[file+1]-offset)
 			if !yield(Extent{file, offset - l.fileStarts[file]}, p[:n]) {
 				return
@@ -101,7 +101,7 @@ func (l *layout) Extents(p []byte, offset int64) iter.Seq2[Extent, []byte] {
 	}
 }
 
-// holding finds the last of starts that is at or before offset.
-func holding(starts []int64, offset int64) int {
+// lastAtOrBefore returns the index of the last of starts that is at or before offset.
+func lastAtOrBefore(starts []int64, offset int64) int {
 	return sort.Search(len(starts), func(i int) bool { return starts[i] > offset }) - 1
 }

@@ -1,5 +1,6 @@
-// Package artifact says what a build is: a manifest of its files, the chunks that they are cut into, and the pieces
-// that carry those chunks over a network.
+// Package artifact defines what a build is. A manifest lists the build's files. Their contents, end to end, form the
+// build's stream, which is cut into chunks. A piece is a chunk as it is sent: plain, compressed, or as a delta against
+// an earlier build, the base.
 //
 // A build is named by the SHA-256 of its manifest, and the manifest holds the SHA-256 of every chunk. So the name
 // fixes every byte, and a piece from anyone, in any encoding, can be checked by whoever knows the name.
@@ -30,8 +31,8 @@ const manifestMagic = "fleetwave build 1\n"
 // ErrOtherBuild means that a manifest does not have the hash of the build that it was given for.
 var ErrOtherBuild = errors.New("the manifest is of another build")
 
-// Kind is the type of an entry in a build. As in git, all that is kept of a file's mode is whether it can be run:
-// the rest comes from the builder's umask, and would give the same program two names.
+// Kind is the type of an entry in a build. As in git, only the executable bit of a file's mode is kept. The other bits
+// depend on the builder's umask, and would give the same program different ids.
 type Kind byte
 
 const (
@@ -65,13 +66,13 @@ type Manifest struct {
 	layout
 	id      string
 	encoded []byte
-	hashes  []byte // the tail of encoded
+	hashes  []byte // the chunks' hashes, which are the last part of encoded
 }
 
 // ID is the build's name: the SHA-256 of Bytes, in hex.
 func (m *Manifest) ID() string { return m.id }
 
-// Bytes is the manifest's one encoding. The caller must not change it.
+// Bytes returns the manifest's canonical encoding. The caller must not change it.
 func (m *Manifest) Bytes() []byte { return m.encoded }
 
 // ChunkHash is the hash that chunk i must have.
@@ -80,8 +81,8 @@ func (m *Manifest) ChunkHash(i int) Hash { return Hash(m.hashes[i*sha256.Size:])
 // Matches says whether plain is chunk i.
 func (m *Manifest) Matches(i int, plain []byte) bool { return sha256.Sum256(plain) == m.ChunkHash(i) }
 
-// ParseManifestOf is ParseManifest for bytes from the network. It reads nothing unless they have the build's hash, so
-// wrong bytes cost no more than hashing them.
+// ParseManifestOf is ParseManifest for bytes from the network. It checks them against the build's id before it parses
+// them, so wrong bytes cost no more than hashing them.
 func ParseManifestOf(build string, b []byte) (*Manifest, error) {
 	if hash := sha256.Sum256(b); hex.EncodeToString(hash[:]) != build {
 		return nil, ErrOtherBuild
@@ -89,8 +90,8 @@ func ParseManifestOf(build string, b []byte) (*Manifest, error) {
 	return ParseManifest(b)
 }
 
-// ParseManifest reads a manifest from bytes that anyone may have written, and keeps them. What it accepts cannot
-// name anything outside the build's folder.
+// ParseManifest parses untrusted bytes, and keeps a reference to them. A manifest that it accepts cannot name anything
+// outside the build's folder.
 func ParseManifest(b []byte) (*Manifest, error) {
 	m, err := parseManifest(b)
 	if err != nil {

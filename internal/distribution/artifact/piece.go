@@ -9,8 +9,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// A piece is a chunk as it travels. One that is as long as its chunk is the chunk itself, so the commonest piece is
-// never copied. Any other is shorter, and its first byte names its encoding.
+// A piece that is as long as its chunk is the plain chunk, with no header, so that the commonest case needs no copying.
+// Any other piece is shorter, and its first byte is one of these codecs.
 const (
 	codecZstd  = 1
 	codecDelta = 2
@@ -94,7 +94,8 @@ func (m *Manifest) Decode(i int, piece, buf []byte) ([]byte, error) {
 	return m.verified(i, plain, err)
 }
 
-// verified is the one way out of every decoder.
+// verified checks a decoder's result against the chunk's hash, and classifies its error. Every decoder returns through
+// it.
 func (m *Manifest) verified(i int, plain []byte, err error) ([]byte, error) {
 	if err == nil && !m.Matches(i, plain) {
 		err = errors.New("its hash is wrong")

@@ -15,21 +15,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Source is a build as its maker left it on disk. It holds no file open, and is safe for concurrent use.
+// Source is a build in the place where it was made, from which it is uploaded. It keeps no file open, and is safe for
+// concurrent use.
 type Source struct {
 	Manifest *Manifest
 	root     string
 	open     func(path string) (*os.File, error)
-	sums     []Checksum
+	sums     []Checksum // of each chunk, to notice a file that changes after it was hashed
 }
 
-// Cut hashes the file or the tree at path, on all cores. A single file keeps its name inside the build's folder.
-func Cut(path string) (*Source, error) { return cutThrough(path, os.Open) }
+// Cut makes a build of the file or the folder at path: it cuts the contents into chunks and hashes them, on all cores.
+// A single file keeps its name inside the build's folder.
+func Cut(path string) (*Source, error) { return cutWithOpener(path, os.Open) }
 
-// CutInside is Cut for a path in a folder that somebody less trusted can change. Whatever they swap for a link, and
-// whenever, no byte or name is read from outside the folder, which must be named by its real, absolute path.
+// CutInside is Cut for a path inside a folder that a less trusted process can change. Nothing is ever read from outside
+// the folder, even if a file is replaced by a symlink later. The folder's path must be absolute and contain no
+// symlinks.
 func CutInside(folder, path string) (*Source, error) {
-	return cutThrough(path, func(file string) (*os.File, error) {
+	return cutWithOpener(path, func(file string) (*os.File, error) {
 		root, err := os.OpenRoot(folder)
 		if err != nil {
 			return nil, err
@@ -40,7 +43,7 @@ func CutInside(folder, path string) (*Source, error) {
 	})
 }
 
-func cutThrough(path string, open func(string) (*os.File, error)) (*Source, error) {
+func cutWithOpener(path string, open func(string) (*os.File, error)) (*Source, error) {
 	s, err := cut(path, open, ChunkBytesFor)
 	if err != nil {
 		return nil, fmt.Errorf("cannot make a build of %s: %w", path, err)
@@ -163,7 +166,7 @@ func (s *Source) ReadChunk(i int, buf []byte) ([]byte, error) {
 		return nil, err
 	}
 	if Sum(buf) != s.sums[i] {
-		name := filepath.Join(s.root, m.Files[holding(m.fileStarts, m.ChunkOffset(i))].Path)
+		name := filepath.Join(s.root, m.Files[lastAtOrBefore(m.fileStarts, m.ChunkOffset(i))].Path)
 		return nil, fmt.Errorf("%s changed after it was hashed; ship it again once it is finished", name)
 	}
 	return buf, nil

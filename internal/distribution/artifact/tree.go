@@ -37,7 +37,8 @@ func checkTree(files []File) error {
 		if _, ok := parentOf(files, i); !ok {
 			return fmt.Errorf("path %q lies under %q, which is not a folder of the build", f.Path, path.Dir(f.Path))
 		}
-		if total += f.Size; total > MaxBuildBytes {
+		total += f.Size
+		if total > MaxBuildBytes {
 			return fmt.Errorf("the build is over the limit of %d bytes", MaxBuildBytes)
 		}
 	}
@@ -47,8 +48,8 @@ func checkTree(files []File) error {
 // topFolder stands for the build's own folder among the indexes of its entries.
 const topFolder = -1
 
-// A place is where a path leads: an entry, or so many levels below it through names that the build lacks. Such a name is
-// taken for a folder, which is the worst that it can become.
+// A place is where a path leads: to an entry, or some levels below it through names that the build does not have. Such
+// a name is assumed to be a folder, because that is the case in which a link could escape.
 type place struct{ entry, below int }
 
 // A linkChecker follows links as the kernel would. Cleaning a path is not enough: "a/.." is the parent of wherever a
@@ -117,7 +118,9 @@ func (c *linkChecker) follow(link, depth int) (route, error) {
 		if err != nil {
 			return route{}, err
 		}
-		if at, hops = onward.end, hops+onward.hops; hops > maxLinkHops {
+		at = onward.end
+		hops += onward.hops
+		if hops > maxLinkHops {
 			return route{}, errLoop
 		}
 	}

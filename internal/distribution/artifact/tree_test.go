@@ -24,7 +24,7 @@ func chainedLinks(heads int) []byte {
 	return appendHeader(nil, files, MinChunkBytes)
 }
 
-// Memory stands for work here, because it does not depend on how busy the machine is.
+// The test measures allocation instead of time, because that does not depend on how busy the machine is.
 func TestChainedLinksCostNoMoreThanTheirLength(t *testing.T) {
 	manifest := chainedLinks(1)
 	var before, after runtime.MemStats
@@ -67,7 +67,7 @@ func followSlowly(files []File, at, target string, hops *int) (string, bool) {
 	return at, true
 }
 
-func TestLinksAreJudgedAsByFollowingEachFromItsStart(t *testing.T) {
+func TestTheLinkCheckerAgreesWithANaiveResolver(t *testing.T) {
 	name := rapid.SampledFrom([]string{"d", "e", "f", "k", "l", "missing", ".", "..", ".."})
 	rapid.Check(t, func(t *rapid.T) {
 		files := []File{{Path: "d", Kind: Folder}, {Path: "d/e", Kind: Folder}, {Path: "d/f"}}

@@ -6,13 +6,13 @@ import (
 )
 
 const (
-	windowMargin = 4 << 10  // beyond what the hits suggest
-	windowJoin   = 16 << 10 // windows that are closer become one
-	witnesses    = 8        // on each side of a hit, the hits that may confirm it
+	windowMargin = 4 << 10  // what is added to each side of a window
+	windowJoin   = 16 << 10 // windows that are closer than this are merged
+	confirmRange = 8        // how many hits on each side of a hit may confirm it
 )
 
-// chooseWindows picks the parts of a base that a chunk of n bytes most likely came from. Each hit claims as much of
-// the base around it as lies between its neighbours in the chunk.
+// chooseWindows picks the parts of a base that a chunk of n bytes most likely came from. The window around each hit
+// reaches as far as the previous and the next hit do in the chunk.
 func chooseWindows(hits []hit, n int, baseSize int64) []span {
 	if sure := confirmed(hits); len(sure) > 0 {
 		hits = sure
@@ -31,11 +31,11 @@ func chooseWindows(hits []hit, n int, baseSize int64) []span {
 	return w.spans
 }
 
-// confirmed keeps the hits that another nearby agrees with to the byte. Programs repeat themselves so much that a
-// lone hit is usually a likeness, and not the origin.
+// confirmed returns the hits that have the same shift as another hit nearby. Programs repeat themselves so much that a
+// lone hit is usually a coincidence.
 func confirmed(hits []hit) (sure []hit) {
 	for i, h := range hits {
-		if slices.ContainsFunc(hits[max(i-witnesses, 0):min(i+witnesses+1, len(hits))], h.agrees) {
+		if slices.ContainsFunc(hits[max(i-confirmRange, 0):min(i+confirmRange+1, len(hits))], h.agrees) {
 			sure = append(sure, h)
 		}
 	}
@@ -59,7 +59,8 @@ func (w *windowSet) claim(start, end int64) {
 		start, end = min(start, w.spans[last].offset), max(end, w.spans[last].end())
 		budget += w.spans[last].length
 	}
-	if budget -= end - start; budget >= 0 && (last > first || len(w.spans) < maxWindows) {
+	budget -= end - start
+	if budget >= 0 && (last > first || len(w.spans) < maxWindows) {
 		w.spans, w.budget = slices.Replace(w.spans, first, last, span{start, end - start}), budget
 	}
 }

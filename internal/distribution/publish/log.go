@@ -20,13 +20,14 @@ import (
 )
 
 const (
-	// A log that is too long loses its middle: the end is where a failure explains itself.
+	// A log that is too long loses its middle, because the cause of a failure is usually at the end.
 	logTailBytes = 512 << 10
 	logHeadBytes = fleet.MaxBuildLogBytes - logTailBytes - 1024
 
 	logMessageBytes = 64 << 10
 	logRetry        = time.Second
-	// Close waits this long for the first store to have the whole log. The others get logLinger, in the background.
+	// Close waits up to logFlush for one store to have the whole log. Sending to the others continues in the
+	// background, for up to logLinger.
 	logFlush  = 2 * time.Second
 	logLinger = 15 * time.Second
 )
@@ -56,15 +57,15 @@ func OpenLog(id *identity.Identity, service, commit string) io.WriteCloser {
 }
 
 type logWriter struct {
-	delivered chan struct{}
+	delivered chan struct{} // gets a value for each store that has the whole log
 	cancel    context.CancelFunc
 
-	mu      sync.Mutex
-	text    []byte // only ever appended to
-	tail    []byte // the latest of what did not fit
-	spilled int
-	grew    wait.Signal
-	closed  bool
+	mu       sync.Mutex
+	text     []byte // what is sent to the stores; only ever appended to
+	tail     []byte // the last bytes that did not fit into text, which Close appends
+	overflow int    // how many bytes did not fit into text
+	grew     wait.Signal
+	closed   bool
 }
 
 func (l *logWriter) Write(p []byte) (int, error) {
@@ -74,8 +75,9 @@ func (l *logWriter) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	fits := min(len(p), logHeadBytes-len(l.text))
-	l.text, l.tail = append(l.text, p[:fits]...), append(l.tail, p[fits:]...)
-	l.spilled += len(p) - fits
+	l.text = append(l.text, p[:fits]...)
+	l.tail = append(l.tail, p[fits:]...)
+	l.overflow += len(p) - fits
 	l.tail = l.tail[max(0, len(l.tail)-logTailBytes):]
 	l.grew.Fire()
 	return len(p), nil
@@ -87,10 +89,11 @@ func (l *logWriter) Close() error {
 		l.mu.Unlock()
 		return nil
 	}
-	if lost := l.spilled - len(l.tail); lost > 0 {
+	if lost := l.overflow - len(l.tail); lost > 0 {
 		l.text = fmt.Appendf(l.text, "\n[%d bytes of output left out]\n", lost)
 	}
-	l.text, l.closed = append(l.text, l.tail...), true
+	l.text = append(l.text, l.tail...)
+	l.closed = true
 	l.grew.Fire()
 	l.mu.Unlock()
 
@@ -113,10 +116,12 @@ func (l *logWriter) copyTo(ctx context.Context, logs apiconnect.BuildLogsClient,
 	err = stream.Send(&api.WriteLogRequest{Service: service, Commit: commit})
 	for sent := 0; err == nil; {
 		l.mu.Lock()
-		text, grew, closed := l.text[sent:min(len(l.text), sent+logMessageBytes)], l.grew.Next(), l.closed
+		text := l.text[sent:min(len(l.text), sent+logMessageBytes)]
+		grew, closed := l.grew.Next(), l.closed
 		l.mu.Unlock()
 		if len(text) > 0 {
-			err, sent = stream.Send(&api.WriteLogRequest{Text: text}), sent+len(text)
+			err = stream.Send(&api.WriteLogRequest{Text: text})
+			sent += len(text)
 			continue
 		}
 		if closed {

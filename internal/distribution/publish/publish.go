@@ -21,11 +21,12 @@ import (
 )
 
 const (
-	// retryAfter separates one try of every store from the next.
+	// retryAfter is the pause after every store has been tried and has failed.
 	retryAfter = 500 * time.Millisecond
-	// giveUpAfter is how long an upload goes on while no store takes a byte.
+	// giveUpAfter is how long an upload keeps trying while no store makes progress.
 	giveUpAfter = 2 * time.Minute
-	// While it waits for a second region, a publisher asks the controllers, and checks on the stores, this often.
+	// While it waits for a second region, a publisher asks the controllers whether the build is ready, and offers the
+	// build again in case its store has lost it.
 	askReadyEvery   = 500 * time.Millisecond
 	offerAgainEvery = 2 * time.Second
 )
@@ -36,7 +37,7 @@ type Registry interface {
 	GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error)
 }
 
-// A Publication is a build that the fleet has sealed, and that stores will therefore take.
+// A Publication is a build that the controllers have signed, so that stores will accept it.
 type Publication struct {
 	Build string
 
@@ -50,7 +51,7 @@ type Publication struct {
 // Progress is how far an upload has got.
 type Progress struct {
 	Store string
-	// Done is the plain bytes that the store has, of Total. It can fall when another store takes over.
+	// Done is how many of the build's Total bytes the store has. It can fall when another store takes over.
 	Done, Total int64
 	// Sent is the bytes that this upload has put on the network.
 	Sent int64
@@ -78,14 +79,14 @@ func Register(ctx context.Context, registry Registry, id *identity.Identity, ser
 func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error {
 	var sent int64
 	furthest := map[string]int64{}
-	lastGain := time.Now()
+	lastProgress := time.Now()
 	failures := map[string]error{}
 	for {
 		for _, store := range p.stores {
 			u := &upload{source: p.source}
 			err := u.run(ctx, p.id, store, p.offer, func(done int64) {
 				if done > furthest[store.Name] {
-					furthest[store.Name], lastGain = done, time.Now()
+					furthest[store.Name], lastProgress = done, time.Now()
 				}
 				if progress != nil {
 					progress(Progress{store.Name, done, p.source.Manifest.Size(), sent + u.sent.Load()})
@@ -94,15 +95,16 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 			if err == nil {
 				return nil
 			}
-			if sent += u.sent.Load(); ctx.Err() != nil {
+			sent += u.sent.Load()
+			if ctx.Err() != nil {
 				break
 			}
 			failures[store.Name] = fmt.Errorf("store %s: %w", store.Name, err)
-			if errors.As(err, new(hopeless)) {
+			if errors.As(err, new(permanentError)) {
 				return fmt.Errorf("uploading build %s to %w", fleet.Short(p.Build), failures[store.Name])
 			}
 		}
-		if time.Since(lastGain) > giveUpAfter || !wait.Sleep(ctx, retryAfter) {
+		if time.Since(lastProgress) > giveUpAfter || !wait.Sleep(ctx, retryAfter) {
 			all := []error{ctx.Err()}
 			for _, name := range slices.Sorted(maps.Keys(failures)) {
 				all = append(all, failures[name])
@@ -112,11 +114,12 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 	}
 }
 
-// AwaitReady follows Upload, and returns nil once stores of two regions have the build. Until then the publisher's may
-// be the only other copy, so it keeps checking that some store has one, and uploads again if none does.
+// AwaitReady is called after Upload, and returns nil once stores of two regions have the build. Until then the
+// publisher may have the only other copy, so it keeps checking that some store has the build, and uploads it again if
+// none does.
 func (p *Publication) AwaitReady(ctx context.Context) error {
 	for nextOffer := time.Now().Add(offerAgainEvery); ; {
-		// Controllers that do not answer are no reason to stop standing by.
+		// Keep waiting if the controllers do not answer.
 		if b, err := p.registry.GetBuild(ctx, &api.GetBuildRequest{Build: p.Build}); err == nil && b.Ready != nil {
 			return nil
 		}
@@ -133,8 +136,8 @@ func (p *Publication) AwaitReady(ctx context.Context) error {
 	}
 }
 
-// nearestFirst puts the stores of one region first, and otherwise keeps their order. That region is the caller's if it
-// has a store. An operator belongs to none, and is taken to be where a store answers soonest.
+// nearestFirst puts the stores of the nearest region first, and otherwise keeps their order. That is the caller's own
+// region if it has a store. Otherwise, as for an operator, it is the region of the store that answers first.
 func nearestFirst(ctx context.Context, id *identity.Identity, stores []*api.Node) []*api.Node {
 	region := id.Node().Region
 	if !slices.ContainsFunc(stores, func(store *api.Node) bool { return store.Region == region }) {

@@ -20,20 +20,21 @@ import (
 const (
 	// maxReaders bounds the chunks being read, compressed or sent at once.
 	maxReaders = 8
-	// maxRounds is more than a sound store asks for. Each takes its own readers.
+	// maxRounds bounds how often a store may ask for chunks, since each request starts maxReaders goroutines. A healthy
+	// store asks less often.
 	maxRounds = 8
 	// maxReceiptBytes has room to list every chunk of the largest build.
 	maxReceiptBytes = 4 << 20
-	// stallTimeout is how long a store may keep talking while it gains nothing, as one with a hung disk would.
+	// stallTimeout is how long a store may keep sending receipts that show no progress, as one with a hung disk would.
 	stallTimeout = 90 * time.Second
 )
 
-// A hopeless error is the publisher's own, so trying another store would not help.
-type hopeless struct{ error }
+// A permanentError is caused by the publisher or its build, so trying another store would not help.
+type permanentError struct{ error }
 
-func (h hopeless) Unwrap() error { return h.error }
+func (e permanentError) Unwrap() error { return e.error }
 
-// An upload is one attempt, on one store.
+// An upload is one attempt to give the build to one store.
 type upload struct {
 	source *artifact.Source
 	conn   *wire.Conn
@@ -57,31 +58,33 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 	// A failed send is not reported: the store's last receipt, or its silence, explains it better.
 	sending.Go(func() { u.conn.Send(offer) })
 	var done, rounds int64
-	for gained := time.Now(); time.Since(gained) < stallTimeout; {
+	for lastProgress := time.Now(); time.Since(lastProgress) < stallTimeout; {
 		receipt := new(api.Receipt)
 		u.conn.SetReadDeadline(time.Now().Add(fleet.LinkTimeout))
 		switch err := u.conn.Receive(receipt, maxReceiptBytes); {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case err != nil:
-			return fmt.Errorf("lost touch: %w", err)
+			return fmt.Errorf("the connection failed: %w", err)
 		case receipt.Rejected:
-			return hopeless{errors.New(receipt.Failure)}
+			return permanentError{errors.New(receipt.Failure)}
 		case receipt.Failure != "":
 			return errors.New(receipt.Failure)
 		}
-		if progress(receipt.DoneBytes); receipt.Stored {
+		progress(receipt.DoneBytes)
+		if receipt.Stored {
 			return nil
 		}
 		if receipt.DoneBytes > done {
-			done, gained = receipt.DoneBytes, time.Now()
+			done, lastProgress = receipt.DoneBytes, time.Now()
 		}
 		if len(receipt.Lacks) > 0 {
-			if rounds++; rounds > maxRounds {
+			rounds++
+			if rounds > maxRounds {
 				return fmt.Errorf("it asked for chunks more than %d times", maxRounds)
 			}
 			sending.Go(func() {
-				if err := u.deliver(ctx, receipt.Lacks); err != nil {
+				if err := u.sendChunks(ctx, receipt.Lacks); err != nil {
 					abort(err)
 				}
 			})
@@ -90,11 +93,11 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 	return fmt.Errorf("it has stored nothing for %v", stallTimeout)
 }
 
-// deliver sends these chunks. Its error is never the network's.
+// sendChunks sends these chunks. It does not report network errors, which run sees when it reads the next receipt.
 //
-// A chunk is compressed only while others wait for the network. So a fast link is not held to the compressor's speed,
-// a slow one gets the benefit, and nobody has to say which it is.
-func (u *upload) deliver(ctx context.Context, chunks []uint32) error {
+// A chunk is compressed only while other chunks are queued for the network. So a slow link gets compression and a fast
+// one is not limited by the compressor, with nothing to configure.
+func (u *upload) sendChunks(ctx context.Context, chunks []uint32) error {
 	m := u.source.Manifest
 	for _, i := range chunks {
 		if int(i) >= m.NumChunks() {
@@ -109,7 +112,7 @@ func (u *upload) deliver(ctx context.Context, chunks []uint32) error {
 			for n := int(next.Add(1)); n <= len(chunks) && ctx.Err() == nil; n = int(next.Add(1)) {
 				piece, err := u.source.ReadChunk(int(chunks[n-1]), plain)
 				if err != nil {
-					return hopeless{err}
+					return permanentError{err}
 				}
 				if waiting.Load() >= maxReaders/2 {
 					piece = artifact.Encode(piece, packed)

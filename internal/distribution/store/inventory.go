@@ -34,7 +34,7 @@ func (v *inventory) remove(build string) {
 	}
 }
 
-// has answers for now, and returns a channel that is closed by the next change. So does list.
+// has reports whether a build is in the inventory. Like list, it also returns a channel that the next change closes.
 func (v *inventory) has(build string) (bool, <-chan struct{}) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

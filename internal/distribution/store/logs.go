@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	// The oldest logs go when there are more, or more bytes of them, than this: two days' worth, at 5,000 commits a day.
+	// The oldest logs are deleted beyond this count or this total size. The count is two days' worth at 5,000 commits a
+	// day.
 	maxLogs         = 10_000
 	maxAllLogsBytes = 1 << 30
 	// maxOpenLogs bounds the logs being written at once.
@@ -29,15 +30,15 @@ const (
 	logReadBytes = 64 << 10
 )
 
-// logs keeps the output of build commands, one file each. They are not synced or repaired: every store has a copy, and
-// no promise rests on them.
+// logs keeps the output of build commands, in one file each. The files are not synced or repaired, because every store
+// has a copy and no guarantee depends on them.
 type logs struct {
 	dir string
 
 	mu       sync.Mutex
 	open     map[string]*openLog
 	finished []finishedLog // oldest first
-	bytes    int64         // of the finished ones
+	bytes    int64         // the total size of the finished logs
 }
 
 type openLog struct {
@@ -46,9 +47,9 @@ type openLog struct {
 }
 
 type finishedLog struct {
-	name  string
-	bytes int64
-	cut   bool // its builder did not get to the end
+	name      string
+	bytes     int64
+	truncated bool // the builder's connection broke before the log ended
 }
 
 func openLogs(dir string) (*logs, error) {
@@ -93,7 +94,7 @@ func (l *logs) WriteLog(ctx context.Context, stream *connect.ClientStream[api.Wr
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("starting a build log: %w", err))
 	}
 	defer file.Close()
-	written := finishedLog{name: name, cut: true}
+	written := finishedLog{name: name, truncated: true}
 	defer func() { l.end(log, written) }()
 	for more := true; more; more = stream.Receive() {
 		text := stream.Msg().Text
@@ -111,11 +112,12 @@ func (l *logs) WriteLog(ctx context.Context, stream *connect.ClientStream[api.Wr
 		log.grew = make(chan struct{})
 		l.mu.Unlock()
 	}
-	written.cut = stream.Err() != nil
+	written.truncated = stream.Err() != nil
 	return &api.Done{}, stream.Err()
 }
 
-// begin starts a log in a new file, so that a builder which has lost its claim writes on into one that nobody reads.
+// begin starts a log in a new file. A builder that has lost its claim then goes on writing to a deleted file, and
+// cannot spoil the log of its successor.
 func (l *logs) begin(name string) (*os.File, *openLog, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -147,10 +149,12 @@ func (l *logs) end(log *openLog, f finishedLog) {
 
 // keep adds a finished log, and removes the oldest if that makes too many.
 func (l *logs) keep(f finishedLog) {
-	l.finished, l.bytes = append(l.finished, f), l.bytes+f.bytes
+	l.finished = append(l.finished, f)
+	l.bytes += f.bytes
 	for len(l.finished) > maxLogs || l.bytes > maxAllLogsBytes {
 		os.Remove(filepath.Join(l.dir, l.finished[0].name))
-		l.finished, l.bytes = l.finished[1:], l.bytes-l.finished[0].bytes
+		l.bytes -= l.finished[0].bytes
+		l.finished = l.finished[1:]
 	}
 }
 
@@ -173,9 +177,9 @@ func (l *logs) ReadLog(ctx context.Context, req *api.ReadLogRequest, stream *con
 			if err := stream.Send(&api.LogText{Text: buf[:n]}); err != nil {
 				return err
 			}
-		case grew == nil && l.wasCut(name):
-			// Another store may have heard the rest.
-			return connect.NewError(connect.CodeUnavailable, errors.New("it lost touch with the builder before the log's end"))
+		case grew == nil && l.isTruncated(name):
+			// The error makes the reader try another store, which may have received the rest.
+			return connect.NewError(connect.CodeUnavailable, errors.New("its connection to the builder broke before the log ended"))
 		case grew == nil || !req.Follow:
 			return nil
 		default:
@@ -188,10 +192,10 @@ func (l *logs) ReadLog(ctx context.Context, req *api.ReadLogRequest, stream *con
 	}
 }
 
-func (l *logs) wasCut(name string) bool {
+func (l *logs) isTruncated(name string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.ContainsFunc(l.finished, func(f finishedLog) bool { return f.name == name && f.cut })
+	return slices.ContainsFunc(l.finished, func(f finishedLog) bool { return f.name == name && f.truncated })
 }
 
 // read returns part of a log and, if the log is still being written, a channel that tells when to read again.

@@ -19,21 +19,21 @@ import (
 
 // A mirror keeps one build the same in the cache and in a remote bucket. Each side repairs the other.
 type mirror struct {
-	*remote
+	*remoteBucket
 	copy    *cache.Copy
-	changed *wait.Signal
-	// sound has the chunks whose objects this process has written, or read back and found right.
-	sound []bool
+	changed *wait.Signal // fires when the copy gains or loses a chunk
+	// verified[i] is true if this process has written chunk i to the bucket, or has read it back and found it correct.
+	verified []bool
 }
 
-func (r *remote) mirror(c *cache.Copy, changed *wait.Signal) *mirror {
-	return &mirror{remote: r, copy: c, changed: changed, sound: make([]bool, c.Manifest().NumChunks())}
+func (r *remoteBucket) mirror(c *cache.Copy, changed *wait.Signal) *mirror {
+	return &mirror{remoteBucket: r, copy: c, changed: changed, verified: make([]bool, c.Manifest().NumChunks())}
 }
 
 func (m *mirror) key(chunk int) string { return key(m.copy.Manifest().ID(), strconv.Itoa(chunk)) }
 
-// complete returns nil when the bucket has the whole build. It writes each chunk as soon as the cache gains it, so
-// that little is left to do after the last.
+// complete returns nil once the bucket has the whole build. It first reads the chunks that are there, to check them and
+// to fill the cache. It then writes each of the others as soon as the cache gains it, and the manifest last.
 func (m *mirror) complete(ctx context.Context) error {
 	build := m.copy.Manifest().ID()
 	names, err := m.list(ctx, key(build, ""))
@@ -44,14 +44,14 @@ func (m *mirror) complete(ctx context.Context) error {
 	for _, name := range names {
 		listed[key(build, name)] = true
 	}
-	unread := m.chunks(func(i int) bool { return !m.sound[i] && listed[m.key(i)] || m.sound[i] && !m.copy.Has(i) })
-	if err := each(ctx, m.remote, unread, m.download); err != nil {
+	unread := m.chunks(func(i int) bool { return !m.verified[i] && listed[m.key(i)] || m.verified[i] && !m.copy.Has(i) })
+	if err := each(ctx, m.remoteBucket, unread, m.download); err != nil {
 		return err
 	}
-	if err := m.uploadAsGained(ctx, m.chunks(func(i int) bool { return !m.sound[i] })); err != nil {
+	if err := m.uploadAsGained(ctx, m.chunks(func(i int) bool { return !m.verified[i] })); err != nil {
 		return err
 	}
-	return m.write(ctx, key(build, manifestName), m.record())
+	return m.write(ctx, key(build, manifestName), m.manifestObject())
 }
 
 func (m *mirror) uploadAsGained(ctx context.Context, chunks []int) error {
@@ -64,7 +64,8 @@ func (m *mirror) uploadAsGained(ctx context.Context, chunks []int) error {
 				waiting = append(waiting, i)
 			}
 		}
-		if chunks = waiting; len(chunks) > 0 {
+		chunks = waiting
+		if len(chunks) > 0 {
 			select {
 			case <-gained:
 			case <-running.Done():
@@ -79,25 +80,26 @@ func (m *mirror) upload(ctx context.Context, i int) error {
 	if err == nil {
 		err = m.write(ctx, m.key(i), piece)
 	}
-	m.sound[i] = err == nil
+	m.verified[i] = err == nil
 	return err
 }
 
-// download judges a chunk's object, and gives it to the cache if it is sound.
+// download checks a chunk's object and, if it is correct, puts it into the cache.
 func (m *mirror) download(ctx context.Context, i int) error {
 	piece, err := m.read(ctx, m.key(i), m.copy.Manifest().ChunkLen(i))
 	if err != nil && err != errNoObject {
 		return err
 	}
 	plain, err := m.copy.Manifest().Decode(i, piece, nil)
-	if m.sound[i] = err == nil; !m.sound[i] {
+	m.verified[i] = err == nil
+	if !m.verified[i] {
 		return nil
 	}
 	return m.copy.PutPiece(i, plain)
 }
 
 func (m *mirror) chunks(chosen func(i int) bool) (chunks []int) {
-	for i := range m.sound {
+	for i := range m.verified {
 		if chosen(i) {
 			chunks = append(chunks, i)
 		}
@@ -107,16 +109,16 @@ func (m *mirror) chunks(chosen func(i int) bool) (chunks []int) {
 
 // check reads the build back from the bucket. It fails if any of it is wrong, or if the bucket cannot be read.
 func (m *mirror) check(ctx context.Context) error {
-	if err := each(ctx, m.remote, m.chunks(func(int) bool { return true }), m.download); err != nil {
+	if err := each(ctx, m.remoteBucket, m.chunks(func(int) bool { return true }), m.download); err != nil {
 		return err
 	}
-	if i := slices.Index(m.sound, false); i >= 0 {
+	if i := slices.Index(m.verified, false); i >= 0 {
 		return fmt.Errorf("the bucket's %s is missing or wrong", m.key(i))
 	}
-	want := m.record()
+	want := m.manifestObject()
 	found, err := m.read(ctx, key(m.copy.Manifest().ID(), manifestName), len(want))
 	if err == nil && !bytes.Equal(found, want) {
-		err = errors.New("wrong")
+		err = errors.New("it differs from the build's")
 	}
 	if err != nil {
 		return fmt.Errorf("the bucket's manifest: %w", err)
@@ -124,10 +126,10 @@ func (m *mirror) check(ctx context.Context) error {
 	return nil
 }
 
-func (m *mirror) record() []byte {
-	record, err := proto.Marshal(&api.Offer{Signature: m.copy.Signature(), Manifest: m.copy.Manifest().Bytes()})
+func (m *mirror) manifestObject() []byte {
+	manifestObject, err := proto.Marshal(&api.Offer{Signature: m.copy.Signature(), Manifest: m.copy.Manifest().Bytes()})
 	if err != nil {
 		panic("store: a parsed message does not marshal: " + err.Error())
 	}
-	return record
+	return manifestObject
 }

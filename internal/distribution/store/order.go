@@ -9,9 +9,10 @@ import (
 // underWayDivisor makes a build count as under way once a tenth of it is here.
 const underWayDivisor = 10
 
-// FetchOrder returns each service's builds in the order in which to fetch them: the catalogue's, except that a
-// contender which is under way is finished before a newer one is begun. Newest first alone would never finish any, while
-// commits come faster than a build crosses the WAN, and then no train would leave.
+// FetchOrder returns each service's builds in the order in which to fetch them. That is the catalogue's order, except
+// among the contenders: the builds newer than any that is ready, which the catalogue lists newest first. A contender
+// that is under way is finished before a newer one is begun. Otherwise none would ever be finished while commits come
+// faster than a build crosses the WAN, and no train would leave.
 func FetchOrder(catalogue *api.Catalogue, flow func(build string) *api.Flow) map[string][]*api.Stage {
 	order := map[string][]*api.Stage{}
 	firstContender := map[string]int{}
@@ -31,7 +32,8 @@ func FetchOrder(catalogue *api.Catalogue, flow func(build string) *api.Flow) map
 	return order
 }
 
-// underWay needs some bytes to have been fetched: those that were copied from an earlier build cost nothing.
+// underWay reports whether a build is worth finishing first. Chunks copied from an earlier build cost nothing, so they
+// alone do not make it so.
 func underWay(stage *api.Stage, f *api.Flow) bool {
 	fetched := f.GetStoreBytes() + f.GetWanBytes() + f.GetRegionBytes()
 	return fetched > 0 && f.GetDoneBytes() >= stage.GetSizeBytes()/underWayDivisor

@@ -9,29 +9,26 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// unlistedGrace is how long one leader must go on leaving a build out of its catalogue before the store drops it. It is
-// far longer than a deposed leader can go on talking, or than a catalogue can lag behind a registration.
-const unlistedGrace = fleet.UnlistedGrace
-
 // retention decides which builds a store keeps. Times are on any one monotonic clock.
 //
-// Dropping is the only thing a store does that cannot be undone, so it needs evidence that is fresh: a leader, heard
-// without a break for the whole grace, with the newest catalogue that this store has seen, and no upload in that time.
-// A store that is cut off drops nothing, however long that lasts.
+// Removing a build cannot be undone, so it needs fresh evidence. For the whole grace period the store must have been in
+// unbroken contact with one leader, the build must have been absent from the catalogue, and nobody may have uploaded
+// it. The catalogue must also be the newest that this store has seen. So a store that is cut off removes nothing,
+// however long that lasts.
 type retention struct {
 	grace     time.Duration
-	term      uint64
+	term      uint64 // of the leader that sent catalogue
 	catalogue *api.Catalogue
 	newest    uint64 // the highest catalogue version seen, in any term
-	// The catalogue has been known to be in force from since until heard.
-	since, heard time.Duration
-	builds       map[string]*need
+	// The store has been in unbroken contact with this leader from contactSince until lastContact.
+	contactSince, lastContact time.Duration
+	builds                    map[string]*need
 }
 
 // A need says why a build is kept.
 type need struct {
-	listed  bool
-	uploads int
+	listed  bool          // it is in the catalogue
+	uploads int           // the uploads in progress
 	last    time.Duration // when it was last listed, uploaded or found
 }
 
@@ -53,19 +50,21 @@ func (r *retention) uploadBegan(build string, now time.Duration) { r.need(build,
 
 func (r *retention) uploadEnded(build string, now time.Duration) { r.need(build, now).uploads-- }
 
-// hear takes one message from a leader: c is nil if its catalogue has not changed. It reports whether c was adopted.
-func (r *retention) hear(term uint64, c *api.Catalogue, now time.Duration) bool {
+// onMessage handles one message from a leader, in which c is nil if the catalogue has not changed. It reports whether c
+// was adopted.
+func (r *retention) onMessage(term uint64, c *api.Catalogue, now time.Duration) bool {
 	if term < r.term || term > r.term && c == nil {
 		return false
 	}
-	if term > r.term || now-r.heard > fleet.LinkTimeout {
-		r.since = now
+	if term > r.term || now-r.lastContact > fleet.LinkTimeout {
+		r.contactSince = now
 	}
-	r.heard = now
+	r.lastContact = now
 	if c == nil || term == r.term && c.Version < r.catalogue.GetVersion() {
 		return false
 	}
-	r.term, r.catalogue, r.newest = term, c, max(r.newest, c.Version)
+	r.term, r.catalogue = term, c
+	r.newest = max(r.newest, c.Version)
 	for _, n := range r.builds {
 		if n.listed {
 			n.listed, n.last = false, now
@@ -84,7 +83,7 @@ func (r *retention) expire() []string {
 	}
 	var expired []string
 	for build, n := range r.builds {
-		if !n.listed && n.uploads == 0 && r.heard-max(r.since, n.last) >= r.grace {
+		if !n.listed && n.uploads == 0 && r.lastContact-max(r.contactSince, n.last) >= r.grace {
 			expired = append(expired, build)
 			delete(r.builds, build)
 		}

@@ -9,8 +9,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// A story plays out on a retention that starts with the builds "a" and "b" on disk.
-type story struct {
+// A retentionRun feeds messages to a retention that starts with the builds "a" and "b" on disk.
+type retentionRun struct {
 	retention
 	now     time.Duration
 	dropped []string
@@ -24,66 +24,66 @@ func catalogue(version uint64, builds ...string) *api.Catalogue {
 	return c
 }
 
-// leads has a leader send a catalogue, which may be nil, and then beat for a while.
-func (s *story) leads(term uint64, c *api.Catalogue, d time.Duration) {
+// leads has a leader send a catalogue, which may be nil, and then send heartbeats for d.
+func (s *retentionRun) leads(term uint64, c *api.Catalogue, d time.Duration) {
 	for end := s.now + d; s.now <= end; s.now, c = s.now+fleet.HeartbeatEvery, nil {
-		s.hear(term, c, s.now)
+		s.onMessage(term, c, s.now)
 		s.dropped = append(s.dropped, s.expire()...)
 	}
 }
 
 func TestRetention(t *testing.T) {
-	const short, long = unlistedGrace * 2 / 3, unlistedGrace * 2
+	const short, long = fleet.UnlistedGrace * 2 / 3, fleet.UnlistedGrace * 2
 	for name, test := range map[string]struct {
-		play    func(*story)
+		play    func(*retentionRun)
 		dropped []string
 	}{
-		"what is not listed goes": {func(s *story) { s.leads(1, catalogue(5, "a"), long) }, []string{"b"}},
-		"but not at once":         {func(s *story) { s.leads(1, catalogue(5, "a"), short) }, nil},
-		"the grace runs from when it was last listed": {func(s *story) {
+		"what is not listed goes": {func(s *retentionRun) { s.leads(1, catalogue(5, "a"), long) }, []string{"b"}},
+		"but not at once":         {func(s *retentionRun) { s.leads(1, catalogue(5, "a"), short) }, nil},
+		"the grace runs from when it was last listed": {func(s *retentionRun) {
 			s.leads(1, catalogue(5, "a", "b"), long)
 			s.leads(1, catalogue(6, "a"), short)
 		}, nil},
-		"no catalogue is not an empty one": {func(s *story) { s.leads(1, nil, long) }, nil},
-		"a deposed leader is not believed": {func(s *story) {
+		"no catalogue is not an empty one": {func(s *retentionRun) { s.leads(1, nil, long) }, nil},
+		"a deposed leader is not believed": {func(s *retentionRun) {
 			s.leads(2, catalogue(9, "a", "b"), short)
 			s.leads(1, catalogue(5), long)
 		}, nil},
-		"nor an older version in the same term": {func(s *story) {
+		"nor an older version in the same term": {func(s *retentionRun) {
 			s.leads(1, catalogue(9, "a", "b"), short)
 			s.leads(1, catalogue(5), long)
 		}, nil},
-		"nor an older version in a later term": {func(s *story) {
+		"nor an older version in a later term": {func(s *retentionRun) {
 			s.leads(1, catalogue(9, "a", "b"), short)
 			s.leads(2, catalogue(5), long)
 		}, nil},
-		"until that leader has caught up": {func(s *story) {
+		"until that leader has caught up": {func(s *retentionRun) {
 			s.leads(1, catalogue(9, "a", "b"), short)
 			s.leads(2, catalogue(5), short)
 			s.leads(2, catalogue(10, "b"), long)
 		}, []string{"a"}},
-		"time spent frozen or cut off does not count": {func(s *story) {
+		"time spent frozen or cut off does not count": {func(s *retentionRun) {
 			s.leads(1, catalogue(5), short)
 			s.now += time.Hour
 			s.leads(1, nil, short)
 		}, nil},
-		"an upload in progress stays": {func(s *story) {
+		"an upload in progress stays": {func(s *retentionRun) {
 			s.uploadBegan("a", s.now)
 			s.leads(1, catalogue(5), long)
 		}, []string{"b"}},
-		"and so does a recent one": {func(s *story) {
+		"and so does a recent one": {func(s *retentionRun) {
 			s.uploadBegan("a", s.now)
 			s.leads(1, catalogue(5, "b"), long)
 			s.uploadEnded("a", s.now)
 			s.leads(1, nil, short)
 		}, nil},
-		"but not for ever": {func(s *story) {
+		"but not for ever": {func(s *retentionRun) {
 			s.uploadBegan("a", s.now)
 			s.uploadEnded("a", s.now)
 			s.leads(1, catalogue(5, "b"), long)
 		}, []string{"a"}},
 	} {
-		s := &story{retention: retention{grace: unlistedGrace}}
+		s := &retentionRun{retention: retention{grace: fleet.UnlistedGrace}}
 		s.found("a", 0)
 		s.found("b", 0)
 		if test.play(s); !slices.Equal(s.dropped, test.dropped) {

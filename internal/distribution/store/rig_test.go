@@ -25,7 +25,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
-// A rig is real stores on loopback, under a leader that does no more than list builds and note inventories.
+// A rig runs real stores on loopback, under a fake leader that only sends catalogues and records inventories.
 type rig struct {
 	t          testing.TB
 	fleet      *identitytest.Fleet
@@ -41,12 +41,12 @@ type rig struct {
 }
 
 type rigStore struct {
-	rig    *rig
-	cfg    Config
-	tuning tuning
-	node   *api.Node
-	disk   atomic.Pointer[func(cache.Step) error]
-	stop   func()
+	rig         *rig
+	cfg         Config
+	testOptions testOptions
+	node        *api.Node
+	disk        atomic.Pointer[func(cache.Step) error]
+	stop        func()
 }
 
 func newRig(t testing.TB) *rig {
@@ -148,10 +148,10 @@ func (r *rig) GetBuild(_ context.Context, req *api.GetBuildRequest) (*api.Build,
 
 // store starts a store named after its region.
 func (r *rig) store(region string, options ...func(*rigStore)) *rigStore {
-	s := &rigStore{rig: r, tuning: tuning{grace: time.Hour, scrubGap: time.Hour}}
+	s := &rigStore{rig: r, testOptions: testOptions{grace: time.Hour, scrubGap: time.Hour}}
 	s.cfg = Config{Identity: r.member(region, api.Role_ROLE_STORE, region), DataDir: r.t.TempDir()}
 	s.cfg.Log = slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("store", region)
-	s.tuning.beforeStep = func(step cache.Step, _ string) error {
+	s.testOptions.beforeStep = func(step cache.Step, _ string) error {
 		if hook := s.disk.Load(); hook != nil {
 			return (*hook)(step)
 		}
@@ -166,7 +166,7 @@ func (r *rig) store(region string, options ...func(*rigStore)) *rigStore {
 	return s
 }
 
-func scrubOften(s *rigStore) { s.tuning.scrubGap = 50 * time.Millisecond }
+func scrubOften(s *rigStore) { s.testOptions.scrubGap = 50 * time.Millisecond }
 
 // start takes a new port each time, and tells the fleet.
 func (s *rigStore) start() {
@@ -183,7 +183,7 @@ func (s *rigStore) start() {
 	r.fleet.SetServers(servers...)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
-	go func() { done <- serve(ctx, s.cfg, server, s.tuning) }()
+	go func() { done <- serve(ctx, s.cfg, server, s.testOptions) }()
 	s.stop = sync.OnceFunc(func() {
 		cancel()
 		if err := <-done; err != nil {
@@ -266,7 +266,7 @@ func (r *rig) register(b *build) *publish.Publication {
 	return p
 }
 
-// publish uploads a build, and returns the last word on its progress.
+// publish uploads a build, and returns the last report of its progress.
 func (r *rig) publish(b *build) (last publish.Progress) {
 	r.t.Helper()
 	must(r.t, r.register(b).Upload(r.t.Context(), func(p publish.Progress) { last = p }))

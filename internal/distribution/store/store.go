@@ -1,12 +1,15 @@
 // Package store is the role that keeps one region's copy of every build, and seeds the swarm with it.
 //
-// A build comes from a publisher's upload or from another store, and goes into a cache. If the bucket is a folder, the
-// cache is that folder; if it is remote, the cache is a cache and each chunk is copied on. The invariants:
+// A build comes from a publisher's upload or from another store, and is written to a cache.Cache. The store's bucket is
+// where builds are durable. If the bucket is a folder, the cache is in that folder. If it is an object store, every
+// chunk is also copied there. A new kind of bucket belongs in backends.go.
 //
-//  1. A build is in the inventory only while it is whole, verified and synced in the bucket. That is all that the
-//     controllers know of a store, and what they call a build ready by (P7).
-//  2. In a remote bucket the chunks are written before the manifest, and removed after it.
-//  3. A build is removed only on a leader's fresh word (see retention).
+// The invariants:
+//
+//  1. A build is in the inventory only while it is whole, verified and synced in the bucket. The controllers know
+//     nothing else of a store, and call a build ready when it is in the inventories of two regions (P7).
+//  2. In a remote bucket a build's chunks are written before its manifest, and removed after it.
+//  3. A build is removed only while a live leader keeps leaving it out of the catalogue (see retention).
 //
 // A store also keeps build logs, and is a witness for the controllers.
 package store
@@ -45,8 +48,8 @@ type Config struct {
 	DataDir  string
 	// Listen defaults to the port in the certificate.
 	Listen string
-	// Bucket is a folder, or a URL such as s3://name?region=eu-west-1. It defaults to DataDir, and must be this
-	// store's alone.
+	// Bucket is a folder, or a URL such as s3://name?region=eu-west-1. It defaults to DataDir. No other store may use
+	// it.
 	Bucket  string
 	Log     *slog.Logger
 	Metrics *metrics.Registry // may be nil
@@ -56,56 +59,58 @@ type store struct {
 	id        *identity.Identity
 	log       *slog.Logger
 	cache     *cache.Cache
-	remote    *remote // nil if the bucket is a folder
+	remote    *remoteBucket // nil if the bucket is a folder
 	swarm     *transfer.Node
 	inventory inventory
-	scrubs    pacer
+	scrubs    scrubPacer
 	leftover  map[string]bool // the builds that an earlier process left in the cache
-	opening   chan struct{}   // a semaphore, for hashing those
-	begun     wait.Signal     // the cache may have a new copy
+	scanSlots chan struct{}   // a semaphore that limits how many leftover builds are hashed at once
+	begun     wait.Signal     // fires when the cache may have a new copy
 	running   sync.WaitGroup
 
-	leaders           atomic.Int32
-	damaged, failures atomic.Uint64
+	leaders           atomic.Int32  // the open sessions with a leader
+	damaged, failures atomic.Uint64 // for metrics
 
 	// mu is held from the decision to remove builds until they are gone, so that none is wanted again in between.
 	mu        sync.Mutex
 	retention retention
-	tenders   map[string]*tender
+	workers   map[string]*worker
 	wanted    map[string][]*api.Stage // by service
 }
 
-// Run is a store, until ctx ends.
+// Run runs a store until ctx ends.
 func Run(ctx context.Context, cfg Config) error {
 	server, err := wire.Listen(cfg.Listen, cfg.Identity)
 	if err != nil {
 		return err
 	}
-	return serve(ctx, cfg, server, tuning{grace: unlistedGrace, scrubGap: minScrubGap})
+	return serve(ctx, cfg, server, testOptions{grace: fleet.UnlistedGrace, scrubGap: minScrubGap})
 }
 
-// tuning is what tests hasten, or make fail.
-type tuning struct {
+// testOptions lets tests shorten the store's waits, and make its disk fail.
+type testOptions struct {
 	grace, scrubGap time.Duration
 	beforeStep      func(cache.Step, string) error
 }
 
-func serve(ctx context.Context, cfg Config, server *wire.Server, tuning tuning) error {
+func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions testOptions) error {
 	defer server.Close()
 	s := &store{
 		id: cfg.Identity, log: cmp.Or(cfg.Log, slog.Default()),
-		leftover: map[string]bool{}, opening: make(chan struct{}, maxOpening), tenders: map[string]*tender{},
-		scrubs: pacer{gap: tuning.scrubGap}, retention: retention{grace: tuning.grace},
+		leftover: map[string]bool{}, scanSlots: make(chan struct{}, maxScans), workers: map[string]*worker{},
+		scrubs: scrubPacer{gap: testOptions.scrubGap}, retention: retention{grace: testOptions.grace},
 	}
-	folder, remote, err := openBucket(ctx, cfg.Bucket, cfg.DataDir)
+	folder, remote, err := openBackend(ctx, cfg.Bucket, cfg.DataDir)
 	if err != nil {
 		return err
 	}
-	if s.remote = remote; remote != nil {
+	s.remote = remote
+	if remote != nil {
 		defer remote.bucket.Close()
 	}
-	options := cache.Options{Seed: true, BeforeStep: tuning.beforeStep}
-	if s.cache, err = cache.Open(filepath.Join(folder, "builds"), options); err != nil {
+	options := cache.Options{Seed: true, BeforeStep: testOptions.beforeStep}
+	s.cache, err = cache.Open(filepath.Join(folder, "builds"), options)
+	if err != nil {
 		return err
 	}
 	for _, build := range s.cache.List() {
@@ -128,7 +133,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, tuning tuning) 
 	cfg.Metrics.AddRole(s.measure)
 
 	ctx, stop := context.WithCancelCause(ctx)
-	s.found(ctx, s.cache.List())
+	s.adopt(ctx, s.cache.List())
 	s.running.Go(s.emptyTrash)
 	s.running.Go(func() { s.findRemoteBuilds(ctx) })
 	s.running.Go(func() { stop(s.swarm.Run(ctx)) })
@@ -160,7 +165,7 @@ func logsHandler(logs apiconnect.BuildLogsHandler) http.Handler {
 	})
 }
 
-// follow takes a leader's catalogues, and sends it the inventory the moment that it changes.
+// follow serves one session with a leader. It receives catalogues, and sends the inventory whenever that changes.
 func (s *store) follow(ctx context.Context, session *uplink.Session) error {
 	s.leaders.Add(1)
 	defer s.leaders.Add(-1)
@@ -180,15 +185,16 @@ func (s *store) follow(ctx context.Context, session *uplink.Session) error {
 		}
 	})
 	for m := range session.Messages {
-		s.hear(ctx, session.Term, m.Catalogue)
+		s.onLeaderMessage(ctx, session.Term, m.Catalogue)
 	}
 	return nil
 }
 
-func (s *store) hear(ctx context.Context, term uint64, catalogue *api.Catalogue) {
+// onLeaderMessage adopts a new catalogue, if the message has one, and removes the builds that have expired.
+func (s *store) onLeaderMessage(ctx context.Context, term uint64, catalogue *api.Catalogue) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.retention.hear(term, catalogue, clock.Boot()) {
+	if s.retention.onMessage(term, catalogue, clock.Boot()) {
 		s.fetch(ctx, catalogue)
 	}
 	expired := s.retention.expire()
@@ -196,7 +202,7 @@ func (s *store) hear(ctx context.Context, term uint64, catalogue *api.Catalogue)
 		return
 	}
 	for _, build := range expired {
-		s.dismiss(build)
+		s.stopWorker(build)
 	}
 	s.log.Info("removing builds that the catalogue no longer lists", "count", len(expired))
 	if err := s.cache.TrashAllBut(s.retention.kept()); err != nil {
@@ -211,10 +217,10 @@ func (s *store) emptyTrash() {
 	}
 }
 
-// fetch has the swarm bring what the catalogue lists. Builds that are whole stay wanted, which is what repairs them.
+// fetch asks the swarm for the builds in the catalogue. Whole builds stay wanted, so that the swarm repairs any damage.
 func (s *store) fetch(ctx context.Context, catalogue *api.Catalogue) {
 	for _, entry := range catalogue.Builds {
-		s.tend(ctx, entry.GetStage().GetBuild())
+		s.startWorker(ctx, entry.GetStage().GetBuild())
 	}
 	wanted := FetchOrder(catalogue, s.swarm.Flow)
 	for service, stages := range wanted {
@@ -228,13 +234,13 @@ func (s *store) fetch(ctx context.Context, catalogue *api.Catalogue) {
 	s.wanted = wanted
 }
 
-// found takes on builds that were in the bucket before the store started.
-func (s *store) found(ctx context.Context, builds []string) {
+// adopt starts to maintain builds that were in the bucket before the store started.
+func (s *store) adopt(ctx context.Context, builds []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, build := range builds {
 		s.retention.found(build, clock.Boot())
-		s.tend(ctx, build)
+		s.startWorker(ctx, build)
 	}
 }
 
@@ -242,16 +248,17 @@ func (s *store) findRemoteBuilds(ctx context.Context) {
 	for s.remote != nil {
 		builds, err := s.remote.builds(ctx)
 		if err == nil {
-			s.found(ctx, builds)
+			s.adopt(ctx, builds)
 			return
 		}
-		if !s.complain(ctx, "cannot list the bucket", err) {
+		if !s.waitToRetry(ctx, "cannot list the bucket", err) {
 			return
 		}
 	}
 }
 
-// watchSwarm passes the operator's limits to the swarm, and its news to the tenders.
+// watchSwarm passes the operator's bandwidth limits to the swarm, and wakes the workers when the swarm has made
+// progress.
 func (s *store) watchSwarm(ctx context.Context) {
 	for {
 		memberListChanged := s.id.MemberListChanged()
@@ -266,11 +273,11 @@ func (s *store) watchSwarm(ctx context.Context) {
 	}
 }
 
-// retryAfter separates attempts on a disk or a bucket that is failing.
+// retryAfter is the pause between attempts on a disk or a bucket that is failing.
 const retryAfter = 2 * time.Second
 
-// complain logs a failure, waits, and reports whether to try again.
-func (s *store) complain(ctx context.Context, what string, err error, attrs ...any) bool {
+// waitToRetry logs a failure and waits for retryAfter. It returns false if ctx has ended.
+func (s *store) waitToRetry(ctx context.Context, what string, err error, attrs ...any) bool {
 	if ctx.Err() != nil {
 		return false
 	}

@@ -28,7 +28,8 @@ func twoStores(t *testing.T, options ...func(*rigStore)) (r *rig, east, west *ri
 	return r, east, west, newBuild(t, random(buildBytes))
 }
 
-// stall stops a store's disk halfway through a build. It returns a channel that says when, and a way to go on.
+// stall blocks a store's disk halfway through a build. It returns a channel that signals that moment, and a function
+// that unblocks the disk.
 func stall(s *rigStore, b *build) (halfway <-chan struct{}, resume func(error)) {
 	var writes atomic.Int64
 	var result error
@@ -105,7 +106,7 @@ func TestNothingIsListedBeforeItIsSynced(t *testing.T) {
 	done := make(chan error, 1)
 	p := r.register(b)
 	go func() { done <- p.Upload(t.Context(), nil) }()
-	// That west gets it all shows that east has every chunk, and seeds before the upload is over.
+	// If west gets the whole build, east must have every chunk and be seeding before the upload is over.
 	west.awaitStored(b)
 	if east.lists(b.id) || len(done) > 0 {
 		t.Error("east vouched for a build that it had not synced")
@@ -157,7 +158,7 @@ func TestCorruptionDuringAPublish(t *testing.T) {
 	flip(t, east.path(b), int64(at)+5)
 	resume(nil)
 	wait()
-	// No other store has the chunk, so only the publisher that stands by can mend it.
+	// No other store has the chunk, so only the publisher, which is still waiting, can repair it.
 	west.start()
 	must(t, r.register(b).AwaitReady(t.Context()))
 	east.awaitStored(b)
@@ -223,7 +224,7 @@ func TestAReadFindsDamageBeforeTheScrub(t *testing.T) {
 	}
 }
 
-func TestTwoDamagedStoresMendEachOther(t *testing.T) {
+func TestTwoDamagedStoresRepairEachOther(t *testing.T) {
 	r, east, west, b := twoStores(t)
 	r.publish(b)
 	west.awaitStored(b)
@@ -307,7 +308,7 @@ func TestAFailedSyncIsNotASync(t *testing.T) {
 }
 
 func TestUnlistedBuildsGoAndCanComeBack(t *testing.T) {
-	r, east, west, old := twoStores(t, func(s *rigStore) { s.tuning.grace = time.Second })
+	r, east, west, old := twoStores(t, func(s *rigStore) { s.testOptions.grace = time.Second })
 	kept := newBuild(t, random(buildBytes))
 	r.publish(old)
 	r.publish(kept)
@@ -327,7 +328,7 @@ func TestUnlistedBuildsGoAndCanComeBack(t *testing.T) {
 
 func TestAnUploadDoesNotWaitForOldBuildsToBeDeleted(t *testing.T) {
 	r := newRig(t)
-	east := r.store("east", func(s *rigStore) { s.tuning.grace = time.Second })
+	east := r.store("east", func(s *rigStore) { s.testOptions.grace = time.Second })
 	r.publish(newBuild(t, random(buildBytes)))
 	var deleting atomic.Bool
 	finishDeleting := make(chan struct{})

@@ -26,14 +26,14 @@ const (
 	maxCheckers = 8
 	// maxRounds bounds how often one upload is asked for chunks. A second round means that the disk lost some.
 	maxRounds = 3
-	// envelopeBytes is the room for all that travels beside a manifest or a piece.
+	// envelopeBytes bounds the other fields of a message that carries a manifest or announces a piece.
 	envelopeBytes = 4 << 10
 	receiptEvery  = 200 * time.Millisecond
 	// publisherTimeout is how long one message may take to arrive: a whole chunk at 0.3 Mbit/s.
 	publisherTimeout = 30 * time.Second
 )
 
-// A rejection is the publisher's fault.
+// A rejection is an error that the publisher caused, so another store would refuse the upload too.
 type rejection struct{ error }
 
 func (s *store) acceptUploads(ctx context.Context, listener *wire.Listener) {
@@ -56,12 +56,12 @@ func (s *store) acceptUploads(ctx context.Context, listener *wire.Listener) {
 	}
 }
 
-// serveUpload keeps the publisher informed while its build is taken in.
+// serveUpload receives a build, and meanwhile sends the publisher regular receipts that show its progress.
 func (s *store) serveUpload(ctx context.Context, conn *wire.Conn) {
 	defer conn.Close()
 	u := &upload{conn: conn, gone: make(chan struct{})}
 	result := make(chan error, 1)
-	go func() { result <- s.take(ctx, u) }()
+	go func() { result <- s.receiveBuild(ctx, u) }()
 	tick := time.NewTicker(receiptEvery)
 	defer tick.Stop()
 	for {
@@ -81,7 +81,8 @@ func (s *store) serveUpload(ctx context.Context, conn *wire.Conn) {
 				last.Failure, last.Rejected = err.Error(), errors.As(err, new(rejection))
 			}
 			sendReceipt(conn, last)
-			// Closing with deliveries unread would reset the connection, and could take that receipt with it.
+			// Closing with unread data would reset the connection, and the publisher might then never read the last
+			// receipt.
 			conn.SetReadDeadline(time.Now().Add(fleet.LinkTimeout))
 			io.Copy(io.Discard, conn)
 			return
@@ -94,10 +95,11 @@ func sendReceipt(conn *wire.Conn, r *api.Receipt) error {
 	return conn.Send(r)
 }
 
+// An upload is one connection from a publisher.
 type upload struct {
 	conn *wire.Conn
-	copy atomic.Pointer[cache.Copy]
-	gone chan struct{} // closed if the publisher stops listening
+	copy atomic.Pointer[cache.Copy] // nil until the offer has been accepted
+	gone chan struct{}              // closed if the publisher stops listening
 }
 
 func (u *upload) doneBytes() int64 {
@@ -107,8 +109,9 @@ func (u *upload) doneBytes() int64 {
 	return 0
 }
 
-// take returns nil once the offered build is in the inventory.
-func (s *store) take(ctx context.Context, u *upload) error {
+// receiveBuild reads the publisher's offer, asks for the missing chunks, and returns nil once the build is in the
+// inventory.
+func (s *store) receiveBuild(ctx context.Context, u *upload) error {
 	offer := new(api.Offer)
 	if err := u.receive(offer, artifact.MaxManifestBytes+envelopeBytes); err != nil {
 		return err
@@ -124,7 +127,7 @@ func (s *store) take(ctx context.Context, u *upload) error {
 	}
 	u.copy.Store(c)
 	if c.IsWhole() {
-		// The publisher may be the only one left who can repair it. What this finds is asked for below.
+		// The publisher may have the only other copy, so look for damage now, while it can be asked for the chunks.
 		_ = c.Verify(ctx)
 	}
 	for rounds := 0; ; {
@@ -132,11 +135,12 @@ func (s *store) take(ctx context.Context, u *upload) error {
 		if stored && c.IsWhole() {
 			return nil
 		}
-		if lacks := lacking(c); len(lacks) > 0 {
-			if rounds++; rounds > maxRounds {
-				return fmt.Errorf("%d chunks are still missing after asking %d times", len(lacks), maxRounds)
+		if missing := missingChunks(c); len(missing) > 0 {
+			rounds++
+			if rounds > maxRounds {
+				return fmt.Errorf("%d chunks are still missing after asking %d times", len(missing), maxRounds)
 			}
-			if err := u.collect(c, lacks); err != nil {
+			if err := u.receiveChunks(c, missing); err != nil {
 				return err
 			}
 			continue
@@ -152,7 +156,7 @@ func (s *store) take(ctx context.Context, u *upload) error {
 	}
 }
 
-// openManifest returns the manifest of an offer, if the fleet has sealed it.
+// openManifest returns the manifest of an offer, if the fleet has signed it.
 func openManifest(offer *api.Offer, open func(*api.Signed, proto.Message) error) (*artifact.Manifest, error) {
 	signature := new(api.BuildSignature)
 	if err := open(offer.Signature, signature); err != nil {
@@ -165,7 +169,7 @@ func openManifest(offer *api.Offer, open func(*api.Signed, proto.Message) error)
 	return m, nil
 }
 
-// begin makes a build's copy in the cache, and tells those who wait for it.
+// begin creates a build's copy in the cache, and notifies the swarm and the build's worker.
 func (s *store) begin(m *artifact.Manifest, offer *api.Offer) (*cache.Copy, error) {
 	c, err := s.cache.Begin(m, offer.Signature, offer.Base)
 	if err == nil {
@@ -180,7 +184,7 @@ func (s *store) pin(ctx context.Context, build string) (release func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.retention.uploadBegan(build, clock.Boot())
-	s.tend(ctx, build)
+	s.startWorker(ctx, build)
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -188,7 +192,7 @@ func (s *store) pin(ctx context.Context, build string) (release func()) {
 	}
 }
 
-func lacking(c *cache.Copy) (chunks []uint32) {
+func missingChunks(c *cache.Copy) (chunks []uint32) {
 	for i, held := range c.Have() {
 		if !held {
 			chunks = append(chunks, uint32(i))
@@ -197,9 +201,9 @@ func lacking(c *cache.Copy) (chunks []uint32) {
 	return chunks
 }
 
-// collect asks the publisher for these chunks, and stores as many deliveries.
-func (u *upload) collect(c *cache.Copy, lacks []uint32) error {
-	if err := sendReceipt(u.conn, &api.Receipt{Lacks: lacks, DoneBytes: c.HeldBytes()}); err != nil {
+// receiveChunks asks the publisher for the missing chunks, and stores that many deliveries.
+func (u *upload) receiveChunks(c *cache.Copy, missing []uint32) error {
+	if err := sendReceipt(u.conn, &api.Receipt{Lacks: missing, DoneBytes: c.HeldBytes()}); err != nil {
 		return err
 	}
 	checkers, failed := errgroup.WithContext(context.Background())
@@ -207,7 +211,7 @@ func (u *upload) collect(c *cache.Copy, lacks []uint32) error {
 	for range maxCheckers {
 		buffers <- make([]byte, c.Manifest().ChunkBytes())
 	}
-	for n := 0; n < len(lacks) && failed.Err() == nil; n++ {
+	for n := 0; n < len(missing) && failed.Err() == nil; n++ {
 		chunk, piece, err := u.receivePiece(<-buffers)
 		if err != nil {
 			return cmp.Or(checkers.Wait(), err)

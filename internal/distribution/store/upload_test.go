@@ -32,7 +32,7 @@ func dialUpload(t testing.TB, id *identity.Identity, s *rigStore) (*wire.Conn, e
 	return conn, err
 }
 
-// verdict returns the store's last receipt, or the first that asks for chunks if that is enough.
+// verdict returns the store's last receipt or, with orLacks, the first receipt that asks for chunks.
 func verdict(conn *wire.Conn, orLacks bool) (*api.Receipt, error) {
 	for {
 		receipt := new(api.Receipt)
@@ -133,7 +133,7 @@ func TestATruncatedUploadIsResumed(t *testing.T) {
 	east.awaitStored(b)
 }
 
-// FuzzUpload sends a sound offer, or not, and then anything. The store must stay up, and vouch for nothing.
+// FuzzUpload sends arbitrary bytes, with or without a valid offer first. The store must stay up, and list no build.
 func FuzzUpload(f *testing.F) {
 	r := newRig(f)
 	east, b := r.store("east", quiet), newBuild(f, random(40<<10))

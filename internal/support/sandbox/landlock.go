@@ -14,24 +14,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Files lists the files and folders that a command may open. The kernel's Landlock refuses it all others, and keeps it
-// out of the memory and the environment of processes outside the sandbox. From Linux 6.12 it cannot signal them either.
+// Files lists the files and folders that a command may open. The kernel's Landlock denies it all others, as well as the
+// memory and the environment of processes outside the sandbox. From Linux 6.12 it cannot signal those processes either.
 type Files struct {
-	Read  []string // and run
-	Write []string // and read, and run
+	Read  []string // may be read and executed
+	Write []string // may be written, read and executed
 	// Hidden is refused even where it lies inside one of those. Its paths must exist.
 	Hidden []string
 }
 
 const (
 	readRights = unix.LANDLOCK_ACCESS_FS_EXECUTE | unix.LANDLOCK_ACCESS_FS_READ_FILE | unix.LANDLOCK_ACCESS_FS_READ_DIR
-	// fileRights is those that can be granted on something other than a folder.
+	// fileRights are the rights that can be granted on a file. The others apply only to folders.
 	fileRights = unix.LANDLOCK_ACCESS_FS_EXECUTE | unix.LANDLOCK_ACCESS_FS_READ_FILE |
 		unix.LANDLOCK_ACCESS_FS_WRITE_FILE | unix.LANDLOCK_ACCESS_FS_TRUNCATE
 )
 
-// anchored makes the hidden paths absolute, because the supervisor has another working folder.
-func (f Files) anchored() (_ *Files, err error) {
+// withAbsolutePaths makes the hidden paths absolute, because the reaper has another working folder.
+func (f Files) withAbsolutePaths() (_ *Files, err error) {
 	f.Hidden = slices.Clone(f.Hidden)
 	for i := range f.Hidden {
 		if f.Hidden[i], err = filepath.Abs(f.Hidden[i]); err != nil {
@@ -41,7 +41,7 @@ func (f Files) anchored() (_ *Files, err error) {
 	return &f, nil
 }
 
-// CheckLandlock says why commands cannot have Files here.
+// CheckLandlock returns an error if Command.Files cannot be enforced on this machine.
 func CheckLandlock() error {
 	_, err := landlockVersion()
 	return err
@@ -55,7 +55,7 @@ func landlockVersion() (int, error) {
 	return int(version), nil
 }
 
-// strictest returns all the restrictions that a version of Landlock has, of those that are wanted here.
+// strictest returns the restrictions that the sandbox uses, as far as this version of Landlock supports them.
 func strictest(version int) unix.LandlockRulesetAttr {
 	// Version 1 has every right up to this one.
 	attr := unix.LandlockRulesetAttr{Handled_access_fs: unix.LANDLOCK_ACCESS_FS_MAKE_SYM<<1 - 1}
@@ -138,7 +138,7 @@ func within(folder, path string) bool {
 }
 
 func (r ruleset) addRule(path string, rights uint64) error {
-	// A link is not followed: what it leads to has a rule of its own, or is meant to have none.
+	// A symlink is not followed. Its target either has a rule of its own or is meant to be denied.
 	file, err := os.OpenFile(path, unix.O_PATH|unix.O_NOFOLLOW, 0)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return nil

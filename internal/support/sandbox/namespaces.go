@@ -14,7 +14,7 @@ import (
 // Namespaces gives a command PID, IPC and mount namespaces of its own. It sees only its own processes, and the folders
 // to which every user can write are replaced. The network is still the machine's.
 type Namespaces struct {
-	// Mounts is applied in order. Every source is looked up first, so one mount can bring back what another hides.
+	// Mounts are applied in order. All sources are opened first, so a mount can bring back what an earlier one hides.
 	Mounts []Mount
 }
 
@@ -25,12 +25,13 @@ type Mount struct {
 	Create bool
 }
 
-// CheckNamespaces says why commands cannot have Namespaces here. That takes root, with CAP_SYS_ADMIN.
+// CheckNamespaces returns an error if Command.Namespaces cannot be used on this machine. It needs root with
+// CAP_SYS_ADMIN.
 func CheckNamespaces(ctx context.Context) error {
 	return Command{Args: []string{"true"}, Dir: "/", Namespaces: &Namespaces{[]Mount{{Target: "/tmp"}}}}.Run(ctx, nil, nil, nil)
 }
 
-// mount runs in the supervisor, which is the first process of the new namespaces.
+// mount runs in the reaper, which is the first process of the new namespaces.
 func (n *Namespaces) mount() error {
 	if err := syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("keeping the sandbox's mounts from the machine: %w", err)

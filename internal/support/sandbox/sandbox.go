@@ -1,8 +1,8 @@
-// Package sandbox runs a command that somebody less trusted than this node has chosen: a build, or a comparison.
+// Package sandbox runs a command that is less trusted than this node: a service's build command, or its analysis
+// command.
 //
-// The command runs under a supervisor, which is this same program started again. The supervisor applies the
-// restrictions, and kills everything that the command started once the command ends, the caller gives up or the caller
-// dies.
+// The command is started by a reaper, which is this same program run again. The reaper applies the restrictions. It
+// kills everything that the command started once the command ends, the caller gives up or the caller dies.
 package sandbox
 
 import (
@@ -17,7 +17,7 @@ import (
 	"time"
 )
 
-// stopWait bounds the wait for a supervisor that was told to stop, and for output that an escaped process holds open.
+// stopWait bounds the wait for a reaper that was told to stop, and for output that an escaped process holds open.
 const stopWait = 10 * time.Second
 
 // A Command says what to run, and what it may reach.
@@ -44,7 +44,7 @@ func (e *ExitError) Error() string {
 	return fmt.Sprint("exit status ", e.ExitStatus())
 }
 
-// A report is the supervisor's answer: the command's status, or why it could not be started.
+// A report is the reaper's answer: the command's status, or why it could not be started.
 type report struct {
 	Status  syscall.WaitStatus
 	Failure string
@@ -54,31 +54,31 @@ type report struct {
 func (c Command) Run(ctx context.Context, stdin io.Reader, stdout, stderr io.Writer) error {
 	if c.Files != nil {
 		var err error
-		if c.Files, err = c.Files.anchored(); err != nil {
+		if c.Files, err = c.Files.withAbsolutePaths(); err != nil {
 			return err
 		}
 	}
-	// One socket carries the command there and the report back. The supervisor takes the end of its input for an order
-	// to stop, so it also stops when this process dies.
+	// One socket carries the command to the reaper, and the report back. The reaper stops when that socket is closed,
+	// so it also stops when this process dies.
 	pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	ours, theirs := os.NewFile(uintptr(pair[0]), "supervisor"), os.NewFile(uintptr(pair[1]), "caller")
+	ours, theirs := os.NewFile(uintptr(pair[0]), "reaper"), os.NewFile(uintptr(pair[1]), "caller")
 	defer ours.Close()
 
-	supervisor := exec.CommandContext(ctx, "/proc/self/exe")
-	supervisor.Args, supervisor.Dir = []string{supervisorName}, "/"
-	supervisor.Env = []string{"PATH=" + os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0"}
-	supervisor.Stdin, supervisor.Stdout, supervisor.Stderr = stdin, stdout, stderr
-	supervisor.ExtraFiles = []*os.File{theirs}
-	supervisor.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	reaper := exec.CommandContext(ctx, "/proc/self/exe")
+	reaper.Args, reaper.Dir = []string{reaperName}, "/"
+	reaper.Env = []string{"PATH=" + os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0"}
+	reaper.Stdin, reaper.Stdout, reaper.Stderr = stdin, stdout, stderr
+	reaper.ExtraFiles = []*os.File{theirs}
+	reaper.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if c.Namespaces != nil {
-		supervisor.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID | syscall.CLONE_NEWNS | syscall.CLONE_NEWIPC
+		reaper.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID | syscall.CLONE_NEWNS | syscall.CLONE_NEWIPC
 	}
-	supervisor.Cancel = func() error { return syscall.Shutdown(pair[0], syscall.SHUT_WR) }
-	supervisor.WaitDelay = stopWait
-	err = supervisor.Start()
+	reaper.Cancel = func() error { return syscall.Shutdown(pair[0], syscall.SHUT_WR) }
+	reaper.WaitDelay = stopWait
+	err = reaper.Start()
 	theirs.Close()
 	if err != nil {
 		return fmt.Errorf("starting the sandbox: %w", err)
@@ -86,11 +86,12 @@ func (c Command) Run(ctx context.Context, stdin io.Reader, stdout, stderr io.Wri
 
 	var answer report
 	err = gob.NewEncoder(ours).Encode(c)
-	err = errors.Join(err, supervisor.Wait())
+	err = errors.Join(err, reaper.Wait())
 	switch {
 	case gob.NewDecoder(ours).Decode(&answer) != nil:
-		// A command that runs as this node's own user can kill its supervisor, which must not pass for the node's fault.
-		if status := supervisor.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
+		// A command that runs as this node's own user can kill its reaper. That must count as a failure of the command,
+		// not of the node.
+		if status := reaper.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
 			return &ExitError{status}
 		}
 		return fmt.Errorf("the sandbox ended without a report: %v", err)

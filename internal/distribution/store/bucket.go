@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"net/url"
 	"strings"
 	"time"
 
 	"gocloud.dev/blob"
-	_ "gocloud.dev/blob/s3blob" // s3://
 	"gocloud.dev/gcerrors"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -25,31 +22,14 @@ const (
 	maxRequests    = 64
 	requestTimeout = time.Minute
 
-	// In a remote bucket, builds/<build>/<number> is a chunk as a piece, and builds/<build>/manifest an api.Offer.
+	// The object builds/<build>/<number> holds one chunk, encoded as a piece. builds/<build>/manifest holds an
+	// api.Offer.
 	buildsPrefix = "builds/"
 	manifestName = "manifest"
 )
 
-// openBucket returns the folder for the cache and, unless that folder is the bucket, the bucket.
-//
-// A folder is not opened through blob.Bucket: fileblob never syncs, and would hold a second copy of what the cache has
-// already synced.
-func openBucket(ctx context.Context, name, dataDir string) (folder string, r *remote, err error) {
-	if !strings.Contains(name, "://") {
-		return cmp.Or(name, dataDir), nil, nil
-	}
-	if u, err := url.Parse(name); err == nil && u.Scheme == "file" {
-		return u.Host + u.Path, nil, nil
-	}
-	bucket, err := blob.OpenBucket(ctx, name)
-	if err != nil {
-		return "", nil, fmt.Errorf("opening the bucket %s (give a folder, or s3://NAME?region=REGION): %w", name, err)
-	}
-	return dataDir, &remote{bucket: bucket, requests: make(chan struct{}, maxRequests)}, nil
-}
-
-// remote is a bucket that is not a folder on this machine. A write that it has acknowledged is durable.
-type remote struct {
+// A remoteBucket is an object store. It adds timeouts, and a limit on concurrent requests, to any blob driver.
+type remoteBucket struct {
 	bucket   *blob.Bucket
 	requests chan struct{} // a semaphore
 }
@@ -59,7 +39,7 @@ var errNoObject = errors.New("not in the bucket")
 func key(build, name string) string { return buildsPrefix + build + "/" + name }
 
 // each runs do for every item, as far in parallel as the bucket allows.
-func each[T any](ctx context.Context, r *remote, items []T, do func(context.Context, T) error) error {
+func each[T any](ctx context.Context, r *remoteBucket, items []T, do func(context.Context, T) error) error {
 	group, running := errgroup.WithContext(ctx)
 	for _, item := range items {
 		if !r.start(running, group, func(ctx context.Context) error { return do(ctx, item) }) {
@@ -70,7 +50,7 @@ func each[T any](ctx context.Context, r *remote, items []T, do func(context.Cont
 }
 
 // start runs one request in the group when there is room for it. It reports false if ctx ended first.
-func (r *remote) start(ctx context.Context, group *errgroup.Group, request func(context.Context) error) bool {
+func (r *remoteBucket) start(ctx context.Context, group *errgroup.Group, request func(context.Context) error) bool {
 	select {
 	case <-ctx.Done():
 		return false
@@ -83,8 +63,8 @@ func (r *remote) start(ctx context.Context, group *errgroup.Group, request func(
 	return true
 }
 
-// read returns an object, cut to one byte more than maxBytes so that no check can pass one that is too long.
-func (r *remote) read(ctx context.Context, key string, maxBytes int) ([]byte, error) {
+// read returns at most maxBytes+1 bytes of an object. The extra byte makes an object that is too long fail its check.
+func (r *remoteBucket) read(ctx context.Context, key string, maxBytes int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	object, err := r.bucket.NewReader(ctx, key, nil)
@@ -99,13 +79,13 @@ func (r *remote) read(ctx context.Context, key string, maxBytes int) ([]byte, er
 	return data, err
 }
 
-func (r *remote) write(ctx context.Context, key string, data []byte) error {
+func (r *remoteBucket) write(ctx context.Context, key string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return r.bucket.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: "application/octet-stream"})
 }
 
-func (r *remote) delete(ctx context.Context, key string) error {
+func (r *remoteBucket) delete(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if err := r.bucket.Delete(ctx, key); gcerrors.Code(err) != gcerrors.NotFound {
@@ -115,7 +95,7 @@ func (r *remote) delete(ctx context.Context, key string) error {
 }
 
 // list returns the names directly under a prefix.
-func (r *remote) list(ctx context.Context, prefix string) (names []string, err error) {
+func (r *remoteBucket) list(ctx context.Context, prefix string) (names []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for objects := r.bucket.List(&blob.ListOptions{Prefix: prefix, Delimiter: "/"}); ; {
@@ -130,9 +110,11 @@ func (r *remote) list(ctx context.Context, prefix string) (names []string, err e
 }
 
 // builds names every build of which the bucket has any part.
-func (r *remote) builds(ctx context.Context) ([]string, error) { return r.list(ctx, buildsPrefix) }
+func (r *remoteBucket) builds(ctx context.Context) ([]string, error) {
+	return r.list(ctx, buildsPrefix)
+}
 
-func (r *remote) remove(ctx context.Context, build string) error {
+func (r *remoteBucket) remove(ctx context.Context, build string) error {
 	if err := r.delete(ctx, key(build, manifestName)); err != nil {
 		return err
 	}
@@ -143,7 +125,8 @@ func (r *remote) remove(ctx context.Context, build string) error {
 	return each(ctx, r, names, func(ctx context.Context, name string) error { return r.delete(ctx, key(build, name)) })
 }
 
-// restore makes a copy in the cache from the bucket's manifest, if it has a sound one. The mirror brings the chunks.
+// restore begins a copy in the cache from the bucket's manifest, if that exists and is valid. The mirror then downloads
+// the chunks.
 func (s *store) restore(ctx context.Context, build string) error {
 	data, err := s.remote.read(ctx, key(build, manifestName), artifact.MaxManifestBytes+envelopeBytes)
 	if err == errNoObject {

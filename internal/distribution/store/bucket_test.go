@@ -50,7 +50,7 @@ func TestS3(t *testing.T) {
 	must(t, err)
 	defer bucket.Close()
 	r, b := newRig(t), newBuild(t, append(random(200<<10), make([]byte, 100<<10)...))
-	east := r.store("east", scrubOften, func(s *rigStore) { s.cfg.Bucket, s.tuning.grace = url, 2*time.Second })
+	east := r.store("east", scrubOften, func(s *rigStore) { s.cfg.Bucket, s.testOptions.grace = url, 2*time.Second })
 	outlivesItsCache := func() {
 		t.Helper()
 		east.wipe()

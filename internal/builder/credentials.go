@@ -15,8 +15,9 @@ var loginInURL = regexp.MustCompile(`(?is)^((?:http|ftp)s?://)([^/]*)@([^/]*)(.*
 // passwordHelper is a credential helper for git. The shell has printf built in, so it starts no process.
 const passwordHelper = `!f() { test "$1" != get || printf 'password=%s\n' "$FLEETWAVE_GIT_PASSWORD"; }; f`
 
-// hideLogin takes the login out of a repository's address, and returns it as an environment for git. Every user can read
-// a process's arguments, and git passes the address on to its helpers in theirs. The name is a secret too: it may be a token.
+// hideLogin removes the login from a repository's address, and returns it as environment variables for git. Git passes
+// the address to its helpers as an argument, which every user of the machine can read. The user name is hidden too,
+// since it may be a token.
 func hideLogin(repository string) (address string, env []string) {
 	parts := loginInURL.FindStringSubmatch(repository)
 	if parts == nil {
@@ -25,7 +26,8 @@ func hideLogin(repository string) (address string, env []string) {
 	site := parts[1] + parts[3]
 	name, password, hasPassword := strings.Cut(parts[2], ":")
 
-	// These settings follow any that the builder's own environment has. They name the site, so a redirect gets nothing.
+	// These settings are numbered after any in the builder's own environment. They apply only to this site, so a
+	// redirect to another site gets no credentials.
 	count, _ := strconv.Atoi(os.Getenv("GIT_CONFIG_COUNT"))
 	set := func(key, value string) {
 		env = append(env,
@@ -34,7 +36,7 @@ func hideLogin(repository string) (address string, env []string) {
 	}
 	set("username", unescape(name))
 	if hasPassword {
-		set("helper", "") // The machine's own helpers are neither asked for another password nor told this one.
+		set("helper", "") // This disables the machine's own helpers, which might supply another password or store this one.
 	}
 	set("helper", passwordHelper)
 	return site + parts[4], append(env, fmt.Sprint("GIT_CONFIG_COUNT=", count), "FLEETWAVE_GIT_PASSWORD="+unescape(password))

@@ -17,18 +17,19 @@ import (
 )
 
 const (
-	supervisorName = "fleetwave-sandbox"
-	callerFD       = 3
+	reaperName = "fleetwave-sandbox"
+	callerFD   = 3
 )
 
-// Any program that imports this package can be the supervisor, a test too.
+// init turns this process into a reaper if it was started as one. So any program that imports the package can run
+// sandboxes, including a test.
 func init() {
-	if len(os.Args) != 1 || os.Args[0] != supervisorName {
+	if len(os.Args) != 1 || os.Args[0] != reaperName {
 		return
 	}
 	syscall.CloseOnExec(callerFD)
 	caller := os.NewFile(callerFD, "caller")
-	status, err := supervise(caller)
+	status, err := runAndReap(caller)
 	answer := report{Status: status}
 	if err != nil {
 		answer.Failure = err.Error()
@@ -37,7 +38,7 @@ func init() {
 	os.Exit(0)
 }
 
-func supervise(caller io.Reader) (syscall.WaitStatus, error) {
+func runAndReap(caller io.Reader) (syscall.WaitStatus, error) {
 	var c Command
 	if err := gob.NewDecoder(caller).Decode(&c); err != nil {
 		return 0, err
@@ -101,7 +102,7 @@ func (c Command) start() (pid int, err error) {
 	return pid, nil
 }
 
-// await reaps children until the command is among them. Any event but the end of a child is an order to kill it.
+// await reaps children until the command has exited. Any signal but SIGCHLD makes it kill the command.
 func await(command int, events <-chan os.Signal) (status syscall.WaitStatus) {
 	for {
 		pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG|syscall.WALL, nil)
@@ -127,8 +128,8 @@ func killDescendants() {
 			continue
 		}
 		for _, child := range children() {
-			// A signal to a whole group also catches a process that keeps forking and exiting. The command has a
-			// session of its own, so none of these groups holds a stranger.
+			// Signalling the whole group also catches a process that keeps forking and exiting. The command has its own
+			// session, so the group cannot contain an unrelated process.
 			if group, err := syscall.Getpgid(child); err == nil {
 				_ = syscall.Kill(-group, syscall.SIGKILL)
 			}

@@ -1,0 +1,200 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/cache"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+const (
+	// A scrub reads a build back to find damage. Builds are scrubbed in turn at this average rate, and none more often
+	// than every minScrubGap.
+	scrubBytesPerSecond = 100e6
+	minScrubGap         = 5 * time.Second
+	// maxScans bounds the builds being hashed at once after a restart. Each scan uses every core.
+	maxScans = 2
+)
+
+var errExpired = errors.New("the build is no longer kept")
+
+// A worker is the goroutine that maintains one build. Nothing else adds that build to the inventory or removes it.
+type worker struct {
+	stop    context.CancelCauseFunc
+	stopped bool
+	done    chan struct{}
+}
+
+// startWorker starts a build's worker unless it has one. The new worker first waits for any stopped one to finish its
+// cleanup. The caller holds mu.
+func (s *store) startWorker(ctx context.Context, build string) {
+	previous := s.workers[build]
+	if previous != nil && !previous.stopped {
+		return
+	}
+	working, stop := context.WithCancelCause(ctx)
+	w := &worker{stop: stop, done: make(chan struct{})}
+	s.workers[build] = w
+	s.running.Go(func() {
+		defer close(w.done)
+		if previous != nil {
+			<-previous.done
+		}
+		s.maintain(working, build)
+		if s.remote != nil && context.Cause(working) == errExpired {
+			if err := s.remote.remove(ctx, build); err != nil {
+				s.log.Error("cannot remove a build from the bucket; the next start will", "build", fleet.Short(build), "err", err)
+			}
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.workers[build] == w {
+			delete(s.workers, build)
+		}
+	})
+}
+
+// stopWorker stops a build's worker, which then removes the build from the remote bucket. The caller holds mu.
+func (s *store) stopWorker(build string) {
+	if w := s.workers[build]; w != nil {
+		w.stopped = true
+		w.stop(errExpired)
+	}
+}
+
+// maintain keeps a build in the inventory for as long as it is whole and durable. It fetches nothing from other
+// machines: uploads and the swarm bring the chunks.
+func (s *store) maintain(ctx context.Context, build string) {
+	log := s.log.With("build", fleet.Short(build))
+	c := s.awaitCopy(ctx, build)
+	if c == nil {
+		return
+	}
+	var changed wait.Signal
+	defer c.Watch(func(int) { changed.Fire() })()
+	var remoteCopy *mirror
+	if s.remote != nil {
+		remoteCopy = s.remote.mirror(c, &changed)
+	}
+	for ctx.Err() == nil {
+		if err := s.awaitStored(ctx, c, remoteCopy); err != nil {
+			s.waitToRetry(ctx, "cannot store a build", err, "build", fleet.Short(build))
+			continue
+		}
+		s.inventory.add(build)
+		log.Info("stored a build", "bytes", c.Manifest().Size())
+		err := s.awaitDamage(ctx, c, remoteCopy, &changed)
+		s.inventory.remove(build)
+		if ctx.Err() == nil {
+			s.damaged.Add(1)
+			log.Error("a build is damaged; it is out of the inventory until it is repaired", "err", err)
+			// There may be more damage. Verify drops every bad chunk, so that all are fetched again together.
+			_ = c.Verify(ctx)
+		}
+	}
+}
+
+// awaitCopy returns the build's copy in the cache, once its manifest has come from anywhere, or nil if ctx ends.
+func (s *store) awaitCopy(ctx context.Context, build string) *cache.Copy {
+	for askRemote := s.remote != nil; ; {
+		begun := s.begun.Next()
+		if c := s.open(build); c != nil {
+			return c
+		}
+		if askRemote {
+			if err := s.restore(ctx, build); err == nil {
+				askRemote = false
+			} else if !s.waitToRetry(ctx, "cannot restore a build from the bucket", err, "build", fleet.Short(build)) {
+				return nil
+			}
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-begun:
+		}
+	}
+}
+
+// open returns the cache's copy of a build, or nil. A copy that an earlier process left is hashed first.
+func (s *store) open(build string) *cache.Copy {
+	if s.leftover[build] {
+		s.scanSlots <- struct{}{}
+		defer func() { <-s.scanSlots }()
+	}
+	c, _ := s.cache.Get(build)
+	return c
+}
+
+// awaitStored returns nil when the build is whole, verified and synced in the bucket.
+func (s *store) awaitStored(ctx context.Context, c *cache.Copy, remoteCopy *mirror) error {
+	if remoteCopy != nil {
+		if err := remoteCopy.complete(ctx); err != nil {
+			return err
+		}
+	}
+	for !c.IsWhole() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.Whole():
+		case <-time.After(retryAfter):
+			// A failed disk operation is normally retried when the next piece arrives. None will arrive if every chunk
+			// is here or the remote bucket has the rest, so Verify retries it instead.
+			if c.HeldBytes() == c.Manifest().Size() || remoteCopy != nil {
+				if err := c.Verify(ctx); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// awaitDamage scrubs the build periodically, and returns when a scrub or any other read finds damage.
+func (s *store) awaitDamage(ctx context.Context, c *cache.Copy, remoteCopy *mirror, changed *wait.Signal) error {
+	size := c.Manifest().Size()
+	scrub := time.After(s.scrubs.reserve(size))
+	for {
+		next := changed.Next()
+		if held := c.HeldBytes(); held < size {
+			return fmt.Errorf("a read found %d bytes changed or missing", size-held)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-next:
+		case <-scrub:
+			err := c.Verify(ctx)
+			if err == nil && remoteCopy != nil {
+				err = remoteCopy.check(ctx)
+			}
+			if err != nil {
+				return err
+			}
+			scrub = time.After(s.scrubs.reserve(size))
+		}
+	}
+}
+
+// A scrubPacer spreads scrubs over time, so that together they read scrubBytesPerSecond.
+type scrubPacer struct {
+	gap    time.Duration // the shortest wait before a scrub
+	mu     sync.Mutex
+	freeAt time.Time // when the last reserved scrub is due
+}
+
+// reserve schedules a scrub of this many bytes, and returns how long to wait before starting it.
+func (p *scrubPacer) reserve(bytes int64) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delay := max(time.Until(p.freeAt), 0) + time.Duration(float64(bytes)/scrubBytesPerSecond*float64(time.Second))
+	p.freeAt = time.Now().Add(delay)
+	return max(delay, p.gap)
+}
