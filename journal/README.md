@@ -36,7 +36,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [slowest-commit](slowest-commit.md) | What a slow commit waits for: reading ahead, and staging a build while it is stored. |
 | [chunks](chunks.md) | How a build is named and cut. |
 | [upload](upload.md) | Which store gets a build first, and in what order the second fetches. |
-| [drafts](drafts.md) | Chunks set out before their build has a name. |
+| [drafts](drafts.md) | Chunks were sent before their build had a name. Since removed, at a cost of 3.5 s on a slow manual ship. |
 | [store-bucket](store-bucket.md) | Why a store's folder is its cache, and when it removes a build. |
 | [retention](retention.md) | The replicated state decides what everybody keeps; a soak of 5,000 commits. |
 

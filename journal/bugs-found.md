@@ -82,3 +82,4 @@ One line each: what was wrong, how it was found, and the fix.
 - A leader that was frozen with a rollback not yet durable showed it on waking, as inevitable, though the entry had been lost and the next leader had ended the rollout for another reason (P1). Found by `explore`, seeds 3020, 3995 and 5719. It now shows such an ending only within 2 s of an entry that a majority took from it, which is sooner than a term that has lost entries may speak.
 - Not the product's: `check` did not know that a revoked store's copies stop counting, and held an earlier start against a build that was then not ready (P7). Found by `chaos --minutes 4 --seed 7112 --drafts --chores refound,overrule,revoke,exclude,renew`.
 - Not the product's: `check` demanded that all 5,000 commits of `soak.yaml` be listed, though a service keeps 2,000 that have shipped (P9). Each must still be in a success in time.
+- `where` forgot that a dropped commit had shipped if the branch had first been reset to it, because the reset queues the commit under a second record. Found when `commits.txtar` failed on a busy machine, where the builder polled between `git reset` and `git commit --amend`. Held by `rollout.TestADroppedCommitIsKnownToHaveShippedAlthoughItWasQueuedAgain`.

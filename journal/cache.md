@@ -35,11 +35,32 @@ would still be wrong after a flipped bit. So there is none, and a restart hashes
 a new build and repairs an old one. No step needs to come before another, except that all are synced before the copy is
 called whole. A killed process can leave a build that is complete and not synced, so a restart syncs everything again.
 
-A host keeps up to four builds of a service, and at first hashed them all at once after a restart, while its clients
-waited for one. Now the others stop between chunks until the one that each service is to run is done. With four builds of
-400 MB on tmpfs and four cores, that one is whole after 0.13 s in place of 0.47 to 0.50. A real disk was not measured.
+## Hashing the needed build first
 
-    TMPDIR=/dev/shm taskset -c 0-3 go test ./internal/distribution/cache -run NONE -bench Restart -benchtime 5x -count 2
+After a restart a host hashes all the builds that it keeps at once, while its clients wait for only one. `Cache.Hasten` made the
+others pause between chunks until that one was done. It was removed, and 7ebc17e is the last commit that has it.
+
+It had only been measured inside one process. With four builds of 400 MB and four cores, `BenchmarkRestart` had the needed one
+whole after 0.13 s in place of 0.47 on tmpfs, and after 0.38 s in place of 1.99 on a busy machine. To measure real processes,
+two agents were pinned to one core, each with two builds of 300 MB, and lost power three times. These are the seconds from the
+return of power until the program was started, from one run of each on a busy machine:
+
+| | Median of six | Range |
+|---|--:|--:|
+| `Hasten` | 1.63 | 1.29 to 1.80 |
+| A simpler form: the agent hashes one build at a time, and the needed one beside it | 2.01 | 1.97 to 2.04 |
+| All at once, as now | 1.89 | 1.80 to 2.14 |
+
+I expected the simpler form to keep most of the gain. It kept none, because with two builds it still hashes both at once. So
+the removal costs 0.3 s here. The cost grows with the size and the number of the other builds: at worst a restart waits for
+all of them to be hashed. That was not measured at 10 GB.
+
+## The parts of a copy
+
+`Copy` had 28 fields and five locks, because it did five jobs. Each is now a type with its own locks, listed in the package's
+comment. The `tree` has no state, and is the only part that knows what files look like on disk. The `writer` holds the lock that
+orders writes against repairs and syncs. Wholeness stayed in the `chunkSet`, and did not move to the writer, because losing a
+chunk and ceasing to be whole must be one step.
 
 ## No open files
 

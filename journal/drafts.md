@@ -1,5 +1,22 @@
 # Drafts: chunks that leave before their build has a name
 
+**Drafts have been removed.** 938f897 is the last commit that has them, and the files named below are in it. They ran through
+the protocol, the replicated state, the leader, the cache, the stores and the simulator. They helped only a manual `ship` of a
+program that takes over a second to read, and never a commit, because builders sent none.
+
+What the removal cost, on `scenarios/slow-shipper.yaml` with 48 real hosts, a floor of 16 s and 5 s to read the program. Each
+row is one run of three ships, on a busy machine:
+
+| | staged_s | WAN copies | Copies sent by stores |
+|---|--:|--:|--:|
+| With drafts (e76695f) | 20.15, 19.61, 19.92 | 1.23 to 1.28 | 4.0 to 4.2 |
+| Without (60ad6df) | 23.29, 23.44, 23.68 | 1.15 to 1.18 | 3.2 to 3.3 |
+
+So such a ship takes 3.5 s longer, and sends about 7% less over the WAN. The scenarios `drafts` and `drafts-and-rollbacks` keep
+their steps and faults as `slow-ships` and `slow-ships-and-rollbacks`.
+
+## The problem that they solved
+
 A build is named by the hash of its manifest, so `ship` read all of it before a byte moved. For 10 GB at 2,000 MB/s that is
 5 s on a floor of 16. First I had the simulator read twenty times faster, to see the most that could be gained: 25.4 s
 became 21.1, on 51 racks of 8.

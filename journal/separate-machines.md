@@ -42,8 +42,8 @@ only with its old key or a token of its own, and only 10,000 tokens may be in fo
 No promise broke, and no bug in the product was found. Two things cost time on one core:
 
 - After a power cut a host verified all the builds that it keeps at once. In the one log that I followed, with 16 hosts on
-  one core, its three builds were all done after 9.2 s, and only then did it start the one that it needed. It now
-  hashes that one first (e9ba0c0).
+  one core, its three builds were all done after 9.2 s, and only then did it start the one that it needed. From e9ba0c0 it
+  hashed that one first, until that was [removed again](cache.md#hashing-the-needed-build-first).
 - On a full core, 102 starts were given up because the permit ran out first, and were tried again.
 
 The shares' counters show each host's bytes second by second, which told where the time goes. At e3781b5, single hosts in

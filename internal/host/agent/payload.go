@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"sync"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/distribution/transfer"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -27,24 +26,15 @@ type swarmPayload struct {
 
 func newSwarmPayload(node *transfer.Node, d *cache.Cache, log *slog.Logger) *swarmPayload {
 	p := &swarmPayload{Node: node, cache: d, log: log, changed: make(chan struct{}, 1), keep: make(chan []string, 1)}
-	leftovers := d.List()
-	for _, build := range leftovers {
+	for _, build := range d.List() {
 		p.counting.Store(build, true)
+		go func() {
+			d.Get(build)
+			p.counting.Delete(build)
+			wait.Nudge(p.changed)
+		}()
 	}
-	// One at a time, so that the build that a service is waiting for, which Want starts, gets most of the disk and CPU.
-	go func() {
-		for _, build := range leftovers {
-			p.scan(build)
-		}
-	}()
 	return p
-}
-
-// scan hashes a build that an earlier process left on the disk.
-func (p *swarmPayload) scan(build string) {
-	p.cache.Get(build)
-	p.counting.Delete(build)
-	wait.Nudge(p.changed)
 }
 
 // run does the work that the control goroutine must not wait for.
@@ -72,13 +62,6 @@ func (p *swarmPayload) run(ctx context.Context) {
 }
 
 func (p *swarmPayload) Changed() <-chan struct{} { return p.changed }
-
-func (p *swarmPayload) Want(service string, stages []*api.Stage) {
-	if len(stages) > 0 && p.Holding(stages[0].Build).Counting {
-		go p.scan(stages[0].Build)
-	}
-	p.Node.Want(service, stages)
-}
 
 func (p *swarmPayload) Keep(builds []string) {
 	select {
