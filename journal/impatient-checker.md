@@ -54,3 +54,12 @@ One run of each scenario, with the same lab, on the product before and after its
 | `writes-to-build` | About 1,200 starts wrote to their build. No verdict before the deadline. | No write. Rolled back in 3.3 s. |
 | `kills-supervisor` | No verdict before the deadline. | Rolled back in 5.5 s and 3.0 s. |
 | `flaky-build` | Neither commit ever shipped. | Both shipped. |
+
+## In chaos
+
+Two of the first seven four-minute runs with the new faults and behaviours failed. Both times the lab was wrong.
+
+- A host failed every read after a power loss. Programs now have mount namespaces, and while any of those holds a copy of the
+  host's disk, mounting it again brings back the file system that was shut down. The lab now waits until the device is free.
+  A test reproduces this; which process held the disk in that run is not known.
+- A host's disk stayed full. The lab had not synced the removal of its ballast, and a power loss 3.4 s later brought it back.

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
 const (
@@ -140,7 +142,8 @@ func whileBusy(call func() error) error {
 func (d *Disk) SetFull(full bool) error {
 	path := filepath.Join(d.Dir, "ballast")
 	if !full {
-		return os.RemoveAll(path)
+		// Unless the removal is synced, a power loss soon afterwards brings the ballast back for good.
+		return errors.Join(os.RemoveAll(path), atomicfile.SyncDir(d.Dir))
 	}
 	ballast, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {

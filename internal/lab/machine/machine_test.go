@@ -139,4 +139,8 @@ func TestADiskLosesWhatWasNotSyncedAndFillsUp(t *testing.T) {
 	}
 	must(t, d.SetFull(false))
 	must(t, os.WriteFile(unsynced, make([]byte, 64<<10), 0o644))
+	must(t, errors.Join(d.CutPower(), d.Recover()))
+	if err := os.WriteFile(unsynced, make([]byte, 64<<20), 0o644); err != nil {
+		t.Errorf("a power loss filled the disk again: %v", err)
+	}
 }
