@@ -40,11 +40,12 @@ var (
 	sound = []scenario.Behaviour{
 		{Kind: scenario.Healthy}, {Kind: scenario.Healthy}, {Kind: scenario.Healthy, Start: 0.5},
 		{Kind: scenario.Healthy, Start: 2.5}, {Kind: scenario.IgnoresSigterm},
+		{Kind: scenario.ForksAway}, {Kind: scenario.WritesToBuild},
 	}
 	// The last two can outlive the bakes, and so become a stable build that hosts cannot keep alive.
 	unsound = []scenario.Behaviour{
 		{Kind: scenario.CrashOnStart}, {Kind: scenario.CrashOnStart, Regions: []string{"ap-south"}},
-		{Kind: scenario.NeverReady},
+		{Kind: scenario.NeverReady}, {Kind: scenario.KillsSupervisor, S: 0.3}, {Kind: scenario.WritesToBuild, S: 0.2},
 		{Kind: scenario.CrashAfter, S: 0.3}, {Kind: scenario.UnhealthyAfter, S: 0.1},
 		{Kind: scenario.CrashAfter, S: 6}, {Kind: scenario.UnhealthyAfter, S: 5, Regions: []string{"ap-south"}},
 	}
@@ -70,9 +71,11 @@ func (o *operator) work(ctx, during context.Context) (err error) {
 		case draw < 26 && o.HasSource():
 			err = o.deliver(o.Next(pick(o.rng, contents), scenario.Behaviour{Kind: scenario.BuildFails}))
 		case draw < 42:
-			err = o.deliver(o.Next(pick(o.rng, contents), pick(o.rng, unsound)))
+			err = o.deliver(o.Next(pick(o.rng, contents), o.drawBehaviour(unsound)))
+		case draw < 50 && o.HasSource():
+			err = o.deliver(o.Next(pick(o.rng, contents), scenario.Behaviour{Kind: scenario.BuildFlaky}))
 		default:
-			err = o.deliver(o.Next(pick(o.rng, contents), pick(o.rng, sound)))
+			err = o.deliver(o.Next(pick(o.rng, contents), o.drawBehaviour(sound)))
 		}
 		o.desk.Unlock()
 		// Mostly a rollout is left to end. Otherwise the next order falls into the middle of it.
@@ -81,6 +84,15 @@ func (o *operator) work(ctx, during context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// drawBehaviour passes over programs that write to their build in a run without namespaces, where nothing need stop them.
+func (o *operator) drawBehaviour(from []scenario.Behaviour) scenario.Behaviour {
+	for {
+		if b := pick(o.rng, from); b.Kind != scenario.WritesToBuild || o.bed.Network.Shaped() {
+			return b
+		}
+	}
 }
 
 func (o *operator) running() string {

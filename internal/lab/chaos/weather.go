@@ -44,11 +44,14 @@ type kind struct {
 const (
 	host, agent, controller = scenario.Host, scenario.Agent, scenario.Controller
 	store, relay, builder   = scenario.Store, scenario.Relay, scenario.Builder
+	supervisor              = scenario.Supervisor
 )
 
 var kinds = []kind{
 	{scenario.Kill, 8, false, []scenario.Role{host, agent, agent, controller, controller, controller, store, relay, builder}},
 	{scenario.Pause, 7, false, []scenario.Role{host, host, agent, controller, controller, controller, store, relay, builder}},
+	{scenario.Kill, 1, false, []scenario.Role{supervisor}},
+	{scenario.Pause, 2, false, []scenario.Role{supervisor}},
 	{scenario.PowerLoss, 4, false, []scenario.Role{host, host, controller, controller, store, builder}},
 	{scenario.Wipe, 3, false, []scenario.Role{host, controller, controller, store, builder}},
 	{scenario.OldDisk, 3, false, []scenario.Role{host, controller, controller}},
@@ -58,6 +61,7 @@ var kinds = []kind{
 	{scenario.Isolate, 5, true, []scenario.Role{host, host, controller, controller, store, relay, builder}},
 	{scenario.Partition, 5, true, []scenario.Role{""}},
 	{scenario.Slow, 1, true, []scenario.Role{host, controller, store, relay}},
+	{scenario.Delay, 3, true, []scenario.Role{host, host, host, controller, store, relay}},
 	{scenario.SlowDisk, 1, true, []scenario.Role{host, controller, store}},
 	{scenario.DiskFull, 2, true, []scenario.Role{host, controller, store, builder}},
 	{scenario.Lie, 2, true, []scenario.Role{host, host, store}},
@@ -175,6 +179,7 @@ func (w *weather) draw(ctx context.Context) (*scenario.Fault, []scenario.Node) {
 	case role == controller && draw < 3:
 		f.Target.Leader = new(true)
 	case losesData:
+	case role == supervisor: // Losing several at once would rightly look like the build's doing.
 	case draw == 3 && role != controller:
 		f.Target.Count, f.Target.Region = 0, regions[0]
 	case draw == 4:
@@ -201,6 +206,8 @@ func (w *weather) draw(ctx context.Context) (*scenario.Fault, []scenario.Node) {
 		}
 	case scenario.Slow:
 		f.Mbit = pick(rng, []float64{0.2, 2, 10})
+	case scenario.Delay:
+		f.RTTMs = pick(rng, []float64{300, 1200, 2100, 2800})
 	case scenario.SlowDisk:
 		f.MBPerS = pick(rng, []float64{0.3, 2})
 	case scenario.ClockSkew:
