@@ -63,3 +63,7 @@ Two of the first seven four-minute runs with the new faults and behaviours faile
   host's disk, mounting it again brings back the file system that was shut down. The lab now waits until the device is free.
   A test reproduces this; which process held the disk in that run is not known.
 - A host's disk stayed full. The lab had not synced the removal of its ballast, and a power loss 3.4 s later brought it back.
+
+A run with chores then showed the checker wrong. On an inherited socket a bad build crashed after its switch, while its predecessor,
+which ignored SIGTERM, answered for another second. That ended the excuse, and the request that then waited for a permit, with every
+controller destroyed, was counted against P3. An answer from a draining program no longer ends the excuse.

@@ -110,3 +110,20 @@ func TestACrashingBuildMustGetItsVerdict(t *testing.T) {
 		"blamed for two":             {blamed(h1, h2), ""},
 	})
 }
+
+func TestADrainingProgramDoesNotEndTheExcuseOfABadOne(t *testing.T) {
+	// The bad build crashes after its switch, the old program answers again, and a request fails at 15 s.
+	crashed := func() *story {
+		return newStory().ship(10, "bad").runs(11, "bad", h1).logs(11.3, history.Crashed, "bad", h1).answers(11.4, "old", h1).
+			fails(15).timesOut(16, "bad").runs(17, "old", h1)
+	}
+	draining := func() *story {
+		st := newStory().ship(10, "bad").runs(11, "bad", h1).logs(11, history.Terminated, "old", h1)
+		return st.logs(11.3, history.Crashed, "bad", h1).answers(11.4, "old", h1).fails(15).timesOut(16, "bad")
+	}
+	judgeAll(t, map[string]telling{
+		"it was draining":          {draining().runs(17, "old", h1), ""},
+		"it was never stopped":     {crashed(), "P3"},
+		"a sound one has followed": {draining().logs(13, history.Started, "old", h1).logs(13, history.Ready, "old", h1).answers(17, "old", h1), "P3"},
+	})
+}

@@ -111,9 +111,17 @@ func (r *record) requestsNeverFail() {
 // since the last good answer.
 func (r *record) badBuildFailed(h *instance, last *process, lastGood, now moment) bool {
 	return slices.ContainsFunc(h.processes, func(p *process) bool {
-		return p.failed <= now && (p == last || p.ready != never && p.ready >= lastGood-switching) &&
-			badOn(r.programs[p.Program], h)
+		inCharge := p == last || p.ready != never && p.ready >= lastGood-switching || h.replaced(last, p, lastGood)
+		return p.failed <= now && inCharge && badOn(r.programs[p.Program], h)
 	})
+}
+
+// replaced reports whether, at some moment, one process had been told to stop and another was the newest to have got
+// ready. On a shared socket the first can go on answering while it drains, and so put off the failures that are due to
+// the second.
+func (h *instance) replaced(old, by *process, t moment) bool {
+	return old != nil && old.told <= t && old.started < by.started && by.ready <= t &&
+		!slices.ContainsFunc(h.processes, func(p *process) bool { return by.ready < p.ready && p.ready <= t })
 }
 
 // nothingToRun reports whether a service's only good build had been taken back.
