@@ -20,20 +20,22 @@ const (
 	lastRedial  = 3 * time.Second
 	// dialTimeout is short so that a healed network is noticed soon, and not at TCP's next try.
 	dialTimeout = 5 * time.Second
-	// lingerFor is how long a link stays after its caller stops needing it, in case the layout changes back.
+	// lingerFor is how long we keep a link that we dialled after the peer stops being a neighbour, in case the layout
+	// changes back.
 	lingerFor = 20 * time.Second
 
 	// How many peers may be connected at once.
 	maxHostContacts  = 512
 	maxStoreContacts = 4096
 
-	// A connection opens with its purpose, and a number that pairs it with the other of its link.
+	// A connection opens with a hello: one byte for its purpose, and a random number that both connections of a link
+	// share.
 	helloBytes = 9
 	forControl = 0
 	forData    = 1
 )
 
-// A contact is a node that we are connected to, or mean to be. The node's lock guards it.
+// A contact is the connection state of one node that we are connected to, or should be. Node.mu guards it.
 type contact struct {
 	link *link
 
@@ -42,14 +44,15 @@ type contact struct {
 	dialAt   swarm.Time
 	backoff  time.Duration
 
-	// One connection from it, which waits for the other.
-	half      *wire.Conn
-	halfHello [helloBytes]byte
-	halfAt    swarm.Time
+	// unpaired is an incoming connection that waits for the other connection of its link.
+	unpaired      *wire.Conn
+	unpairedHello [helloBytes]byte
+	unpairedAt    swarm.Time
 }
 
-// tendContacts calls the neighbours that are not connected, and hangs up on those that no longer are neighbours.
-func (n *Node) tendContacts(ctx context.Context, now swarm.Time) {
+// syncContacts dials the neighbours that are not connected, pings idle links, and closes those that are silent or no
+// longer needed.
+func (n *Node) syncContacts(ctx context.Context, now swarm.Time) {
 	for _, to := range n.core.Neighbours() {
 		c := n.contacts[to.Name]
 		if c == nil {
@@ -63,17 +66,17 @@ func (n *Node) tendContacts(ctx context.Context, now swarm.Time) {
 		}
 	}
 	for name, c := range n.contacts {
-		if c.half != nil && now-c.halfAt > wire.HandshakeTimeout {
-			c.dropHalf()
+		if c.unpaired != nil && now-c.unpairedAt > wire.HandshakeTimeout {
+			c.dropUnpaired()
 		}
 		switch l := c.link; {
 		case l == nil:
-			if c.half == nil && !c.dialling && c.neededAt != now {
+			if c.unpaired == nil && !c.dialling && c.neededAt != now {
 				delete(n.contacts, name)
 			}
-		case now-l.heardAt > silenceLimit, l.outgoing && now-c.neededAt > lingerFor && l.peer.Idle():
+		case now-l.lastReadAt > silenceLimit, l.outgoing && now-c.neededAt > lingerFor && l.peer.Idle():
 			n.hangUp(now, c)
-		case now-l.spokeAt > pingEvery:
+		case now-l.lastWriteAt > pingEvery:
 			n.ping(now, l)
 		}
 	}
@@ -103,7 +106,7 @@ func (n *Node) dial(ctx context.Context, to *api.Node, c *contact) {
 			closeAll(conns[:]...)
 			return
 		}
-		n.adopt(now, c, conns, true)
+		n.startLink(now, c, conns, true)
 	})
 }
 
@@ -113,12 +116,12 @@ func (n *Node) accept(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		n.tasks.Go(func() { n.greet(ctx, conn.(*wire.Conn)) })
+		n.tasks.Go(func() { n.readHello(ctx, conn.(*wire.Conn)) })
 	}
 }
 
-// greet reads a caller's hello, and makes a link once both its connections are there.
-func (n *Node) greet(ctx context.Context, conn *wire.Conn) {
+// readHello reads the hello of an incoming connection, and starts a link once both of its connections have arrived.
+func (n *Node) readHello(ctx context.Context, conn *wire.Conn) {
 	var hello [helloBytes]byte
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	conn.SetReadDeadline(time.Now().Add(wire.HandshakeTimeout))
@@ -141,14 +144,14 @@ func (n *Node) greet(ctx context.Context, conn *wire.Conn) {
 		}
 		other := hello
 		other[0] ^= forControl ^ forData
-		if c.half == nil || c.halfHello != other {
-			c.dropHalf()
-			c.half, c.halfHello, c.halfAt = conn, hello, now
+		if c.unpaired == nil || c.unpairedHello != other {
+			c.dropUnpaired()
+			c.unpaired, c.unpairedHello, c.unpairedAt = conn, hello, now
 			return
 		}
 		var conns [2]*wire.Conn
-		conns[hello[0]], conns[other[0]], c.half = conn, c.half, nil
-		n.adopt(now, c, conns, false)
+		conns[hello[0]], conns[other[0]], c.unpaired = conn, c.unpaired, nil
+		n.startLink(now, c, conns, false)
 	})
 }
 
@@ -159,9 +162,9 @@ func (n *Node) maxContacts() int {
 	return maxHostContacts
 }
 
-// adopt starts a link. Both ends may call at once, since neither knows that the other counts it as a neighbour; both
-// then keep the call of the lower name. Otherwise a new link means that the old one is dead.
-func (n *Node) adopt(now swarm.Time, c *contact, conns [2]*wire.Conn, outgoing bool) {
+// startLink makes a link of two connections. If both ends dialled at once, both keep the link dialled by the node with
+// the lower name. In any other case a new link means that the old one is dead.
+func (n *Node) startLink(now swarm.Time, c *contact, conns [2]*wire.Conn, outgoing bool) {
 	peer := conns[forControl].Peer()
 	if old := c.link; old != nil {
 		if old.outgoing != outgoing && old.outgoing == (n.Identity.Node().Name < peer.Name) {
@@ -188,7 +191,8 @@ func (n *Node) adopt(now swarm.Time, c *contact, conns [2]*wire.Conn, outgoing b
 					return
 				}
 				n.Log.Debug("lost a neighbour", "neighbour", peer.Name, "error", err)
-				if n.unlink(now, c); now-l.madeAt > lastRedial {
+				n.unlink(now, c)
+				if now-l.madeAt > lastRedial {
 					c.backoff = 0
 				}
 			})
@@ -203,15 +207,15 @@ func (n *Node) unlink(now swarm.Time, c *contact) {
 }
 
 func (n *Node) hangUp(now swarm.Time, c *contact) {
-	c.dropHalf()
+	c.dropUnpaired()
 	if c.link != nil {
 		n.unlink(now, c)
 	}
 }
 
-func (c *contact) dropHalf() {
-	closeAll(c.half)
-	c.half = nil
+func (c *contact) dropUnpaired() {
+	closeAll(c.unpaired)
+	c.unpaired = nil
 }
 
 func closeAll(conns ...*wire.Conn) {

@@ -131,7 +131,7 @@ func TestWrongPiecesAreFetchedAgainFromOthers(t *testing.T) {
 	store.put(b, 0, 0)
 	thief := f.impostor(victim)
 	want(b, victim)
-	// Or the thief might be asked for the manifest first, and never for a piece.
+	// Without this, the thief might be asked only for the manifest, and never for a piece.
 	eventually(t, "the manifest", func() bool { return len(victim.Cache.List()) > 0 })
 	thief.say(swarm.Note{Kind: swarm.Have, Slot: thief.await(swarm.Watch).Slot, Span: swarm.Span{Bits: 1<<64 - 1}})
 	thief.await(swarm.Ask)

@@ -16,14 +16,13 @@ const (
 	silenceLimit = 3 * pingEvery
 	// maxUnsentBytes bounds the notes that wait for a peer which does not read them.
 	maxUnsentBytes = 1 << 20
-	// readBytes is the most notes that are taken in one step.
+	// readBytes is the size of the buffer for incoming notes, which bounds how many are handled in one step.
 	readBytes = 4 << 10
 )
 
 // A link is two connections to one peer: one for notes and one for pieces, so that a request never waits behind data.
 //
-// Each has a goroutine that reads. Writing is done by whichever goroutine has something to write, since waking another
-// costs more than the write; one is started only to wait for a peer.
+// Each connection has a goroutine that reads it. A goroutine that writes runs only while there is something to send.
 type link struct {
 	control, data *wire.Conn
 	outgoing      bool
@@ -31,18 +30,18 @@ type link struct {
 	closed        chan struct{}
 
 	// The node's lock guards the rest.
-	peer             *swarm.Peer
-	notes            []byte
-	uploads          []upload
-	heardAt, spokeAt swarm.Time
-	// Whoever sets one of these writes to that connection, until nothing is left.
+	peer                    *swarm.Peer
+	notes                   []byte
+	uploads                 []upload
+	lastReadAt, lastWriteAt swarm.Time
+	// sendingNotes and sendingPieces are true while the writer of that connection is running.
 	sendingNotes, sendingPieces bool
 	pingedAt                    swarm.Time
 }
 
 func newLink(now swarm.Time, control, data *wire.Conn, outgoing bool) *link {
 	return &link{
-		control: control, data: data, outgoing: outgoing, madeAt: now, heardAt: now,
+		control: control, data: data, outgoing: outgoing, madeAt: now, lastReadAt: now,
 		closed: make(chan struct{}),
 	}
 }
@@ -70,9 +69,10 @@ func (n *Node) queueNotes(now swarm.Time, l *link, notes ...swarm.Note) {
 	for _, note := range notes {
 		l.notes = note.Append(l.notes)
 	}
-	l.spokeAt = now
+	l.lastWriteAt = now
 	if !l.sendingNotes {
-		l.sendingNotes, n.unsent = true, append(n.unsent, l)
+		l.sendingNotes = true
+		n.tasks.Go(func() { n.sendNotes(l) })
 	}
 }
 
@@ -81,7 +81,8 @@ func (n *Node) ping(now swarm.Time, l *link) {
 	n.queueNotes(now, l, swarm.Note{Kind: swarm.Ping, Span: swarm.Span{Bits: uint64(now)}})
 }
 
-// sendNotes writes the link's notes, and never waits. A write that fails closes the connection, and its reader unlinks it.
+// sendNotes writes the link's queued notes until none are left. After a failed write it closes the connection, and the
+// reader then removes the link.
 func (n *Node) sendNotes(l *link) {
 	for batch := []byte(nil); ; {
 		n.mu.Lock()
@@ -92,14 +93,8 @@ func (n *Node) sendNotes(l *link) {
 		}
 		batch, l.notes = l.notes, batch[:0]
 		n.mu.Unlock()
-		if sent, err := l.control.Offer(batch); err != nil {
+		if _, err := l.control.Write(batch); err != nil {
 			l.control.Close()
-			return
-		} else if !sent {
-			go func() {
-				l.control.Flush() // If this fails, so does the next write.
-				n.sendNotes(l)
-			}()
 			return
 		}
 	}
@@ -114,7 +109,8 @@ func (n *Node) readNotes(l *link) error {
 		}
 		rest := buf[:held+got]
 		n.update(func(now swarm.Time) {
-			if l.heardAt = now; l.isClosed() {
+			l.lastReadAt = now
+			if l.isClosed() {
 				err = net.ErrClosed
 			}
 			for err == nil {
@@ -128,7 +124,6 @@ func (n *Node) readNotes(l *link) error {
 			return err
 		}
 		held = copy(buf, rest)
-		n.startUploads(l)
 	}
 }
 
@@ -141,7 +136,7 @@ func (n *Node) takeNote(now swarm.Time, l *link, note swarm.Note) error {
 			l.peer.Measured(now - l.pingedAt)
 		}
 	case swarm.Watch:
-		if n.holdings[note.Subject.Build] == nil {
+		if n.builds[note.Subject.Build] == nil {
 			wait.Nudge(n.nudge)
 		}
 	}

@@ -1,8 +1,9 @@
-// Package transfer moves builds between caches. It joins the decisions of package swarm to TLS connections and a disk.
+// Package transfer moves builds between the caches of hosts and stores. It carries out the decisions of package swarm
+// over TLS connections and a disk.
 //
-// A Node keeps its connections standing, so a new build finds them ready. It serves every build in its cache, and
-// believes nothing that it is sent: a manifest must have the build's hash and the fleet's signature, and a piece must decode
-// to the chunk that the manifest names.
+// A Node keeps its connections open between builds, so that a download starts without a handshake. It serves every
+// build in its cache, and verifies all that it receives: a manifest must have the build's hash and the fleet's
+// signature, and a piece must decode to the chunk that the manifest names.
 package transfer
 
 import (
@@ -19,8 +20,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// tendEvery is how often connections and builds are looked over, when nothing calls for it sooner.
-const tendEvery = 500 * time.Millisecond
+// syncEvery is the longest interval between checks of which connections and builds should be open.
+const syncEvery = 500 * time.Millisecond
 
 // Config is what a Node needs.
 type Config struct {
@@ -35,21 +36,20 @@ type Config struct {
 // called before Run.
 type Node struct {
 	Config
-	epoch   time.Time
+	started time.Time
 	changed chan struct{}
-	nudge   chan struct{} // to tend now
+	nudge   chan struct{} // asks Run to check connections and builds at once
 	uploads throttle
 	tasks   sync.WaitGroup
 
 	mu       sync.Mutex
 	core     *swarm.Node
-	alarm    *time.Timer // calls step
-	alarmAt  swarm.Time
-	wants    map[string][]*api.Stage // by service
-	holdings map[string]*holding     // by build
-	contacts map[string]*contact     // by name
-	unsent   []*link                 // whose notes are to be sent once the lock is released
-	storing  int                     // pieces that are being stored, each of which will end in a step
+	timer    *time.Timer // calls update when the swarm next needs a step
+	timerAt  swarm.Time
+	wants    map[string][]*api.Stage  // by service
+	builds   map[string]*trackedBuild // by build
+	contacts map[string]*contact      // by name
+	storing  int                      // how many pieces are being written to disk; each write ends with a call of update
 	stopped  bool
 }
 
@@ -59,26 +59,26 @@ func New(c Config) *Node {
 		c.Log = slog.Default()
 	}
 	n := &Node{
-		Config: c, epoch: time.Now(), changed: make(chan struct{}, 1), nudge: make(chan struct{}, 1),
-		core: swarm.NewNode(c.Identity.Node()), alarmAt: swarm.Never,
-		wants: map[string][]*api.Stage{}, holdings: map[string]*holding{}, contacts: map[string]*contact{},
+		Config: c, started: time.Now(), changed: make(chan struct{}, 1), nudge: make(chan struct{}, 1),
+		core: swarm.NewNode(c.Identity.Node()), timerAt: swarm.Never,
+		wants: map[string][]*api.Stage{}, builds: map[string]*trackedBuild{}, contacts: map[string]*contact{},
 	}
-	n.alarm = time.AfterFunc(swarm.Never, func() { n.update(func(swarm.Time) { n.alarmAt = swarm.Never }) })
+	n.timer = time.AfterFunc(swarm.Never, func() { n.update(func(swarm.Time) { n.timerAt = swarm.Never }) })
 	return n
 }
 
 // Run takes part in the swarm until ctx ends. It may be called once.
 func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(func() { n.accept(ctx) })
-	ticker := time.NewTicker(tendEvery)
+	ticker := time.NewTicker(syncEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		memberListChanged := n.Identity.MemberListChanged()
 		stores, onDisk := n.Identity.Servers(api.Role_ROLE_STORE), n.Cache.List()
 		n.update(func(now swarm.Time) {
 			n.core.SetStores(stores)
-			n.tendHoldings(now, onDisk)
-			n.tendContacts(ctx, now)
+			n.syncBuilds(now, onDisk)
+			n.syncContacts(ctx, now)
 		})
 		select {
 		case <-ctx.Done():
@@ -97,7 +97,7 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	n.tasks.Wait()
 	n.update(func(now swarm.Time) {
-		for _, h := range n.holdings {
+		for _, h := range n.builds {
 			h.stopWatching()
 		}
 	})
@@ -131,10 +131,10 @@ func (n *Node) Drop(service string) {
 	wait.Nudge(n.nudge)
 }
 
-// Added says that the caller has itself begun a build in the cache, so that peers who wait for it hear at once.
+// Added reports that the caller has begun a build in the cache itself, so that peers waiting for it are told at once.
 func (n *Node) Added(build string) {
 	n.update(func(swarm.Time) {
-		if h := n.holdings[build]; h != nil {
+		if h := n.builds[build]; h != nil {
 			h.stale, h.retryAt = true, 0
 		}
 	})
@@ -154,42 +154,33 @@ func (n *Node) Flow(build string) *api.Flow {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	flow := n.core.Flow(build)
-	if h := n.holdings[build]; flow != nil && h != nil && h.copy != nil {
+	if h := n.builds[build]; flow != nil && h != nil && h.copy != nil {
 		flow.DoneBytes = h.copy.HeldBytes()
 	}
 	return flow
 }
 
-// Trouble is why this disk cannot take the build at present, or nil. The node keeps trying.
+// Trouble returns the error that keeps the build from being stored, or nil. The node keeps retrying.
 func (n *Node) Trouble(build string) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if h := n.holdings[build]; h != nil {
-		return h.trouble
+	if h := n.builds[build]; h != nil {
+		return h.diskErr
 	}
 	return nil
 }
 
-// Changed tells one reader when a copy is begun, becomes whole or stops being so, or its trouble changes.
+// Changed signals one reader when a copy is begun, becomes whole or stops being whole, or its Trouble changes.
 func (n *Node) Changed() <-chan struct{} { return n.changed }
 
-// update makes a change under the lock, and carries out what the core then decides. Nothing in it may block.
+// update runs change under the lock, steps the swarm, and queues what it decides to send. change must not block.
 func (n *Node) update(change func(now swarm.Time)) {
 	n.mu.Lock()
-	n.step(change)
-	unsent := n.unsent
-	n.unsent = nil
-	n.mu.Unlock()
-	for _, l := range unsent {
-		n.sendNotes(l)
-	}
-}
-
-func (n *Node) step(change func(now swarm.Time)) {
+	defer n.mu.Unlock()
 	now := n.now()
 	change(now)
 	if n.stopped {
-		n.alarm.Stop()
+		n.timer.Stop()
 		return
 	}
 	effects := n.core.Step(now)
@@ -197,18 +188,18 @@ func (n *Node) step(change func(now swarm.Time)) {
 		n.queueNotes(now, s.To.Link.(*link), s.Notes...)
 	}
 	for _, u := range effects.Uploads {
-		u.To.Link.(*link).queueUpload(n.upload(u))
+		n.queueUpload(u.To.Link.(*link), n.upload(u))
 	}
 	n.wakeBy(now, effects.Wake)
 }
 
 func (n *Node) wakeBy(now, at swarm.Time) {
-	if at < n.alarmAt {
-		n.alarmAt = at
-		n.alarm.Reset(at - now)
+	if at < n.timerAt {
+		n.timerAt = at
+		n.timer.Reset(at - now)
 	}
 }
 
 func (n *Node) isStore() bool { return n.Identity.Node().Role == api.Role_ROLE_STORE }
 
-func (n *Node) now() swarm.Time { return time.Since(n.epoch) }
+func (n *Node) now() swarm.Time { return time.Since(n.started) }

@@ -27,16 +27,16 @@ const (
 	// Small answers are written together, until they make batchBytes or have taken batchTime to prepare.
 	batchBytes = 32 << 10
 	batchTime  = 3 * time.Millisecond
-	// encoders is how many cores a store puts to work for one peer.
+	// encoders is how many goroutines a store uses to encode deltas for one peer.
 	encoders = 4
 	// stallLimit is how long a peer may take to accept one write.
 	stallLimit = time.Minute
 )
 
-// buffers are borrowed for one answer at a time, so that memory follows what is in flight and not the number of peers.
+// buffers are borrowed for one answer at a time, so that memory use depends on traffic and not on the number of peers.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// An upload is an answer that is owed. With no holding it is a refusal.
+// An upload is an answer that we owe a peer. The zero value is a refusal.
 type upload struct {
 	manifest  *artifact.Manifest
 	signature *api.Signed
@@ -46,18 +46,22 @@ type upload struct {
 }
 
 func (n *Node) upload(u swarm.Upload) upload {
-	if h := n.holdings[u.Build]; h != nil {
+	if h := n.builds[u.Build]; h != nil {
 		return upload{h.manifest, h.signature, h.copy, u.Piece, u.Base}
 	}
 	return upload{}
 }
 
-func (l *link) queueUpload(u upload) {
+func (n *Node) queueUpload(l *link, u upload) {
 	if len(l.uploads) == swarm.MaxAsks {
 		l.data.Close() // Its loops fail, and unlink it.
 		return
 	}
 	l.uploads = append(l.uploads, u)
+	if !l.sendingPieces {
+		l.sendingPieces = true
+		n.tasks.Go(func() { n.sendPieces(l) })
+	}
 }
 
 // appendAnswer appends the upload's length and bytes.
@@ -77,54 +81,22 @@ func (u upload) appendAnswer(b []byte) []byte {
 	return b
 }
 
-// startUploads sees to what the link's reader has just been asked for. The usual request, for one piece, is answered on
-// the spot. Anything that could keep the reader long goes to another goroutine.
-func (n *Node) startUploads(l *link) {
-	n.mu.Lock()
-	if l.sendingPieces || len(l.uploads) == 0 {
-		n.mu.Unlock()
-		return
-	}
-	first := l.uploads[0]
-	quick := len(l.uploads) == 1 && !n.isStore() && n.core.UploadLimit() == 0
-	if l.sendingPieces = !quick; quick {
-		l.uploads = slices.Delete(l.uploads, 0, 1)
-	}
-	n.mu.Unlock()
-
-	if quick {
-		buf := buffers.Get().(*[]byte)
-		defer buffers.Put(buf)
-		*buf = first.appendAnswer((*buf)[:0])
-		if sent, err := l.data.Offer(*buf); sent && err == nil {
-			return
-		}
-		n.mu.Lock()
-		l.sendingPieces = true
-		n.mu.Unlock()
-	}
-	n.tasks.Go(func() {
-		if n.sendPieces(l) != nil {
-			l.data.Close() // Its reader unlinks it.
-		}
-	})
-}
-
-func (n *Node) sendPieces(l *link) error {
-	l.data.SetWriteDeadline(time.Now().Add(stallLimit))
-	err := l.data.Flush()
-	for err == nil {
-		l.data.SetWriteDeadline(time.Time{})
+// sendPieces writes the link's queued answers until none are left. It handles a failure as sendNotes does.
+func (n *Node) sendPieces(l *link) {
+	for {
 		n.mu.Lock()
 		owed := l.uploads
-		l.uploads, l.sendingPieces = nil, len(owed) > 0
+		l.uploads = nil
+		l.sendingPieces = len(owed) > 0
 		n.mu.Unlock()
 		if len(owed) == 0 {
-			return nil
+			return
 		}
-		err = n.writeAnswers(l, owed)
+		if n.writeAnswers(l, owed) != nil {
+			l.data.Close()
+			return
+		}
 	}
-	return err
 }
 
 func (n *Node) writeAnswers(l *link, owed []upload) error {
@@ -153,8 +125,7 @@ func (n *Node) writeAnswers(l *link, owed []upload) error {
 	return nil
 }
 
-// encodeAhead has the cache make the deltas that are owed on several cores at once. It keeps them, so the writer finds
-// them ready.
+// encodeAhead encodes the requested deltas in parallel. The cache keeps the results, so the writer finds them ready.
 func encodeAhead(owed []upload) (wait func()) {
 	var workers sync.WaitGroup
 	for first := 1; first <= encoders && first < len(owed) && owed[first].base != ""; first++ {
@@ -187,32 +158,32 @@ func (n *Node) readAnswer(l *link, length int64) error {
 	n.mu.Unlock()
 	limit := int64(artifact.MaxPieceBytes)
 	if piece == swarm.Manifest {
-		limit = maxSealedBytes
+		limit = maxSignedManifestBytes
 	}
 	if !expected || length > limit {
-		return fmt.Errorf("it sent %d bytes that were not asked for", length)
+		return fmt.Errorf("the peer sent %d bytes that were not asked for", length)
 	}
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	*buf = slices.Grow((*buf)[:0], int(length))[:length]
-	if err := l.data.ReadFull(*buf); err != nil {
+	if _, err := io.ReadFull(l.data, *buf); err != nil {
 		return err
 	}
 
-	var settle func(now swarm.Time) (swarm.Outcome, error)
+	var finish func(now swarm.Time) (swarm.Outcome, error)
 	switch {
 	case length == 0:
-		settle = func(swarm.Time) (swarm.Outcome, error) { return swarm.Refused, nil }
+		finish = func(swarm.Time) (swarm.Outcome, error) { return swarm.Refused, nil }
 	case piece == swarm.Manifest:
-		settle = n.receiveManifest(build, *buf)
+		finish = n.receiveManifest(build, *buf)
 	default:
-		settle = n.receivePiece(build, piece, *buf)
+		finish = n.receivePiece(build, piece, *buf)
 	}
 	n.update(func(now swarm.Time) {
-		outcome, lie := settle(now)
-		if lie != nil {
+		outcome, badBytes := finish(now)
+		if badBytes != nil {
 			n.Log.Warn("a neighbour sent wrong bytes; asking others",
-				"neighbour", l.peer.Node.Name, "build", fleet.Short(build), "error", lie)
+				"neighbour", l.peer.Node.Name, "build", fleet.Short(build), "error", badBytes)
 		}
 		if !l.isClosed() {
 			n.core.Answered(now, l.peer, outcome, int(length))
@@ -228,7 +199,7 @@ func (n *Node) receiveManifest(build string, answer []byte) func(swarm.Time) (sw
 		if err != nil {
 			return swarm.Wrong, err
 		}
-		if h := n.holding(build); h.manifest == nil {
+		if h := n.track(build); h.manifest == nil {
 			n.describe(now, h, manifest, signature)
 			wait.Nudge(n.nudge)
 		}
@@ -240,7 +211,7 @@ func (n *Node) receiveManifest(build string, answer []byte) func(swarm.Time) (sw
 func (n *Node) receivePiece(build string, piece int, answer []byte) func(swarm.Time) (swarm.Outcome, error) {
 	var c *cache.Copy
 	n.mu.Lock()
-	h := n.holdings[build]
+	h := n.builds[build]
 	if h != nil {
 		c = h.copy
 	}
@@ -264,10 +235,10 @@ func (n *Node) receivePiece(build string, piece int, answer []byte) func(swarm.T
 			h.stale = true
 			return swarm.Unstorable, nil
 		case err != nil:
-			n.setTrouble(h, err)
+			n.setDiskError(h, err)
 			return swarm.Unstorable, nil
 		}
-		n.noteWholeness(h)
+		n.checkWhole(h)
 		return swarm.Stored, nil
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// sliceTime is how much is sent at a stretch under a cap, as time at that rate. It bounds both the burst, and how long
-// a change of cap takes to apply.
+// Under a cap, uploads are sent in slices that each take sliceTime at the capped rate. That bounds bursts, and the
+// delay before a new cap applies.
 const sliceTime = 20 * time.Millisecond
 
 // A throttle holds all of a node's uploads together to one rate. The zero value lets everything pass.
@@ -22,7 +22,7 @@ func (t *throttle) set(bytesPerSecond float64) {
 	t.rate = bytesPerSecond
 }
 
-// wait returns how many of the bytes may be sent, once they may. It fails if cancel closes first.
+// wait blocks until some of the bytes may be sent, and returns how many. It fails if cancel closes first.
 func (t *throttle) wait(bytes int, cancel <-chan struct{}) (allowed int, ok bool) {
 	t.mu.Lock()
 	if t.rate == 0 {

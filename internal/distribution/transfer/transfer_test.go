@@ -24,12 +24,12 @@ func TestABuildReachesEveryHostAndStoreWhileItIsUploaded(t *testing.T) {
 	want(b, f.hosts...)
 	want(b, second)
 
-	half := b.Manifest.NumChunks() / 2
-	origin.put(b, 0, half)
+	unpaired := b.Manifest.NumChunks() / 2
+	origin.put(b, 0, unpaired)
 	for _, h := range f.hosts {
-		eventually(t, "the first half", func() bool { return h.held(b) == b.Manifest.ChunkOffset(half) })
+		eventually(t, "the first half", func() bool { return h.held(b) == b.Manifest.ChunkOffset(unpaired) })
 	}
-	origin.put(b, half, b.Manifest.NumChunks())
+	origin.put(b, unpaired, b.Manifest.NumChunks())
 	f.await(b, append(f.hosts, second)...)
 }
 

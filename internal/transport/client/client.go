@@ -28,14 +28,17 @@ import (
 )
 
 const (
-	// DefaultPatience outlasts an election, and still makes a refusal prompt.
+	// DefaultPatience is how long a call is retried: longer than an election takes, but short enough for a prompt
+	// refusal.
 	DefaultPatience = fleet.ClientPatience
-	// doubtFactor stretches the patience for an order of unknown fate, because an answer is then worth waiting for.
-	doubtFactor = 4
+	// unknownFateFactor multiplies Patience for an order whose fate is unknown, because a definite answer is then worth a
+	// longer wait.
+	unknownFateFactor = 4
 
 	// connectTimeout is for the first round of attempts. It grows with each round, for slow links and busy machines.
 	connectTimeout = 1500 * time.Millisecond
-	// answerTimeout is for a controller that answers pings and not calls. One that is frozen is noticed much sooner.
+	// answerTimeout catches a controller that answers HTTP/2 pings but not calls. The pings catch a frozen one much
+	// sooner.
 	answerTimeout = 15 * time.Second
 
 	firstPause = 50 * time.Millisecond
@@ -52,8 +55,8 @@ type Client struct {
 	apiconnect.MembershipClient
 	apiconnect.BuildingClient
 
-	// Patience is how long new rounds of attempts are begun. With none, each controller is asked once. Set it before the
-	// first call.
+	// Patience is for how long a failing call starts new rounds of attempts. If it is zero, each controller is asked
+	// once. Set it before the first call.
 	Patience time.Duration
 	// Observe, if set, is told of each attempt as it begins, and returns a function that hears how it ended. The error is
 	// for that attempt alone. Set it before the first call.
@@ -64,7 +67,7 @@ type Client struct {
 	nodes     func() []*api.Node
 	region    string
 	pinned    bool
-	favourite atomic.Pointer[api.Node]
+	preferred atomic.Pointer[api.Node]
 }
 
 // New returns a client of the controllers in the identity's member list, as it is at each call.
@@ -114,26 +117,26 @@ func Message(err error) string {
 	return err.Error()
 }
 
-// A failure is what one attempt came to.
+// A failure is the outcome of one failed attempt.
 type failure struct {
 	err      error
 	code     connect.Code
-	refused  bool
-	answered bool // a controller said so, not the network
+	refused  bool // this attempt will certainly not be carried out
+	answered bool // the error came from a controller, not from the network
 }
 
-// passing reports whether another controller, or a later moment, may do better.
-func (f *failure) passing() bool {
+// transient reports whether a retry, on another controller or later, may succeed.
+func (f *failure) transient() bool {
 	if f.answered {
 		return f.code == connect.CodeUnavailable || f.code == connect.CodeDeadlineExceeded || f.code == connect.CodeCanceled
 	}
 	return f.code == connect.CodeUnavailable
 }
 
-// verdict is the error of a whole call. One attempt of unknown fate may still be carried out, whatever was said to the
-// attempts after it.
-func (f *failure) verdict(inDoubt bool) error {
-	if inDoubt {
+// callError returns the error for the whole call. It is a refusal only if every attempt was refused, because an earlier
+// attempt of unknown fate may still be carried out.
+func (f *failure) callError(fateUnknown bool) error {
+	if fateUnknown {
 		return connect.NewError(f.code, f.err)
 	}
 	return wire.Refusal(f.code, f.err)
@@ -142,26 +145,26 @@ func (f *failure) verdict(inDoubt bool) error {
 func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		isOrder := ensureKey(request.Any().(proto.Message))
-		began, inDoubt := time.Now(), false
-		telling := &failure{code: connect.CodeUnavailable, err: errors.New("the member list names no controller")}
+		began, fateUnknown := time.Now(), false
+		best := &failure{code: connect.CodeUnavailable, err: errors.New("the member list names no controller")}
 		for round := 0; ; round++ {
 			for _, to := range c.candidates() {
 				response, f := c.observedAttempt(ctx, send, request, to, round)
 				if f == nil {
-					c.favourite.Store(to)
+					c.preferred.Store(to)
 					return response, nil
 				}
-				inDoubt = inDoubt || !f.refused
-				if !f.passing() {
-					return nil, f.verdict(inDoubt)
+				fateUnknown = fateUnknown || !f.refused
+				if !f.transient() {
+					return nil, f.callError(fateUnknown)
 				}
-				c.shun(to)
+				c.skip(to)
 				// "No majority", from a controller, tells more than "connection refused".
-				if f.answered || !telling.answered {
-					telling = f
+				if f.answered || !best.answered {
+					best = f
 				}
 				if ctx.Err() != nil {
-					return nil, telling.verdict(inDoubt)
+					return nil, best.callError(fateUnknown)
 				}
 			}
 			if round == 0 && c.id != nil && !c.pinned && c.id.Superseded() &&
@@ -170,15 +173,15 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 				c.Close()
 			}
 			patience := c.Patience
-			if inDoubt && isOrder {
-				patience *= doubtFactor
+			if fateUnknown && isOrder {
+				patience *= unknownFateFactor
 			}
 			if time.Since(began) >= patience || !pause(ctx, min(firstPause<<min(round, 10), maxPause)) {
-				if !telling.answered && !c.pinned {
-					telling.err = fmt.Errorf("no controller answers, so check that they run and that their ports are open (%w)",
-						telling.err)
+				if !best.answered && !c.pinned {
+					best.err = fmt.Errorf("no controller answers, so check that they run and that their ports are open (%w)",
+						best.err)
 				}
-				return nil, telling.verdict(inDoubt)
+				return nil, best.callError(fateUnknown)
 			}
 		}
 	}
@@ -192,7 +195,7 @@ func (c *Client) observedAttempt(ctx context.Context, send connect.UnaryFunc, re
 	ended := c.Observe(to, request.Spec().Procedure, request.Any().(proto.Message))
 	response, f := attempt(ctx, send, request, to, round)
 	if f != nil {
-		ended(nil, f.verdict(!f.refused))
+		ended(nil, f.callError(!f.refused))
 	} else {
 		ended(response.Any().(proto.Message), nil)
 	}
@@ -237,7 +240,7 @@ func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyReq
 	return nil, f
 }
 
-// ensureKey reports whether the message is an order.
+// ensureKey gives an order an idempotency key if it has none, and reports whether the message is an order.
 func ensureKey(message proto.Message) bool {
 	m := message.ProtoReflect()
 	key := m.Descriptor().Fields().ByName("key")
@@ -255,19 +258,19 @@ func pause(ctx context.Context, d time.Duration) (completed bool) {
 // candidates lists the controllers in the order in which to ask them.
 func (c *Client) candidates() []*api.Node {
 	nodes := nearestFirst(c.nodes(), c.region)
-	favourite := c.favourite.Load().GetAddress()
-	if i := slices.IndexFunc(nodes, func(n *api.Node) bool { return n.Address == favourite }); i > 0 {
+	preferred := c.preferred.Load().GetAddress()
+	if i := slices.IndexFunc(nodes, func(n *api.Node) bool { return n.Address == preferred }); i > 0 {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
 	}
 	return nodes
 }
 
-// shun makes the next call start elsewhere. Without it, a caller with a short deadline would never get past a frozen
-// controller.
-func (c *Client) shun(failed *api.Node) {
+// skip makes the next call start at another controller. Otherwise a caller with a short deadline would never get past a
+// frozen one.
+func (c *Client) skip(failed *api.Node) {
 	nodes := c.nodes()
 	if i := slices.IndexFunc(nodes, func(n *api.Node) bool { return n.Address == failed.Address }); i >= 0 {
-		c.favourite.Store(nodes[(i+1)%len(nodes)])
+		c.preferred.Store(nodes[(i+1)%len(nodes)])
 	}
 }
 

@@ -28,8 +28,8 @@ const (
 	memberListEvery = 5 * time.Second
 	// After a rotation a failed renewal is repeated sooner. The pause doubles from the first of these to the second.
 	firstRenewalPause, maxRenewalPause = time.Second, time.Minute
-	// memberListLag lets a new root be followed by the member list that brought it.
-	memberListLag = 100 * time.Millisecond
+	// memberListWait is how long to wait, after learning of a new root, for the member list that announces it.
+	memberListWait = 100 * time.Millisecond
 )
 
 // Enrol joins the fleet that made the token, and keeps the credentials in dir, or in memory only if dir is empty. It
@@ -123,7 +123,7 @@ func KeepRenewed(ctx context.Context, id *identity.Identity) {
 func keepRenewed(ctx context.Context, id *identity.Identity, every time.Duration) {
 	c, role := New(id), id.Node().Role
 	defer c.Close()
-	// Hosts start in thousands, so they do not ask at once.
+	// A host skips the refresh on the first pass, because thousands of hosts may start at the same moment.
 	for retry, again := firstRenewalPause, false; ctx.Err() == nil; {
 		if role == api.Role_ROLE_BUILDER {
 			c.RefreshMemberList(ctx) // The builder's own calls report an outage.
@@ -147,15 +147,15 @@ func keepRenewed(ctx context.Context, id *identity.Identity, every time.Duration
 			again = !id.Superseded()
 		case <-id.Learnt():
 			retry, again = firstRenewalPause, false
-			awaitTurn(ctx, id)
+			awaitRenewalDelay(ctx, id)
 		}
 	}
 }
 
-// awaitTurn spreads the renewals that follow a rotation. A host that has heard of it only in a handshake has been
-// away, and may be shut out until it renews, so it does not wait.
-func awaitTurn(ctx context.Context, id *identity.Identity) {
-	pause(ctx, memberListLag)
+// awaitRenewalDelay spreads out the renewals that follow a key rotation. A host that learnt of the new root from a handshake,
+// and not from the member list, has been away and may be locked out until it renews, so it does not wait.
+func awaitRenewalDelay(ctx context.Context, id *identity.Identity) {
+	pause(ctx, memberListWait)
 	if id.MemberList().GetKeys().GetGeneration() == id.Generation() {
 		wait.Sleep(ctx, fleet.RenewalDelay(id.Node().Number))
 	}

@@ -7,7 +7,7 @@ import (
 
 type addressKey struct{}
 
-// A router sends a request to the address that its attempt chose. A stream has no attempts, and takes the first
+// A router sends each request to the address that the retry loop chose. Streams are not retried, and go to the first
 // candidate.
 type router struct{ *Client }
 

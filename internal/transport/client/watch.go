@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// watchSilence is how long a source, which speaks every second, may say nothing.
+	// watchSilence is how long a status stream may be silent before it is dropped. A healthy one sends every second.
 	watchSilence = 3 * time.Second
 	// A watcher tries this many relays before a controller, and then stays with the controller only for a while.
 	// Otherwise every relay that restarted would leave its watchers on the controllers for good.
-	relaysTried    = 2
-	controllerStay = 10 * time.Second
+	relaysTried         = 2
+	controllerWatchTime = 10 * time.Second
 )
 
 // Watch passes each status to see until the context ends. It listens to a relay if it can, so that watchers cost the
@@ -33,7 +33,7 @@ func (c *Client) Watch(ctx context.Context, request *api.StatusRequest, see func
 		for _, source := range append(relays[:min(len(relays), relaysTried)], c.candidates()...) {
 			var stay time.Duration
 			if len(relays) > 0 && source.Role != api.Role_ROLE_RELAY {
-				stay = controllerStay
+				stay = controllerWatchTime
 			}
 			if listen(ctx, apiconnect.NewStatusClient(httpClient, "https://"+source.Address, readLimit), request, stay, see) {
 				break
@@ -45,7 +45,8 @@ func (c *Client) Watch(ctx context.Context, request *api.StatusRequest, see func
 	}
 }
 
-// listen follows one source until it fails or, if stay is not zero, has served for that long, which it reports.
+// listen reads one status stream until it fails or, if stay is not zero, for that long. It reports whether stay ran
+// out.
 func listen(ctx context.Context, source apiconnect.StatusClient, request *api.StatusRequest, stay time.Duration,
 	see func(*api.StatusResponse)) (stayed bool) {
 	began := time.Now()

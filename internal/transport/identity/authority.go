@@ -24,7 +24,8 @@ import (
 const (
 	// CertificateLife is long because revocation, not expiry, is what shuts a stolen key out.
 	CertificateLife = 365 * 24 * time.Hour
-	// RenewBefore leaves a node that is switched off most of its certificate's life in which to return.
+	// RenewBefore is how long before expiry a certificate is renewed. It is long, so that a node can stay switched off
+	// for months and still return.
 	RenewBefore = CertificateLife * 3 / 4
 
 	rootLife    = 30 * CertificateLife
@@ -36,7 +37,7 @@ const (
 type Authority struct {
 	key    ed25519.PrivateKey
 	secret []byte
-	roots  lineage    // ending in its own
+	roots  rootChain  // ending in its own
 	former *Authority // the one before, or nil
 }
 
@@ -60,7 +61,7 @@ func newAuthority(former *Authority) *Authority {
 	if former != nil {
 		a.roots, a.former = slices.Clip(former.roots), former
 		template.URIs = []*url.URL{former.endorse(a.key.Public().(ed25519.PublicKey))}
-		// The dates do not depend on whether the clock of this day's leader is right.
+		// Derive the dates from the earlier roots, in case the leader's clock is wrong.
 		template.NotBefore, template.NotAfter = a.roots[0].NotBefore, a.roots.newest().NotAfter.Add(CertificateLife)
 	}
 	der := must(x509.CreateCertificate(rand.Reader, template, template, a.key.Public(), a.key))
@@ -106,14 +107,14 @@ func (a *Authority) IssueAt(n *api.Node, now time.Time) ([]byte, error) {
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: n.Name, OrganizationalUnit: []string{fleet.RoleName(n.Role)}},
 		URIs:    []*url.URL{describe(n)},
-		// A later start would protect nothing, and an issuer whose clock ran ahead would lock the node out until then.
+		// Backdate the certificate. Otherwise an issuer whose clock ran ahead would lock the node out.
 		NotBefore:   a.roots[0].NotBefore,
 		NotAfter:    now.Add(CertificateLife),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 	}
-	// curl and browsers know nothing of roles and go by the address. Every role but a controller chooses its own,
-	// and so gets none that they would accept.
+	// curl and browsers check the address and not the role. Only controllers' certificates name an address for them,
+	// because other nodes choose their own addresses and could claim a controller's.
 	if host, _, err := net.SplitHostPort(n.Address); err == nil && n.Role == api.Role_ROLE_CONTROLLER {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = []net.IP{ip}
@@ -158,7 +159,7 @@ func (a *Authority) Sign(m proto.Message) *api.Signed {
 	body := must(proto.MarshalOptions{Deterministic: true}.Marshal(m))
 	signed := &api.Signed{Body: body, Signature: ed25519.Sign(a.key, signedText(m, body))}
 	switch m.(type) {
-	case *api.Goal, *api.Grant: // Every host gets these often, and behind the member list.
+	case *api.Goal, *api.Grant: // These go out often and always after the member list, so they need not carry the roots.
 	default:
 		if a.Generation() > 0 {
 			signed.Roots = a.roots.newestFirst()
@@ -183,8 +184,9 @@ func (id *Identity) Open(s *api.Signed, into proto.Message) error {
 	return err
 }
 
-// Recall is Open under retired keys too. It is for what was signed long ago and cannot bring about an activation: a goal
-// on the host's own disk, the signature of a build that a goal names, a store's mark.
+// Recall is like Open, but also accepts retired keys. Use it only for messages that may have been signed long ago and
+// cannot cause an activation: a goal on the host's own disk, the signature of a build that a goal names, a store's
+// mark.
 func (id *Identity) Recall(s *api.Signed, into proto.Message) error {
 	_, err := id.open(s, into, 0)
 	return err

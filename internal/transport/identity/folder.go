@@ -24,7 +24,7 @@ const (
 	RootsFile       = "ca.pem"
 	CertificateFile = "cert.pem" // with a host's proof key, which changes with it
 	memberListFile  = "roster.pem"
-	authorityFile   = "authority.pem" // controllers only; later keys come sealed in the member list
+	authorityFile   = "authority.pem" // controllers only; later keys come encrypted in the member list
 )
 
 // The types of their PEM blocks.
@@ -86,8 +86,8 @@ func load(dir string) (*Identity, error) {
 	return id, nil
 }
 
-// KeepKey returns the key in a folder, having made both if need be. A node keeps its key before it asks to enrol, so
-// that asking twice is asking for the same thing.
+// KeepKey returns the private key in a folder, creating both if necessary. A node saves its key before it enrols, so
+// that a retry asks for a certificate for the same key.
 func KeepKey(dir string) (ed25519.PrivateKey, error) {
 	r := &folderReader{dir: dir}
 	if key := r.key(KeyFile); !errors.Is(r.err, fs.ErrNotExist) {
@@ -220,8 +220,8 @@ func (r *folderReader) key(name string) ed25519.PrivateKey {
 	return key
 }
 
-func (r *folderReader) roots() lineage {
-	roots, err := parseLineage(append(r.blocks(RootsFile, certificateBlock), r.blocks(RootsFile, retiredBlock)...))
+func (r *folderReader) roots() rootChain {
+	roots, err := parseRootChain(append(r.blocks(RootsFile, certificateBlock), r.blocks(RootsFile, retiredBlock)...))
 	r.note(RootsFile, err)
 	return roots
 }

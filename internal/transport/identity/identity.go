@@ -1,8 +1,8 @@
-// Package identity says who a node is and whom it believes: its key and certificate, the fleet's roots, the signed
-// member list with its revoked keys, and the tokens with which nodes join.
+// Package identity holds a node's credentials and what it trusts: its key and certificate, the fleet's root
+// certificates, the signed member list with its revoked keys, and the tokens with which nodes join.
 //
-// Everything about a node (role, name, region, rack, labels, number, address) is in its certificate, so a peer learns it
-// from the handshake and asks nobody.
+// A node's certificate describes it fully (role, name, region, rack, labels, number, address), so a peer learns all of
+// that from the TLS handshake.
 package identity
 
 import (
@@ -26,7 +26,7 @@ type Identity struct {
 	dir string // empty if it lives in memory only
 	key ed25519.PrivateKey
 
-	roots      atomic.Pointer[lineage]
+	roots      atomic.Pointer[rootChain]
 	learnt     chan struct{}
 	authority  atomic.Pointer[Authority]
 	holder     atomic.Pointer[holder]
@@ -38,7 +38,7 @@ type Identity struct {
 	watches map[*watch]struct{}
 }
 
-// holder is what a renewal replaces.
+// A holder is the part of an identity that a renewal replaces: the certificate and what comes with it.
 type holder struct {
 	node     *api.Node
 	chain    *tls.Certificate
@@ -49,12 +49,12 @@ type holder struct {
 // New returns an identity that lives in memory only. The roots are oldest first.
 func New(key ed25519.PrivateKey, roots []*x509.Certificate, c *api.Credentials) (*Identity, error) {
 	id := &Identity{key: key, learnt: make(chan struct{}, 1)}
-	id.roots.Store(new(lineage(roots)))
+	id.roots.Store(new(rootChain(roots)))
 	id.memberList.Store(&memberList{MemberList: &api.MemberList{}, replaced: make(chan struct{})})
 	return id, id.AdoptCredentials(c)
 }
 
-// Node is who this is.
+// Node describes this node, as its certificate does.
 func (id *Identity) Node() *api.Node { return id.holder.Load().node }
 
 // ProofKey is what a host proves its health with.
@@ -63,7 +63,7 @@ func (id *Identity) ProofKey() []byte { return id.holder.Load().proofKey }
 // Certificate is what the node presents in a handshake.
 func (id *Identity) Certificate() *tls.Certificate { return id.holder.Load().chain }
 
-// Expires is when the certificate does.
+// Expires returns the end of the certificate's validity.
 func (id *Identity) Expires() time.Time { return id.holder.Load().expires }
 
 // Authority is nil unless this is a controller. A rotation replaces it.
@@ -85,7 +85,8 @@ func (id *Identity) AdoptCredentials(c *api.Credentials) error {
 			return unsaved
 		}
 	}
-	// Its dates are for peers to judge: a node with a wrong clock must still start, and be told what is wrong.
+	// Do not check the dates here. A node with a wrong clock must still start, so that its peers can tell it what is
+	// wrong.
 	roots := *id.roots.Load()
 	node, err := issuedBy(roots, cert)
 	if err != nil {
@@ -144,7 +145,7 @@ func inDate(cert *x509.Certificate) error {
 }
 
 // issuedBy needs no path building: roots sign every certificate themselves.
-func issuedBy(roots lineage, cert *x509.Certificate) (*api.Node, error) {
+func issuedBy(roots rootChain, cert *x509.Certificate) (*api.Node, error) {
 	i := roots.issuerOf(cert)
 	if i < 0 || cert.CheckSignatureFrom(roots[i]) != nil {
 		return nil, ErrStranger

@@ -25,10 +25,10 @@ type watch struct {
 	revoked func()
 }
 
-// MemberList is the newest that this node has seen.
+// MemberList returns the newest member list that this node has seen.
 func (id *Identity) MemberList() *api.MemberList { return id.memberList.Load().MemberList }
 
-// SignedMemberList is the same, fit to pass on.
+// SignedMemberList returns the member list with its signature, for passing on to other nodes.
 func (id *Identity) SignedMemberList() *api.Signed { return id.memberList.Load().signed }
 
 // MemberListChanged is closed when the present member list is replaced. Call it before reading the member list.

@@ -13,11 +13,11 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// A lineage is the roots that a fleet has had, oldest first. A root's place in it is its generation.
+// A rootChain is the root certificates that a fleet has had, oldest first. A root's place in it is its generation.
 //
 // Each root after the first carries an endorsement by the one before. So whoever knows one root can be shown the later
 // ones by anybody, and a node that slept through a rotation catches up in its first handshake.
-type lineage []*x509.Certificate
+type rootChain []*x509.Certificate
 
 // certificateWrapBytes is what an Ed25519 certificate has besides its signed part.
 const certificateWrapBytes = 4 + 7 + 3 + ed25519.SignatureSize
@@ -29,19 +29,19 @@ var (
 	ErrRetired = errors.New("issued under keys that the fleet has retired")
 )
 
-func (l lineage) generation() uint32        { return uint32(len(l) - 1) }
-func (l lineage) newest() *x509.Certificate { return l[len(l)-1] }
+func (l rootChain) generation() uint32        { return uint32(len(l) - 1) }
+func (l rootChain) newest() *x509.Certificate { return l[len(l)-1] }
 
 // newestFirst is the order in which roots are sent and stored.
-func (l lineage) newestFirst() (ders [][]byte) {
+func (l rootChain) newestFirst() (ders [][]byte) {
 	for _, root := range slices.Backward(l) {
 		ders = append(ders, root.Raw)
 	}
 	return ders
 }
 
-// parseLineage is the inverse of newestFirst.
-func parseLineage(ders [][]byte) (l lineage, err error) {
+// parseRootChain is the inverse of newestFirst.
+func parseRootChain(ders [][]byte) (l rootChain, err error) {
 	for _, der := range slices.Backward(ders) {
 		root, err := x509.ParseCertificate(der)
 		if err != nil {
@@ -75,7 +75,8 @@ func (a *Authority) endorse(next ed25519.PublicKey) *url.URL {
 	}.Encode()}
 }
 
-// follows allows one encoding of a root only, because tokens go by its hash.
+// follows reports whether root is endorsed by the root before it. It accepts only one encoding of a root, because
+// tokens identify a root by its hash.
 func follows(root, before *x509.Certificate) bool {
 	if len(root.URIs) != 1 || publicKey(root) == nil || publicKey(before) == nil ||
 		len(root.Raw) != len(root.RawTBSCertificate)+certificateWrapBytes {
@@ -89,11 +90,12 @@ func follows(root, before *x509.Certificate) bool {
 }
 
 // issuerOf returns the generation that a certificate names as its issuer, or -1.
-func (l lineage) issuerOf(cert *x509.Certificate) int {
+func (l rootChain) issuerOf(cert *x509.Certificate) int {
 	return slices.IndexFunc(l, func(root *x509.Certificate) bool { return bytes.Equal(root.RawSubject, cert.RawIssuer) })
 }
 
-// Learn takes, from roots that anybody has offered newest first, those that follow the ones that this node knows.
+// Learn adopts any of the offered roots (newest first) that extend the chain of endorsements. The sender need not be
+// trusted.
 func (id *Identity) Learn(offered []*x509.Certificate) {
 	if len(offered) > fleet.MaxRoots {
 		return
@@ -128,7 +130,7 @@ func (id *Identity) learnEncoded(ders ...[]byte) {
 // Generation counts the rotations that this node has heard of.
 func (id *Identity) Generation() uint32 { return id.roots.Load().generation() }
 
-// Learnt tells one reader that Generation has risen.
+// Learnt signals one reader when Generation rises.
 func (id *Identity) Learnt() <-chan struct{} { return id.learnt }
 
 // Superseded reports whether the fleet has a newer root than the one that issued this node's certificate.

@@ -19,15 +19,15 @@ const packedBytes = ed25519.SeedSize + secretBytes
 
 var envelopeInfo = []byte("fleetwave keys 1")
 
-// Rotate makes the fleet's next keys, and signatures them for each controller. They travel in the member list, so they are as
+// Rotate makes the fleet's next keys, and encrypts them for each controller. They travel in the member list, so they are as
 // durable as the decision to use them, and only a controller's own key opens them.
 func (a *Authority) Rotate(controllers []*api.Node) (*api.Keys, error) {
 	next := newAuthority(a)
 	keys := &api.Keys{Generation: next.Generation(), Root: next.roots.newest().Raw}
 	for _, c := range controllers {
-		sealed, err := signature(c.PublicKey, append(next.pack(), a.pack()...))
+		sealed, err := encryptTo(c.PublicKey, append(next.pack(), a.pack()...))
 		if err != nil {
-			return nil, fmt.Errorf("sealing the new keys for %s: %w", c.Name, err)
+			return nil, fmt.Errorf("encrypting the new keys for %s: %w", c.Name, err)
 		}
 		keys.Envelopes = append(keys.Envelopes, &api.Envelope{PublicKey: c.PublicKey, Sealed: sealed})
 	}
@@ -54,7 +54,8 @@ func (id *Identity) Former() *Authority {
 	return nil
 }
 
-// authorityUnder opens this node's envelope, if there is one and it has something new.
+// authorityUnder decrypts this controller's copy of the fleet's keys, if keys has one and it is newer than the present
+// authority.
 func (id *Identity) authorityUnder(keys *api.Keys) (*Authority, error) {
 	held := id.Authority()
 	i := slices.IndexFunc(keys.GetEnvelopes(), func(e *api.Envelope) bool {
@@ -73,7 +74,7 @@ func (id *Identity) authorityUnder(keys *api.Keys) (*Authority, error) {
 func (a *Authority) pack() []byte { return slices.Concat(a.key.Seed(), a.secret) }
 
 // unpack reads an authority and, if there is more, its former one.
-func unpack(packed []byte, roots lineage) (_ *Authority, err error) {
+func unpack(packed []byte, roots rootChain) (_ *Authority, err error) {
 	if len(packed) < packedBytes {
 		return nil, errors.New("the fleet's keys are cut short")
 	}
@@ -89,8 +90,8 @@ func unpack(packed []byte, roots lineage) (_ *Authority, err error) {
 	return nil, fmt.Errorf("it is not the key of any root in %s", RootsFile)
 }
 
-// signature encrypts to an Ed25519 key by way of its X25519 twin, u = (1+y)/(1-y), as age and libsodium do.
-func signature(to ed25519.PublicKey, text []byte) ([]byte, error) {
+// encryptTo encrypts to an Ed25519 key by way of its X25519 twin, u = (1+y)/(1-y), as age and libsodium do.
+func encryptTo(to ed25519.PublicKey, text []byte) ([]byte, error) {
 	one := big.NewInt(1)
 	prime := new(big.Int).Sub(new(big.Int).Lsh(one, 255), big.NewInt(19))
 	y := new(big.Int).SetBytes(reversed(to))

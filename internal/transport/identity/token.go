@@ -66,7 +66,7 @@ func (t Token) VerifyController(chain []*x509.Certificate) ([]*x509.Certificate,
 	for _, root := range chain[1:] {
 		ders = append(ders, root.Raw)
 	}
-	roots, _ := parseLineage(ders)
+	roots, _ := parseRootChain(ders)
 	pinned := slices.IndexFunc(roots, func(root *x509.Certificate) bool { return bytes.Equal(Fingerprint(root), t.Fingerprint) })
 	if pinned < 0 {
 		return nil, ErrStranger

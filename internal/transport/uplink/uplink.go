@@ -1,7 +1,7 @@
-// Package uplink keeps a relay or a store in touch with whichever controller leads.
+// Package uplink keeps a relay or a store connected to whichever controller leads.
 //
-// It holds a connection to every controller all the time, and a controller speaks up on it when it starts to lead. So
-// after an election nobody has to look for the leader or shake hands with it: the news takes half a round trip.
+// It holds a connection to every controller at all times, and a controller announces itself on it when it starts to
+// lead. So after an election no node has to search for the leader or wait for a handshake.
 package uplink
 
 import (
@@ -27,7 +27,7 @@ const (
 	maxRedial = 800 * time.Millisecond
 )
 
-// Config says who is calling.
+// Config describes the relay or store that connects.
 type Config struct {
 	Identity *identity.Identity
 	Log      *slog.Logger
@@ -35,11 +35,11 @@ type Config struct {
 	DirectoryVersion func() uint64
 }
 
-// A Session is one controller's spell of leading, as heard over one connection.
+// A Session is one controller's term as leader, as seen over one connection.
 type Session struct {
 	Controller *api.Node
 	Term       uint64
-	// Messages has all that the leader says, beats included, and is closed when the session ends. Any member list in a
+	// Messages has all that the leader says, heartbeats included, and is closed when the session ends. Any member list in a
 	// message has already been adopted. The connection waits while a message is not taken.
 	Messages <-chan *api.FromLeader
 
@@ -93,19 +93,19 @@ func Run(ctx context.Context, cfg Config, handle Handler) error {
 
 // keep connects to one controller again and again.
 func keep(ctx context.Context, cfg Config, controller *api.Node, handle Handler) {
-	pause, complained := minRedial, false
+	pause, warned := minRedial, false
 	for {
 		l := &link{cfg: cfg, controller: controller}
 		err := l.run(ctx, handle)
 		if ctx.Err() != nil {
 			return
 		}
-		if l.heard {
-			pause, complained = minRedial, false
+		if l.received {
+			pause, warned = minRedial, false
 		}
-		if !complained {
+		if !warned {
 			cfg.Log.Warn("no link to a controller; will keep trying", "controller", controller.Name, "err", err)
-			complained = true
+			warned = true
 		}
 		if !wait.Sleep(ctx, pause/2+rand.N(pause/2)) {
 			return
@@ -120,11 +120,11 @@ type link struct {
 	controller *api.Node
 	conn       *wire.Conn
 	hangUp     context.CancelCauseFunc
-	heard      bool
+	received   bool
 	sending    sync.Mutex
 }
 
-// run dials, waits for the controller to lead, and sees the session out. It returns why the connection ended.
+// run dials the controller, waits for it to lead, and runs the session. It returns why the connection ended.
 func (l *link) run(ctx context.Context, handle Handler) (err error) {
 	dialling, cancel := context.WithTimeout(ctx, fleet.LinkTimeout)
 	l.conn, err = wire.Dial(dialling, l.cfg.Identity, l.controller, wire.LeaderLink)
@@ -144,7 +144,7 @@ func (l *link) run(ctx context.Context, handle Handler) (err error) {
 		return err
 	}
 	leading := make(chan struct{})
-	running.Go(func() { l.beat(ctx, greeting, leading) })
+	running.Go(func() { l.heartbeat(ctx, greeting, leading) })
 
 	messages := make(chan *api.FromLeader)
 	defer close(messages)
@@ -175,9 +175,10 @@ func (l *link) run(ctx context.Context, handle Handler) (err error) {
 	return context.Cause(ctx)
 }
 
-// beat keeps the connection from falling silent. Until the controller leads, it greets again whenever the directory
-// has moved on, so that a new leader sends no more of it than it must.
-func (l *link) beat(ctx context.Context, greeted *api.Greeting, leading <-chan struct{}) {
+// heartbeat sends a message at every tick, so that the controller knows the link is alive. Until the controller leads,
+// it repeats the greeting whenever the host directory's version changes, so that a new leader sends only the entries
+// that are missing here.
+func (l *link) heartbeat(ctx context.Context, greeted *api.Greeting, leading <-chan struct{}) {
 	tick := time.NewTicker(fleet.HeartbeatEvery)
 	defer tick.Stop()
 	for {
@@ -225,7 +226,7 @@ func (l *link) receive() (*api.FromLeader, error) {
 	if err := l.conn.Receive(m, fleet.MaxLeaderLinkBytes); err != nil {
 		return nil, fmt.Errorf("listening to %s: %w", l.controller.Name, err)
 	}
-	l.heard = true
+	l.received = true
 	if m.MemberList != nil {
 		// A full disk must not cut the node off from its leader.
 		if err := l.cfg.Identity.AdoptMemberList(m.MemberList); err != nil {

@@ -47,7 +47,7 @@ func (b *bench) intruders(n *api.Node) map[string]*tls.Certificate {
 }
 
 // careless is the configuration of a peer that checks nothing.
-func careless(cert *tls.Certificate, protocols ...string) *tls.Config {
+func unverifiedConfig(cert *tls.Certificate, protocols ...string) *tls.Config {
 	return &tls.Config{
 		InsecureSkipVerify:   true,
 		NextProtos:           protocols,
@@ -76,23 +76,23 @@ func TestStreamsTurnIntrudersAway(t *testing.T) {
 
 	honest := b.host.Certificate()
 	attempts := map[string]*tls.Config{
-		"no certificate": careless(&tls.Certificate{}, HostLink),
-		"another role": careless(b.Identity(&api.Node{Name: "viewer", Role: api.Role_ROLE_VIEW}).Certificate(),
+		"no certificate": unverifiedConfig(&tls.Certificate{}, HostLink),
+		"another role": unverifiedConfig(b.Identity(&api.Node{Name: "viewer", Role: api.Role_ROLE_VIEW}).Certificate(),
 			HostLink),
-		"another protocol": careless(honest, Raft),
-		"no protocol":      careless(honest),
-		"TLS 1.2":          careless(honest, HostLink),
+		"another protocol": unverifiedConfig(honest, Raft),
+		"no protocol":      unverifiedConfig(honest),
+		"TLS 1.2":          unverifiedConfig(honest, HostLink),
 	}
 	attempts["TLS 1.2"].MaxVersion = tls.VersionTLS12
 	for name, cert := range b.intruders(b.host.Node()) {
-		attempts[name] = careless(cert, HostLink)
+		attempts[name] = unverifiedConfig(cert, HostLink)
 	}
 	for name, config := range attempts {
 		if getsIn(config) {
 			t.Errorf("%s: got in", name)
 		}
 	}
-	if !getsIn(careless(honest, HostLink)) {
+	if !getsIn(unverifiedConfig(honest, HostLink)) {
 		t.Error("an honest host was turned away too")
 	}
 }
@@ -104,7 +104,7 @@ func TestCallersTurnImpostorsAway(t *testing.T) {
 	impostors["another relay"] = b.Identity(&api.Node{Name: "other", Role: api.Role_ROLE_RELAY}).Certificate()
 	impostors["honest"] = b.relay.Certificate()
 	for name, cert := range impostors {
-		listener, err := tls.Listen("tcp", "127.0.0.1:0", careless(cert, HostLink, "http/1.1"))
+		listener, err := tls.Listen("tcp", "127.0.0.1:0", unverifiedConfig(cert, HostLink, "http/1.1"))
 		b.ok(err)
 		defer listener.Close()
 		go (&http.Server{Handler: http.NotFoundHandler(), ErrorLog: log.New(io.Discard, "", 0)}).Serve(listener)
@@ -170,7 +170,7 @@ func TestOversizedAndTruncatedMessages(t *testing.T) {
 func TestAnnouncingALargeMessageCostsTheReaderLittle(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	readFrame(strings.NewReader("\x04\x00\x00\x00abc"), new([headerBytes]byte), &api.Signed{}, 64<<20, maxParts)
+	readFrame(strings.NewReader("\x04\x00\x00\x00abc"), new([headerBytes]byte), &api.Signed{}, 64<<20, maxFields)
 	runtime.ReadMemStats(&after)
 	if took := after.TotalAlloc - before.TotalAlloc; took > 16<<20 {
 		t.Errorf("it took %d bytes", took)
@@ -203,8 +203,8 @@ func TestHostsThatWaitForATurnAreNotPutOutAndKeepNobodyWaiting(t *testing.T) {
 	defer server.Close()
 	hostLink, other := server.Stream(HostLink), server.Stream(Swarm)
 	b.to.Address = tcp.Addr().String()
-	for range hostTurns {
-		server.turns <- struct{}{}
+	for range maxHostHandshakes {
+		server.hostSlots <- struct{}{}
 	}
 
 	dialled := make(chan error, hosts)
@@ -223,7 +223,7 @@ func TestHostsThatWaitForATurnAreNotPutOutAndKeepNobodyWaiting(t *testing.T) {
 	_, err = other.AcceptConn()
 	b.ok(err)
 
-	<-server.turns
+	<-server.hostSlots
 	for range hosts {
 		b.ok(<-dialled)
 		_, err := hostLink.AcceptConn()
@@ -253,7 +253,7 @@ func (b *bench) post(c *http.Client, path string, body []byte, encoding string) 
 }
 
 func carelessClient(cert *tls.Certificate, h2 bool) *http.Client {
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: careless(cert), ForceAttemptHTTP2: h2}}
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: unverifiedConfig(cert), ForceAttemptHTTP2: h2}}
 }
 
 func TestHTTPTellsIntrudersWhyAndLetsNoneThrough(t *testing.T) {
@@ -334,7 +334,7 @@ func TestCurlWorksWithAnIdentitysFolder(t *testing.T) {
 func TestASmallMessageCannotUnpackIntoALargeOne(t *testing.T) {
 	b := newBench(t)
 	dialled, accepted := b.pair()
-	go dialled.Send(&api.ToLeader{Summary: &api.Summary{Aggregates: slices.Repeat([]*api.Aggregate{{}}, maxParts+1)}})
+	go dialled.Send(&api.ToLeader{Summary: &api.Summary{Aggregates: slices.Repeat([]*api.Aggregate{{}}, maxFields+1)}})
 	if err := accepted.Receive(new(api.ToLeader), 64<<20); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("got %v", err)
 	}
@@ -354,12 +354,12 @@ func TestAMemberOverItsQuotaLosesItsOldestConnection(t *testing.T) {
 	b.ok(secondAccepted.Receive(new(api.Done), 1))
 }
 
-func TestAnHonestStrangerGetsThroughAFullLobby(t *testing.T) {
+func TestAnHonestAnonymousCallerGetsThroughAFullAdmissionQueue(t *testing.T) {
 	b := newBench(t)
 	b.server.HTTP(http.HandlerFunc(echoCaller))
-	closed := make(chan struct{}, strangerQuota.connections)
-	for range strangerQuota.connections {
-		conn, err := tls.Dial("tcp", b.to.Address, careless(&tls.Certificate{}, "http/1.1"))
+	closed := make(chan struct{}, anonymousQuota.connections)
+	for range anonymousQuota.connections {
+		conn, err := tls.Dial("tcp", b.to.Address, unverifiedConfig(&tls.Certificate{}, "http/1.1"))
 		b.ok(err)
 		defer conn.Close()
 		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n", apiconnect.MembershipEnrolProcedure)
@@ -374,7 +374,7 @@ func TestAnHonestStrangerGetsThroughAFullLobby(t *testing.T) {
 	}
 	select {
 	case <-closed:
-	case <-time.After(strangerLife / 2):
+	case <-time.After(anonymousLifetime / 2):
 		t.Error("no stalled connection was closed to make room")
 	}
 }

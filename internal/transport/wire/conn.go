@@ -21,8 +21,9 @@ const (
 	// A frame is a big-endian length, and then that many bytes.
 	headerBytes = 4
 	recordBytes = 16 << 10
-	// maxParts bounds a message from anyone but a controller. A part takes two bytes to send, and can take a hundred to hold.
-	maxParts = 1 << 20
+	// maxFields bounds the fields in a message from anyone but a controller. A field can take two bytes on the wire and
+	// a hundred in memory, so a limit on bytes alone would not bound the reader's memory.
+	maxFields = 1 << 20
 )
 
 // ErrTooLarge means that the peer announced a message above the reader's limit. The connection is of no further use.
@@ -35,18 +36,17 @@ type Conn struct {
 	net.Conn
 	socket *socket
 
-	writing  sync.Mutex
-	writeErr error
-
-	header [headerBytes]byte
+	writing sync.Mutex // keeps the parts of one WriteAll together
+	header  [headerBytes]byte
 }
 
 func newConn(conn *tls.Conn) *Conn { return &Conn{Conn: conn, socket: socketOf(conn)} }
 
-// Peer is who is at the other end, from its certificate.
+// Peer returns the node at the other end, as its certificate describes it.
 func (c *Conn) Peer() *api.Node { return c.socket.peer }
 
-// Close never blocks. It skips TLS's farewell, which would wait for a frozen peer; frames show truncation anyway.
+// Close never blocks. It skips TLS's close_notify alert, which could wait on a frozen peer. The length in each frame
+// reveals truncation without it.
 func (c *Conn) Close() error { return c.socket.Close() }
 
 func (c *Conn) Write(p []byte) (int, error) {
@@ -56,66 +56,12 @@ func (c *Conn) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// WriteAll writes the parts one after another, with a system call for every 256 KiB. A header and its payload need not
-// be copied together first.
+// WriteAll writes the parts one after another, with no other goroutine's bytes between them.
 func (c *Conn) WriteAll(parts ...[]byte) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if c.writeErr == nil && len(parts) == 1 && len(parts[0]) <= recordBytes {
-		_, c.writeErr = c.Conn.Write(parts[0])
-		return c.writeErr
-	}
-	var rest []byte
-	more := func() bool {
-		for len(rest) == 0 && len(parts) > 0 {
-			rest, parts = parts[0], parts[1:]
-		}
-		return len(rest) > 0
-	}
-	for c.writeErr == nil && more() {
-		_, c.writeErr = c.socket.inOneWrite(true, func() error {
-			for room := batchBytes; room > 0 && more(); {
-				n, err := c.Conn.Write(rest[:min(room, len(rest))])
-				if err != nil {
-					return err
-				}
-				rest, room = rest[n:], room-n
-			}
-			return nil
-		})
-	}
-	return c.writeErr
-}
-
-// Offer writes p without waiting for the peer. If the kernel has no room for all of it, the result is false: the rest is
-// kept, and the caller is to Flush before it offers more. No other write may be waiting meanwhile.
-func (c *Conn) Offer(p []byte) (sent bool, err error) { return c.writeOnce(p, false) }
-
-// Flush waits until what Offer kept has been written.
-func (c *Conn) Flush() error {
-	_, err := c.writeOnce(nil, true)
-	return err
-}
-
-func (c *Conn) writeOnce(p []byte, wait bool) (sent bool, err error) {
-	c.writing.Lock()
-	defer c.writing.Unlock()
-	if c.writeErr == nil {
-		sent, c.writeErr = c.socket.inOneWrite(wait, func() error {
-			_, err := c.Conn.Write(p)
-			return err
-		})
-	}
-	return sent, c.writeErr
-}
-
-// ReadFull fills p. It costs less than io.ReadFull where p is large and the link is slower than the reader.
-func (c *Conn) ReadFull(p []byte) error {
-	defer func() { c.socket.awaited = 0 }()
-	for len(p) > 0 {
-		c.socket.awaited = len(p) - recordBytes // TLS may be holding part of a record.
-		n, err := c.Conn.Read(p)
-		if p = p[n:]; err != nil && len(p) > 0 {
+	for _, part := range parts {
+		if _, err := c.Conn.Write(part); err != nil {
 			return err
 		}
 	}
@@ -144,14 +90,14 @@ func (c *Conn) Send(m proto.Message) error {
 
 // Receive reads one message of at most maxBytes into m. It returns io.EOF if the peer hung up between messages.
 func (c *Conn) Receive(m proto.Message, maxBytes int) error {
-	parts := maxParts
+	parts := maxFields
 	if c.Peer().GetRole() == api.Role_ROLE_CONTROLLER {
 		parts = maxBytes
 	}
 	return readFrame(c.Conn, &c.header, m, maxBytes, parts)
 }
 
-func readFrame(r io.Reader, header *[headerBytes]byte, m proto.Message, maxBytes, maxParts int) error {
+func readFrame(r io.Reader, header *[headerBytes]byte, m proto.Message, maxBytes, maxFields int) error {
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return err
 	}
@@ -173,14 +119,14 @@ func readFrame(r io.Reader, header *[headerBytes]byte, m proto.Message, maxBytes
 			return fmt.Errorf("a %s of %d bytes was cut short: %w", proto.MessageName(m).Name(), size, err)
 		}
 	}
-	if len(body) > 2*maxParts && countParts(body, m.ProtoReflect().Descriptor()) > maxParts {
-		return fmt.Errorf("%w: a %s of over %d parts", ErrTooLarge, proto.MessageName(m).Name(), maxParts)
+	if len(body) > 2*maxFields && countFields(body, m.ProtoReflect().Descriptor()) > maxFields {
+		return fmt.Errorf("%w: a %s of over %d fields", ErrTooLarge, proto.MessageName(m).Name(), maxFields)
 	}
 	return proto.Unmarshal(body, m)
 }
 
-// countParts counts the fields of an encoded message at every depth, as far as it is well formed.
-func countParts(body []byte, of protoreflect.MessageDescriptor) (parts int) {
+// countFields counts the fields of an encoded message at every depth, as far as it is well formed.
+func countFields(body []byte, of protoreflect.MessageDescriptor) (parts int) {
 	for ; len(body) > 0; parts++ {
 		number, kind, size := protowire.ConsumeField(body)
 		if size < 0 {
@@ -189,7 +135,7 @@ func countParts(body []byte, of protoreflect.MessageDescriptor) (parts int) {
 		if field := of.Fields().ByNumber(number); kind == protowire.BytesType && field != nil && field.Message() != nil {
 			_, _, tag := protowire.ConsumeTag(body)
 			inner, _ := protowire.ConsumeBytes(body[tag:])
-			parts += countParts(inner, field.Message())
+			parts += countFields(inner, field.Message())
 		}
 		body = body[size:]
 	}

@@ -18,21 +18,21 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// An error that carries FateHeader: FateRefused says that the order was not, and never will be, carried out.
+// An error response with FateHeader set to FateRefused promises that the order was not, and never will be, carried out.
 const (
 	FateHeader  = "Fleetwave-Fate"
 	FateRefused = "refused"
 )
 
 const (
-	// A silent HTTP/2 peer is pinged, and then given up.
+	// An HTTP/2 client pings a server that has been silent for pingAfter, and disconnects after pingTimeout more.
 	pingAfter   = time.Second
 	pingTimeout = 3 * time.Second
 	idleTimeout = 2 * time.Minute
 
 	maxHeaderBytes = 32 << 10
-	// strangerLife is how long a caller without a good certificate may stay connected.
-	strangerLife = time.Minute
+	// anonymousLifetime is how long a caller without a good certificate may stay connected.
+	anonymousLifetime = time.Minute
 )
 
 var httpProtocols = []string{"h2", "http/1.1"}
@@ -45,15 +45,15 @@ func Refusal(code connect.Code, err error) *connect.Error {
 }
 
 type (
-	connKey   struct{}
-	lapsedKey struct{}
+	connKey          struct{}
+	retiredCallerKey struct{}
 )
 
-// Caller is who made an HTTP request. It is nil only on the paths that need no certificate. Somebody who renews a
-// certificate of a retired root has a name and a key, but no role.
+// Caller returns the node that made an HTTP request, or nil on the paths that need no certificate. A caller that is
+// renewing a certificate from a retired root has a name and a key, but no role.
 func Caller(ctx context.Context) *api.Node {
-	if lapsed, ok := ctx.Value(lapsedKey{}).(*api.Node); ok {
-		return lapsed
+	if retired, ok := ctx.Value(retiredCallerKey{}).(*api.Node); ok {
+		return retired
 	}
 	if conn, ok := ctx.Value(connKey{}).(*tls.Conn); ok {
 		return socketOf(conn).peer
@@ -64,12 +64,12 @@ func Caller(ctx context.Context) *api.Node {
 // HTTP serves HTTP/2 and HTTP/1.1 in the background, to any member of the fleet: the handler must check Caller's role.
 // Callers without a certificate reach only Enrol.
 func (s *Server) HTTP(handler http.Handler) {
-	// HTTP/2's limits are a server's and not a connection's, so there is one server for each quota.
+	// net/http sets HTTP/2 limits per server, not per connection, so each quota has its own server.
 	listeners := map[*quota]*Listener{}
 	for _, q := range quotas {
 		listeners[q] = newListener(s.Addr())
 		server := &http.Server{
-			Handler:           &gate{id: s.id, usage: s.usage, next: handler},
+			Handler:           &authHandler{id: s.id, usage: s.usage, next: handler},
 			ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 			ReadHeaderTimeout: HandshakeTimeout,
 			IdleTimeout:       idleTimeout,
@@ -80,8 +80,8 @@ func (s *Server) HTTP(handler http.Handler) {
 			},
 			ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 		}
-		if q == strangerQuota {
-			go server.Serve(&strangerListener{listeners[q], newLobby(q.connections)})
+		if q == anonymousQuota {
+			go server.Serve(&anonymousListener{listeners[q], newAdmissionQueue(q.connections)})
 		} else {
 			go server.Serve(listeners[q])
 		}
@@ -103,33 +103,35 @@ func (s *Server) HTTP(handler http.Handler) {
 	}()
 }
 
-// A strangerListener keeps each connection in a lobby for as long as it is open, and for strangerLife at most.
-type strangerListener struct {
+// A anonymousListener bounds the connections without a valid certificate. Each holds a slot in an admission queue until
+// it closes, and is closed after anonymousLifetime.
+type anonymousListener struct {
 	*Listener
-	lobby *lobby
+	admission *admissionQueue
 }
 
-func (l *strangerListener) Accept() (net.Conn, error) {
+func (l *anonymousListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
 	sock := socketOf(conn.(*tls.Conn))
 	hangUp := func() { sock.Close() }
-	sock.onClose(l.lobby.enter(hangUp))
-	timer := time.AfterFunc(strangerLife, hangUp)
+	sock.onClose(l.admission.enter(hangUp))
+	timer := time.AfterFunc(anonymousLifetime, hangUp)
 	sock.onClose(func() { timer.Stop() })
 	return conn, nil
 }
 
-// A gate checks the caller at every request, because a connection can outlive its certificate.
-type gate struct {
+// An authHandler authenticates every request, because a certificate can expire or be revoked while its connection is
+// open.
+type authHandler struct {
 	id    *identity.Identity
 	usage *usage
 	next  http.Handler
 }
 
-func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	member := Caller(r.Context())
 	ctx, err := g.authenticate(r)
 	if err != nil {
@@ -155,7 +157,7 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		r.Body = http.MaxBytesReader(w, r.Body, limit)
 	}
 	if member == nil {
-		// A stranger's small body must not unpack into a large one.
+		// Forbid compression for anonymous callers, so that a small body cannot expand into a large one.
 		for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
 			r.Header.Del(header)
 		}
@@ -164,7 +166,7 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // authenticate returns the context in which the request is to be served.
-func (g *gate) authenticate(r *http.Request) (context.Context, error) {
+func (g *authHandler) authenticate(r *http.Request) (context.Context, error) {
 	ctx := r.Context()
 	chain := ctx.Value(connKey{}).(*tls.Conn).ConnectionState().PeerCertificates
 	switch {
@@ -182,12 +184,13 @@ func (g *gate) authenticate(r *http.Request) (context.Context, error) {
 	if !errors.Is(err, identity.ErrRetired) || r.URL.Path != apiconnect.MembershipRenewProcedure {
 		return nil, err
 	}
-	// The handshake has proved the key, and the log says whose it is. The certificate counts for nothing.
+	// The root is retired, so the certificate proves nothing. But the handshake proved possession of the key, and the
+	// handler checks that key against the replicated state.
 	claimed, err := identity.PeerOf(chain[0])
 	if err != nil {
 		return nil, err
 	}
-	return context.WithValue(ctx, lapsedKey{}, &api.Node{Name: claimed.Name, PublicKey: claimed.PublicKey}), nil
+	return context.WithValue(ctx, retiredCallerKey{}, &api.Node{Name: claimed.Name, PublicKey: claimed.PublicKey}), nil
 }
 
 func refuse(w http.ResponseWriter, r *http.Request, code connect.Code, err error) {

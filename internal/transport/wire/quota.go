@@ -9,7 +9,7 @@ import (
 
 // A quota bounds what one caller can make a server hold in memory.
 type quota struct {
-	// connections and calls are how many one key may have open at once. All strangers share one such number of
+	// connections and calls are how many one key may have open at once. All anonymous callers share one allowance of
 	// connections.
 	connections, calls int
 	// callsPerConnection is the number of concurrent HTTP/2 streams.
@@ -24,8 +24,8 @@ type quota struct {
 const smallRequestBytes = 32 << 10
 
 var (
-	// A stranger has no good certificate, and can only enrol or renew.
-	strangerQuota = &quota{connections: 1024, callsPerConnection: 2,
+	// An anonymous caller has no valid certificate, and can only enrol or renew.
+	anonymousQuota = &quota{connections: 1024, callsPerConnection: 2,
 		requestBytes: smallRequestBytes, headerBytes: 8 << 10, receiveBufferBytes: 64 << 10}
 	// Hosts, relays and stores keep a few streams open, and seldom make a call.
 	nodeQuota = &quota{connections: 64, calls: 64, callsPerConnection: 16,
@@ -37,10 +37,10 @@ var (
 	trustedQuota = &quota{connections: 1 << 16, calls: 1 << 20, callsPerConnection: 250,
 		headerBytes: maxHeaderBytes, receiveBufferBytes: 1 << 20}
 
-	quotas = []*quota{strangerQuota, nodeQuota, operatorQuota, trustedQuota}
+	quotas = []*quota{anonymousQuota, nodeQuota, operatorQuota, trustedQuota}
 )
 
-// quotaOf returns the quota of a peer, which is nil for a stranger.
+// quotaOf returns a peer's quota. The peer is nil for an anonymous caller.
 func quotaOf(peer *api.Node) *quota {
 	switch peer.GetRole() {
 	case api.Role_ROLE_CONTROLLER, api.Role_ROLE_BUILDER, api.Role_ROLE_ADMIN:
@@ -50,7 +50,7 @@ func quotaOf(peer *api.Node) *quota {
 	case api.Role_ROLE_HOST, api.Role_ROLE_RELAY, api.Role_ROLE_STORE:
 		return nodeQuota
 	}
-	return strangerQuota
+	return anonymousQuota
 }
 
 // usage is what each member of the fleet has open at one server, by public key.

@@ -18,14 +18,15 @@ import (
 )
 
 const (
-	// maxHandshakes bounds the connections that have proved nothing yet. More wait in the kernel's queue.
+	// maxHandshakes bounds the handshakes in progress. Further connections wait in the kernel's accept queue.
 	maxHandshakes = 4096
-	// Hosts arrive in thousands when a relay dies. Only so many are greeted at once, or those already connected would be
-	// answered late, give up, and join the crush. One that dawdles loses its turn, but not its connection.
-	hostTurns = 64
-	hostTurn  = 500 * time.Millisecond
-	// Those that wait for a turn are not the ones who are slow. So many of them queue outside the lobby, where nobody
-	// puts them out and they keep no other caller waiting.
+	// When a relay dies, its hosts reconnect in thousands. Only maxHostHandshakes of them shake hands at once. Otherwise the
+	// hosts that are already connected would be answered late, time out and reconnect too. A handshake that takes
+	// longer than hostSlotTime gives up its slot, but may still finish.
+	maxHostHandshakes = 64
+	hostSlotTime      = 500 * time.Millisecond
+	// Up to maxQueuedHosts hosts wait for a slot outside the admission queue. The delay is not their fault, so they
+	// should not be evicted, and they should not delay other callers.
 	maxQueuedHosts = 8192
 	// maxBacklog bounds the verified connections of one protocol that wait for Accept. More are closed.
 	maxBacklog = 4096
@@ -33,12 +34,12 @@ const (
 	acceptPause = 50 * time.Millisecond
 )
 
-// A Server is a node's one port. It turns away the protocols that Stream and HTTP have not yet named.
+// A Server is a node's one listening port. It rejects any protocol that has not been registered with Stream or HTTP.
 type Server struct {
-	id           *identity.Identity
-	tcp          net.Listener
-	queue, turns chan struct{}
-	usage        *usage
+	id               *identity.Identity
+	tcp              net.Listener
+	queue, hostSlots chan struct{}
+	usage            *usage
 
 	mu        sync.Mutex
 	closed    bool
@@ -86,7 +87,7 @@ func Serve(tcp *net.TCPListener, id *identity.Identity) *Server { return serve(t
 
 func serve(tcp *net.TCPListener, id *identity.Identity, handshakes int) *Server {
 	s := &Server{id: id, tcp: tcp, usage: newUsage(), listeners: map[string]*Listener{}, sockets: map[*socket]struct{}{}}
-	s.queue, s.turns = make(chan struct{}, maxQueuedHosts), make(chan struct{}, hostTurns)
+	s.queue, s.hostSlots = make(chan struct{}, maxQueuedHosts), make(chan struct{}, maxHostHandshakes)
 	go s.accept(handshakes)
 	return s
 }
@@ -133,7 +134,7 @@ func (s *Server) register(l *Listener, protocols ...string) {
 }
 
 func (s *Server) accept(handshakes int) {
-	lobby := newLobby(handshakes)
+	admission := newAdmissionQueue(handshakes)
 	for {
 		tcp, err := s.tcp.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -145,11 +146,11 @@ func (s *Server) accept(handshakes int) {
 		sock := newSocket(tcp)
 		s.track(sock)
 		ctx, cancel := context.WithTimeout(context.Background(), HandshakeTimeout)
-		leave := lobby.enter(cancel)
+		leave := admission.enter(cancel)
 		go func() {
 			defer cancel()
 			defer leave()
-			if err := s.greet(ctx, sock, leave); err != nil {
+			if err := s.acceptHandshake(ctx, sock, leave); err != nil {
 				slog.Debug("turned a connection away", "from", sock.RemoteAddr(), "error", err)
 				sock.Close()
 			}
@@ -172,8 +173,8 @@ func (s *Server) track(sock *socket) {
 	}
 }
 
-// greet shakes hands, and passes the connection to its protocol's listener.
-func (s *Server) greet(ctx context.Context, sock *socket, leaveLobby func()) error {
+// acceptHandshake runs the server's side of the handshake, and passes the connection to its protocol's listener.
+func (s *Server) acceptHandshake(ctx context.Context, sock *socket, leaveAdmission func()) error {
 	var (
 		l    *Listener
 		peer *api.Node
@@ -181,12 +182,12 @@ func (s *Server) greet(ctx context.Context, sock *socket, leaveLobby func()) err
 	s.mu.Lock()
 	config := newConfig(s.protocols)
 	s.mu.Unlock()
-	endTurn := func() {}
-	defer func() { endTurn() }()
+	releaseSlot := func() {}
+	defer func() { releaseSlot() }()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
 		if slices.Contains(hello.SupportedProtos, HostLink) && slices.Contains(config.NextProtos, HostLink) {
-			if endTurn, err = s.awaitTurn(ctx, leaveLobby); err == nil && sock.abandoned() {
-				err = errors.New("it gave up waiting")
+			if releaseSlot, err = s.awaitHostSlot(ctx, leaveAdmission); err == nil && sock.abandoned() {
+				err = errors.New("the host hung up while it waited for a handshake slot")
 			}
 		}
 		return nil, err
@@ -206,7 +207,8 @@ func (s *Server) greet(ctx context.Context, sock *socket, leaveLobby func()) err
 			peer, err = s.id.Verify(state.PeerCertificates[0])
 		}
 		if l.http {
-			// A TLS alert cannot say what is wrong, so the gate does. Without a peer it lets nothing through.
+			// A TLS alert cannot explain what is wrong, so accept the connection and let authHandler refuse its
+			// requests.
 			return nil
 		}
 		if err != nil {
@@ -229,20 +231,21 @@ func (s *Server) greet(ctx context.Context, sock *socket, leaveLobby func()) err
 	return l.offer(newConn(conn))
 }
 
-func (s *Server) awaitTurn(ctx context.Context, leaveLobby func()) (end func(), err error) {
+// awaitHostSlot waits until a host's handshake may proceed, and returns a function that frees its slot.
+func (s *Server) awaitHostSlot(ctx context.Context, leaveAdmission func()) (end func(), err error) {
 	select {
 	case s.queue <- struct{}{}:
-		leaveLobby()
+		leaveAdmission()
 		defer func() { <-s.queue }()
 	default:
 	}
 	select {
-	case s.turns <- struct{}{}:
+	case s.hostSlots <- struct{}{}:
 	case <-ctx.Done():
 		return func() {}, ctx.Err()
 	}
-	end = sync.OnceFunc(func() { <-s.turns })
-	time.AfterFunc(hostTurn, end)
+	end = sync.OnceFunc(func() { <-s.hostSlots })
+	time.AfterFunc(hostSlotTime, end)
 	return end, nil
 }
 
@@ -292,7 +295,7 @@ func (l *Listener) AcceptConn() (*Conn, error) {
 	return conn.(*Conn), nil
 }
 
-// Addr is the server's.
+// Addr returns the server's address.
 func (l *Listener) Addr() net.Addr { return l.addr }
 
 // Close stops serving the protocol. Connections that were accepted stay open.

@@ -10,43 +10,21 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-const (
-	// batchBytes is the most plain text that goes to the kernel in one call.
-	batchBytes = 256 << 10
-	// bufferBytes leaves room for the 22 bytes that TLS adds to each record of 16 KiB.
-	bufferBytes = batchBytes + 1<<10
-)
-
-var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
-
-// A socket sits under TLS, which would otherwise make a system call for every record that it writes. It borrows a
-// buffer for each write, so an idle connection holds none. Buffering reads too costs more than it saves.
+// A socket is the TCP connection under TLS. It carries the verified peer, and runs cleanup functions when it closes.
 type socket struct {
-	net.Conn
-	raw syscall.RawConn
-
-	// awaited is how many more bytes the reader is sure to need, and mark how many the kernel was told to wait for.
-	awaited, mark int
-
-	writing sync.Mutex
-	batch   []byte // while it is not nil, writes gather here
-	unsent  []byte // goes before anything else
-
-	peer *api.Node // set once, by admit
+	*net.TCPConn
+	peer *api.Node // set once, by admit; nil if the caller has no valid certificate
 
 	mu      sync.Mutex
 	closed  bool
 	cleanup []func()
 }
 
-func newSocket(tcp net.Conn) *socket {
-	raw, _ := tcp.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
-	return &socket{Conn: tcp, raw: raw}
-}
+func newSocket(tcp net.Conn) *socket { return &socket{TCPConn: tcp.(*net.TCPConn)} }
 
 func socketOf(conn *tls.Conn) *socket { return conn.NetConn().(*socket) }
 
-// admit records who the handshake proved the peer to be, and ties the socket's life to that peer's key.
+// admit records the peer that the handshake verified, and arranges to close the socket if its key is revoked.
 func (s *socket) admit(id *identity.Identity, peer *api.Node) {
 	s.peer = peer
 	s.onClose(id.AfterRevoked(peer, func() { s.Close() }))
@@ -72,35 +50,15 @@ func (s *socket) Close() error {
 	for _, f := range cleanup {
 		f()
 	}
-	return s.Conn.Close()
+	return s.TCPConn.Close()
 }
 
-func (s *socket) Write(p []byte) (int, error) {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if s.batch != nil {
-		s.batch = append(s.batch, p...)
-	} else if err := s.flush(p, true); err != nil {
-		return 0, err
-	}
-	return len(p), nil
-}
-
-// inOneWrite gathers whatever write writes, and passes it to the kernel together.
-func (s *socket) inOneWrite(wait bool, write func() error) (sent bool, err error) {
-	buffer := buffers.Get().(*[bufferBytes]byte)
-	defer buffers.Put(buffer)
-	s.writing.Lock()
-	s.batch = buffer[:0]
-	s.writing.Unlock()
-
-	err = write()
-
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if err == nil {
-		err = s.flush(s.batch, wait)
-	}
-	s.batch = nil
-	return len(s.unsent) == 0, err
+// abandoned reports whether the peer has hung up and left nothing to read. It does not block or consume any input.
+func (s *socket) abandoned() (gone bool) {
+	raw, _ := s.SyscallConn() // It fails only for a nil connection.
+	_ = raw.Control(func(fd uintptr) {
+		n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+		gone = n == 0 && err == nil
+	})
+	return gone
 }

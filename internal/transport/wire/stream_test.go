@@ -3,7 +3,6 @@ package wire
 import (
 	"bytes"
 	"crypto/rand"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -18,6 +17,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
 )
+
+// largeBytes is the size of a write that spans many TLS records.
+const largeBytes = 256 << 10
 
 // A bench is a relay that serves hosts, and one of those hosts.
 type bench struct {
@@ -74,9 +76,9 @@ func TestEachEndKnowsTheOther(t *testing.T) {
 func TestConcurrentMessagesOfEverySizeArriveWhole(t *testing.T) {
 	b := newBench(t)
 	dialled, accepted := b.pair()
-	random := make([]byte, 3*batchBytes+5)
+	random := make([]byte, 3*largeBytes+5)
 	rand.Read(random)
-	sizes := []int{0, 1, recordBytes - 8, recordBytes, batchBytes - 8, batchBytes, len(random)}
+	sizes := []int{0, 1, recordBytes - 8, recordBytes, largeBytes - 8, largeBytes, len(random)}
 	var senders sync.WaitGroup
 	for _, size := range sizes {
 		senders.Go(func() {
@@ -103,10 +105,10 @@ func TestConcurrentMessagesOfEverySizeArriveWhole(t *testing.T) {
 
 func TestWriteAllJoinsItsParts(t *testing.T) {
 	dialled, accepted := newBench(t).pair()
-	want := make([]byte, 2*batchBytes)
+	want := make([]byte, 2*largeBytes)
 	rand.Read(want)
 	go func() {
-		dialled.WriteAll(want[:3], nil, want[3:batchBytes+1], want[batchBytes+1:], nil)
+		dialled.WriteAll(want[:3], nil, want[3:largeBytes+1], want[largeBytes+1:], nil)
 		dialled.Close()
 	}()
 	if got, err := io.ReadAll(accepted); err != nil || !bytes.Equal(got, want) {
@@ -127,7 +129,7 @@ func TestReadSurvivesItsDeadlineAndWriteDoesNot(t *testing.T) {
 
 	// Records that were encrypted and never sent leave a gap that the peer could not read across.
 	dialled.SetWriteDeadline(time.Now())
-	dialled.Write(make([]byte, batchBytes))
+	dialled.Write(make([]byte, largeBytes))
 	dialled.SetWriteDeadline(time.Time{})
 	if err := dialled.Send(&api.Done{}); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("a write after a failed one gave %v", err)
@@ -174,7 +176,7 @@ func TestIdleConnectionsHoldNoBuffers(t *testing.T) {
 	}
 	each := (heapBytes() - before) / (2 * pairs)
 	t.Logf("%d bytes of heap for each end", each)
-	if each > bufferBytes/8 {
+	if each > largeBytes/8 {
 		t.Errorf("an idle connection takes %d bytes", each)
 	}
 }
@@ -215,36 +217,14 @@ func BenchmarkHandshake(b *testing.B) {
 	}
 }
 
-// BenchmarkBulkUnbatched is the same over crypto/tls as it comes, for comparison.
-func BenchmarkBulkUnbatched(b *testing.B) {
-	bench := newBench(b)
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", careless(bench.relay.Certificate()))
-	bench.ok(err)
-	defer listener.Close()
-	piece, into := make([]byte, 128<<10), make([]byte, 128<<10)
-	go func() {
-		conn, err := listener.Accept()
-		for err == nil {
-			_, err = conn.Write(piece)
-		}
-	}()
-	conn, err := tls.Dial("tcp", listener.Addr().String(), careless(nil))
-	bench.ok(err)
-	defer conn.Close()
-	b.SetBytes(int64(len(piece)))
-	for b.Loop() {
-		io.ReadFull(conn, into)
-	}
-}
-
-// BenchmarkCrowd is a relay's hosts all coming back at once. The figures are for both ends together.
-func BenchmarkCrowd(b *testing.B) {
+// BenchmarkReconnectStorm is a relay's hosts all coming back at once. The figures are for both ends together.
+func BenchmarkReconnectStorm(b *testing.B) {
 	const hosts = 8000
 	for b.Loop() {
 		bench, before := newBench(b), heapBytes()
-		var crowd sync.WaitGroup
+		var dialers sync.WaitGroup
 		for range hosts {
-			crowd.Go(func() {
+			dialers.Go(func() {
 				if conn, err := Dial(b.Context(), bench.host, bench.to, HostLink); err != nil {
 					b.Error(err)
 					bench.server.Close()
@@ -258,28 +238,8 @@ func BenchmarkCrowd(b *testing.B) {
 			bench.ok(err)
 			go conn.Receive(&api.Done{}, 0)
 		}
-		crowd.Wait()
+		dialers.Wait()
 		b.ReportMetric(float64(heapBytes()-before)/hosts, "heap-B/host")
 		bench.server.Close()
-	}
-}
-
-func TestOfferNeverWaitsAndLosesNothing(t *testing.T) {
-	b := newBench(t)
-	dialled, accepted := b.pair()
-	var want []byte
-	for sent := true; sent; {
-		part := make([]byte, 100_000)
-		rand.Read(part)
-		want = append(want, part...)
-		var err error
-		sent, err = dialled.Offer(part)
-		b.ok(err)
-	}
-	go dialled.Flush()
-	got := make([]byte, len(want))
-	b.ok(accepted.ReadFull(got))
-	if !bytes.Equal(got, want) {
-		t.Error("other bytes came than were offered")
 	}
 }

@@ -1,6 +1,6 @@
-// Package wire is every connection between Fleetwave's nodes: mutual TLS 1.3 on one port, where ALPN picks HTTP or one
-// of the framed streams. A connection that it hands out has a verified peer of an allowed role, and is closed when that
-// peer's key is revoked.
+// Package wire makes every connection between Fleetwave's nodes. Each node listens on one port with mutual TLS 1.3, and
+// ALPN selects HTTP or a stream of length-prefixed messages. Every Conn has a verified peer of an allowed role, and is
+// closed when that peer's key is revoked.
 package wire
 
 import (
@@ -17,7 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// The framed streams. A change that an older node would misread gets a new number.
+// The ALPN names of the stream protocols. A change that an older node would misread gets a new version number.
 const (
 	HostLink   = "fleetwave-host/1"
 	LeaderLink = "fleetwave-leader/1"

@@ -20,12 +20,12 @@ import (
 const (
 	// reopenAfter is how long to wait when the disk will not take a build.
 	reopenAfter = time.Second
-	// maxSealedBytes leaves room for the signature beside the largest manifest.
-	maxSealedBytes = artifact.MaxManifestBytes + 1<<10
+	// maxSignedManifestBytes leaves room for the signature beside the largest manifest.
+	maxSignedManifestBytes = artifact.MaxManifestBytes + 1<<10
 )
 
-// A holding is a build that is wanted, or is on disk and has been asked about. The node's lock guards it.
-type holding struct {
+// A trackedBuild is a build that this node wants, or has on disk and a peer has asked about. Node.mu guards it.
+type trackedBuild struct {
 	id    string
 	stage *api.Stage // nil unless it is wanted
 
@@ -34,42 +34,42 @@ type holding struct {
 
 	copy    *cache.Copy
 	unwatch func()
-	begunAs *api.Stage // what the cache was last told
-	base    string     // what peers were last told
-	whole   bool       // what Changed last told
-	since   swarm.Time // when that changed
+	begunAs *api.Stage // the stage last passed to Cache.Begin
+	base    string     // the delta base last announced to peers
+	whole   bool       // whether the copy was whole when last checked
+	since   swarm.Time // when whole last changed, for logging the download time
 
-	opening bool
-	stale   bool // the cache may have another copy by now
+	opening bool // a call of open is in progress
+	stale   bool // the cache may have replaced the copy, so it must be opened again
 	retryAt swarm.Time
-	trouble error
+	diskErr error // why the build cannot be stored, or nil
 }
 
-// tendHoldings opens the builds that are wanted or watched, and lets go of those that have left the disk.
-func (n *Node) tendHoldings(now swarm.Time, onDisk []string) {
-	for _, h := range n.holdings {
+// syncBuilds opens the builds that are wanted or watched, and lets go of those that have left the disk.
+func (n *Node) syncBuilds(now swarm.Time, onDisk []string) {
+	for _, h := range n.builds {
 		h.stage = nil
 	}
 	for _, service := range slices.Sorted(maps.Keys(n.wants)) {
 		for _, stage := range n.wants[service] {
-			if h := n.holding(stage.Build); h.stage == nil {
+			if h := n.track(stage.Build); h.stage == nil {
 				h.stage = stage
 			}
 		}
 	}
 	for _, id := range onDisk {
 		if n.core.Watched(id) {
-			n.holding(id)
+			n.track(id)
 		}
 	}
 
-	for id, h := range n.holdings {
+	for id, h := range n.builds {
 		_, listed := slices.BinarySearch(onDisk, id)
 		switch {
 		case h.opening:
 		case !listed && h.stage == nil:
 			n.close(now, h)
-			delete(n.holdings, id)
+			delete(n.builds, id)
 		case !listed && h.copy != nil:
 			h.stale = true // The list may be older than the copy, so the cache is asked again.
 			fallthrough
@@ -84,26 +84,27 @@ func (n *Node) tendHoldings(now swarm.Time, onDisk []string) {
 				h.base = base
 				n.core.Opened(now, id, base, nil)
 			}
-			n.noteWholeness(h)
+			n.checkWhole(h)
 		}
 	}
 }
 
-func (n *Node) holding(id string) *holding {
-	if n.holdings[id] == nil {
-		n.holdings[id] = &holding{id: id, since: n.now()}
+func (n *Node) track(id string) *trackedBuild {
+	if n.builds[id] == nil {
+		n.builds[id] = &trackedBuild{id: id, since: n.now()}
 	}
-	return n.holdings[id]
+	return n.builds[id]
 }
 
-// needsOpening is also true of a copy in trouble, since beginning it again mends what can be, and repeats a last sync.
-func (h *holding) needsOpening() bool {
+// needsOpening is also true after a disk error, because Cache.Begin repairs what it can and retries a failed final
+// sync.
+func (h *trackedBuild) needsOpening() bool {
 	return h.copy == nil || h.stale ||
-		h.stage != nil && (h.trouble != nil || h.begunAs == nil || h.begunAs.Base != h.stage.Base)
+		h.stage != nil && (h.diskErr != nil || h.begunAs == nil || h.begunAs.Base != h.stage.Base)
 }
 
 // open finds or begins the cache's copy. That can take as long as hashing or copying the build.
-func (n *Node) open(h *holding, stage *api.Stage, manifest *artifact.Manifest, signature *api.Signed) {
+func (n *Node) open(h *trackedBuild, stage *api.Stage, manifest *artifact.Manifest, signature *api.Signed) {
 	var err error
 	c, found := n.Cache.Get(h.id)
 	if found {
@@ -122,7 +123,8 @@ func (n *Node) open(h *holding, stage *api.Stage, manifest *artifact.Manifest, s
 		if h.copy != nil && h.copy != c {
 			n.close(now, h)
 		}
-		if n.setTrouble(h, err); err != nil {
+		n.setDiskError(h, err)
+		if err != nil {
 			h.retryAt = now + reopenAfter
 		} else {
 			h.begunAs = stage
@@ -137,51 +139,52 @@ func (n *Node) open(h *holding, stage *api.Stage, manifest *artifact.Manifest, s
 		}
 		h.base = baseOf(c)
 		n.core.Opened(now, h.id, h.base, c.Have())
-		n.noteWholeness(h)
+		n.checkWhole(h)
 	})
 	wait.Nudge(n.nudge)
 }
 
-// describe lets the manifest be passed on, without waiting for the disk.
-func (n *Node) describe(now swarm.Time, h *holding, manifest *artifact.Manifest, signature *api.Signed) {
+// describe records the manifest, so that peers can fetch it before the copy on disk is open.
+func (n *Node) describe(now swarm.Time, h *trackedBuild, manifest *artifact.Manifest, signature *api.Signed) {
 	h.manifest, h.signature = manifest, signature
 	n.core.Described(now, h.id, manifest.NumChunks(), manifest.ChunkBytes())
 }
 
-func (n *Node) close(now swarm.Time, h *holding) {
+func (n *Node) close(now swarm.Time, h *trackedBuild) {
 	h.stopWatching()
 	h.manifest, h.signature, h.copy, h.begunAs, h.whole = nil, nil, nil, nil, false
 	n.core.Closed(now, h.id)
 }
 
-func (h *holding) stopWatching() {
+func (h *trackedBuild) stopWatching() {
 	if h.unwatch != nil {
 		h.unwatch()
 		h.unwatch = nil
 	}
 }
 
-// baseOf is the copy's base, leaving aside any one chunk's failure to decode, which the core keeps track of.
+// baseOf returns the copy's delta base. It ignores single chunks that failed to decode, which the swarm tracks itself.
 func baseOf(c *cache.Copy) string { return c.BaseFor(-1) }
 
-// chunkChanged is called by the cache. It leaves the next step to the caller that stored the piece, if that was one of
-// ours, and otherwise to the alarm.
+// chunkChanged is called by the cache when a chunk is stored or dropped. If a downloaded piece is being stored, its
+// reader is about to step the swarm. Otherwise the timer is set to do so.
 func (n *Node) chunkChanged(c *cache.Copy, chunk int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if h := n.holdings[c.Manifest().ID()]; h != nil && h.copy == c {
+	if h := n.builds[c.Manifest().ID()]; h != nil && h.copy == c {
 		now := n.now()
 		n.core.Holds(now, h.id, chunk, c.Has(chunk))
 		if n.storing == 0 {
 			n.wakeBy(now, now)
 		}
-		n.noteWholeness(h)
+		n.checkWhole(h)
 	}
 }
 
-func (n *Node) noteWholeness(h *holding) {
+func (n *Node) checkWhole(h *trackedBuild) {
 	if whole := h.copy.IsWhole(); whole != h.whole {
-		if h.whole = whole; whole && h.stage != nil {
+		h.whole = whole
+		if whole && h.stage != nil {
 			n.Log.Info("has a build", "build", fleet.Short(h.id), "took", (n.now() - h.since).Round(time.Millisecond))
 		}
 		h.since = n.now()
@@ -189,35 +192,35 @@ func (n *Node) noteWholeness(h *holding) {
 	}
 }
 
-func (n *Node) setTrouble(h *holding, err error) {
-	if (err == nil) != (h.trouble == nil) {
+func (n *Node) setDiskError(h *trackedBuild, err error) {
+	if (err == nil) != (h.diskErr == nil) {
 		wait.Nudge(n.changed)
 		if err != nil {
 			n.Log.Warn("cannot store a build; will keep trying", "build", fleet.Short(h.id), "error", err)
 		}
 	}
-	h.trouble = err
+	h.diskErr = err
 }
 
 // checkManifest checks what a peer sent as the build's manifest: first the signature, then the hash, and only then the contents.
 func (n *Node) checkManifest(id string, answer []byte) (*artifact.Manifest, *api.Signed, error) {
-	var sealed api.SignedManifest
-	if err := proto.Unmarshal(answer, &sealed); err != nil {
+	var signed api.SignedManifest
+	if err := proto.Unmarshal(answer, &signed); err != nil {
 		return nil, nil, err
 	}
 	var signature api.BuildSignature
-	if err := n.Identity.Recall(sealed.Signature, &signature); err != nil {
+	if err := n.Identity.Recall(signed.Signature, &signature); err != nil {
 		return nil, nil, fmt.Errorf("the manifest's signature: %w", err)
 	}
 	if signature.Build != id {
 		return nil, nil, errors.New("the signature is of another build")
 	}
-	manifest, err := artifact.ParseManifestOf(id, sealed.Manifest)
+	manifest, err := artifact.ParseManifestOf(id, signed.Manifest)
 	switch {
 	case err != nil:
 		return nil, nil, err
 	case manifest.NumChunks() > swarm.MaxPieces:
 		return nil, nil, fmt.Errorf("the manifest has %d chunks, and the limit is %d", manifest.NumChunks(), swarm.MaxPieces)
 	}
-	return manifest, &api.Signed{Body: sealed.Signature.Body, Signature: sealed.Signature.Signature}, nil
+	return manifest, &api.Signed{Body: signed.Signature.Body, Signature: signed.Signature.Signature}, nil
 }
