@@ -7,80 +7,87 @@ import (
 )
 
 const (
-	// barred is the turn of a node that is not to import.
-	barred      = 0xff
-	hoardWeight = 4
-	// Gateways do not wait for their store until they have 1/openingShare of a build. Connections start slowly, and they
-	// have more. And what they bring in, the store need not send them.
-	openingShare = 4
-	// A rack that is more than laggard behind ours gets a respite of respiteFactor times the excess.
-	laggard       = 100 * time.Millisecond
-	respiteFactor = 3
+	// barred is the value of border.turn for a node that must not import.
+	mayNotImport = 0xff
+	// Each piece by which a host is ahead of its rack's average counts aheadWeight times in its backlog.
+	aheadWeight = 4
+	// Until they have 1/startupShare of a build, gateways fetch alongside their region's store and do not wait for it.
+	// Their many connections get through TCP slow start sooner, and the store need not send them what they import.
+	startupShare = 4
+	// Requests to a rack that is more than laggard behind ours are delayed by holdOffFactor times the excess.
+	toleratedLag  = 100 * time.Millisecond
+	holdOffFactor = 3
 )
 
-// A border is the edge of the rack or of the region, as one download sees it. For each lane, those who may import
-// stand in a line. The first may take a piece as soon as it sees one outside, and each of the others a moment after
-// the one before it.
+// A border is the edge of the rack or of the region, as one download sees it. For each stripe, the nodes that may
+// import form a line. The first may request a piece as soon as it sees it outside, and each later one waits one more
+// turnDelay.
 type border struct {
-	fresh bool // turn and seat are up to date
-	// turn is how many stand before this node, not counting those that are absent or slow.
-	turn [lanes]uint8
-	// seat is how many would if all were there. Pieces are taken in this order, which keeps importers apart even
-	// when each thinks that it is alone.
-	seat [lanes]uint8
-	// backlog is how many pieces are inside or on their way in, and missing here.
+	fresh bool // turn and rank are up to date
+	// turn is, for each stripe, how many importers come before this node, not counting absent or slow ones.
+	turn [stripes]uint8
+	// rank is what turn would be if every importer were present. A node prefers the stripes in which its rank is
+	// lowest, so importers choose different pieces even when each believes that it is alone.
+	rank [stripes]uint8
+	// backlog is how many pieces are inside the border, or on their way in, but not yet on this node. Importing pauses
+	// while it is large.
 	backlog int
 }
 
-func (d *download) linesStale() { d.borders[sameRegion].fresh, d.borders[far].fresh = false, false }
+// invalidateTurns makes the next call of border work out the turns again.
+func (d *download) invalidateTurns() {
+	d.borders[sameRegion].fresh, d.borders[otherRegion].fresh = false, false
+}
 
-func (d *download) isOpening() bool { return d.pieces-d.lacks < d.pieces/openingShare }
+// isStartingUp reports whether the download is still in its first 1/startupShare.
+func (d *download) isStartingUp() bool { return d.pieces-d.lacks < d.pieces/startupShare }
 
-// border returns the border beyond which the tier lies.
+// border returns the border between this node and peers of the given tier, with its turns up to date.
 func (n *Node) border(d *download, beyond tier) *border {
 	b := &d.borders[beyond]
 	if b.fresh {
 		return b
 	}
 	*b = border{fresh: true, backlog: b.backlog}
-	seats, role := d.service.place.GetRackGateways(), uint64(isRackGateway)
-	if beyond == far {
-		seats, role = d.service.place.GetGateways(), isGateway
+	owners, role := d.service.place.GetRackGateways(), uint64(isRackGateway)
+	if beyond == otherRegion {
+		owners, role = d.service.place.GetGateways(), isGateway
 	}
 
-	// One that lacks the base would import whole chunks where another imports deltas.
+	// Find the other importers on this side of the border. One that has the delta base outranks one that lacks it,
+	// because the latter would import whole chunks.
 	var present []string
 	var stores uint8
-	mine, outranked := d.told.Bits, false
+	mine, outranked := d.lastWatch.Bits, false
 	for _, s := range d.sources {
-		if s.peer.tier >= beyond || !s.trusted || s.standing&role == 0 {
+		if s.peer.tier >= beyond || !s.trusted || s.flags&role == 0 {
 			continue
 		}
-		outranked = outranked || s.standing&^mine&hasBase != 0
+		outranked = outranked || s.flags&^mine&hasBase != 0
 		switch name := s.peer.Node.Name; {
-		case s.standing&isReady == 0 || mine&^s.standing&hasBase != 0:
+		case s.flags&isReady == 0 || mine&^s.flags&hasBase != 0: // It is not ready, or this node outranks it.
 		case !s.peer.isStore():
 			present = append(present, name)
-		case !n.isStore() && d.isOpening():
+		case !n.isStore() && d.isStartingUp(): // Gateways do not wait for the store yet.
 		case !n.isStore() || name < n.self.Name:
 			stores++
 		}
 	}
 
-	for lane := range lanes {
+	for stripe := range stripes {
 		switch {
-		case n.isStore() && beyond == sameRegion:
+		case n.isStore() && beyond == sameRegion: // A store never waits its turn within its region.
 		case n.isStore():
-			b.turn[lane] = stores
-		case mine&role == 0 || outranked || len(seats) != lanes:
-			b.turn[lane], b.seat[lane] = barred, lanes
+			b.turn[stripe] = stores
+		case mine&role == 0 || outranked || len(owners) != stripes:
+			b.turn[stripe], b.rank[stripe] = mayNotImport, stripes
 		default:
-			b.turn[lane] = stores
+			b.turn[stripe] = stores
 			var counted uint64
-			for ; seats[(lane+int(b.seat[lane]))%lanes] != n.self.Name; b.seat[lane]++ {
-				if i := slices.Index(present, seats[(lane+int(b.seat[lane]))%lanes]); i >= 0 && counted>>i&1 == 0 {
+			for ; owners[(stripe+int(b.rank[stripe]))%stripes] != n.self.Name; b.rank[stripe]++ {
+				if i := slices.Index(present, owners[(stripe+int(b.rank[stripe]))%stripes]); i >= 0 && counted>>i&1 == 0 {
 					counted |= 1 << i
-					b.turn[lane]++
+					b.turn[stripe]++
 				}
 			}
 		}
@@ -88,21 +95,23 @@ func (n *Node) border(d *download, beyond tier) *border {
 	return b
 }
 
-// leftToOtherGatewayGroups has a bit for each piece, in any word, that other gateways are to bring in from the peer.
+// leftToOtherGatewayGroups returns a mask, valid for every word of a pieceSet, of the pieces that other gateway groups
+// are responsible for fetching from this peer.
 func (d *download) leftToOtherGatewayGroups(from *Peer) uint64 {
-	if from.tier == far || from.isStore() {
+	if from.tier == otherRegion || from.isStore() {
 		return d.service.place.GetOtherGroupsPieces()
 	}
 	return 0
 }
 
-// survey works out how far the rack has got, and corrects the borders' running counts.
-func (n *Node) survey(now Time, d *download) {
-	// A host that is far behind, such as one that has just joined, is not waited for.
-	held, hopeless := d.pieces-d.lacks, 2*n.pace.lead(d, sameRegion)
+// updateProgress recomputes the rack's average progress and announces it. It also recomputes the borders' backlogs,
+// which are only adjusted approximately between reviews.
+func (n *Node) updateProgress(now Time, d *download) {
+	// Leave out hosts that are far behind, such as one that has just joined, so that the rack does not wait for them.
+	held, tooFarBehind := d.pieces-d.lacks, 2*n.est.maxBacklog(d, sameRegion)
 	sum, hosts := held, 1
 	for _, s := range d.sources {
-		if s.peer.tier == sameRack && s.trusted && s.standing&isReady != 0 && held-s.holds < hopeless {
+		if s.peer.tier == sameRack && s.trusted && s.flags&isReady != 0 && held-s.holds < tooFarBehind {
 			sum, hosts = sum+s.holds, hosts+1
 		}
 	}
@@ -110,63 +119,65 @@ func (n *Node) survey(now Time, d *download) {
 		d.progress = progress
 		for _, w := range d.watchers {
 			if w.peer.tier != sameRack {
-				w.peer.send(n.pace.reviews(now, calmBeats),
-					Note{Kind: Progress, Slot: w.slot, Span: Span{Bits: uint64(progress)}})
+				w.peer.send(n.est.reviewTime(now, lazyTicks),
+					Message{Kind: Progress, Slot: w.slot, Span: Span{Bits: uint64(progress)}})
 			}
 		}
 	}
 
-	// A host that runs ahead of its rack has what the others lack, and only its own link to send that through. So it
-	// counts their backlog heavily.
-	rack, region := &d.borders[sameRegion], &d.borders[far]
-	rack.backlog = hoardWeight * max(0, held-d.progress)
-	region.backlog, d.doubtful = rack.backlog, 0
+	// A host that is ahead of its rack holds pieces that the others lack, and has only its own link to send them
+	// through. Weighting its lead makes it pause importing until they catch up.
+	rack, region := &d.borders[sameRegion], &d.borders[otherRegion]
+	rack.backlog = aheadWeight * max(0, held-d.progress)
+	region.backlog, d.onlyOnDistrusted = rack.backlog, 0
 	for w, missing := range d.missing {
 		if missing == 0 {
 			continue
 		}
-		var inside, doubted [tiers]uint64
+		var inside, distrusted [tiers]uint64
 		for _, s := range d.sources {
 			if theirs := s.has.word(uint32(w)) | s.claimed.word(uint32(w)); s.trusted {
 				inside[s.peer.tier] |= theirs
 			} else {
-				doubted[s.peer.tier] |= theirs
+				distrusted[s.peer.tier] |= theirs
 			}
 		}
-		inRack := inside[sameRack] | d.asked.word(uint32(w))
+		inRack := inside[sameRack] | d.requested.word(uint32(w))
 		rack.backlog += bits.OnesCount64(missing & inRack)
 		region.backlog += bits.OnesCount64(missing & (inRack | inside[sameRegion]))
-		d.doubtful += bits.OnesCount64(missing & (doubted[sameRack] | doubted[sameRegion]) &^ (inRack | inside[sameRegion]))
+		d.onlyOnDistrusted += bits.OnesCount64(missing & (distrusted[sameRack] | distrusted[sameRegion]) &^ (inRack | inside[sameRegion]))
 	}
 }
 
-// ease ranks the sources beyond a border. Every host must send about as much as it receives, so a rack that exports more
-// than its share falls behind. The further one has got, the more it has to spare.
-func (s *source) ease() int {
-	if s.standing == 0 || s.peer.isStore() {
+// spareCapacity ranks the sources beyond a border, highest first. It uses the progress of the source's rack: a rack
+// that exports more than its share falls behind, so the one that is furthest along has the most bandwidth to spare.
+func (s *source) spareCapacity() int {
+	if s.flags == 0 || s.peer.isStore() {
 		return s.holds
 	}
 	return s.progress
 }
 
-// respite is how long to wait for a piece to turn up elsewhere before asking the source for it. A rack that falls behind
-// never catches up, since its links are full anyway, and one that is ahead has the time.
-func (n *Node) respite(d *download, s *source) time.Duration {
-	if s.peer.tier != sameRegion || s.peer.isStore() || n.isStore() || s.standing == 0 {
+// holdOff is how long to wait for a piece to appear elsewhere before requesting it from a rack that lags behind ours.
+// That rack's links are already full, so more load would keep it from ever catching up, while ours has time to spare.
+func (n *Node) holdOff(d *download, s *source) time.Duration {
+	if s.peer.tier != sameRegion || s.peer.isStore() || n.isStore() || s.flags == 0 {
 		return 0
 	}
-	excess := n.pace.timeFor(d, d.progress-s.progress) - laggard
-	return max(0, min(respiteFactor*excess, 4*n.pace.usual[sameRegion], n.pace.timeFor(d, d.lacks)/2))
+	excess := n.est.timeFor(d, d.progress-s.progress) - toleratedLag
+	return max(0, min(holdOffFactor*excess, 4*n.est.usualLatency[sameRegion], n.est.timeFor(d, d.lacks)/2))
 }
 
-// sightings say when each piece was first seen, in milliseconds from the download's start, plus one.
+// sightings holds, for each piece, when it was first announced: milliseconds since the download began, plus one. Zero
+// means never.
 type sightings []uint32
 
-// sightingsAt returns those of the peer's kind. The region's store has most pieces long before its hosts do, and if that
-// counted, all rack gateways of a rack would find it their turn as soon as another rack had one.
+// sightingsAt returns the sightings for the peer's kind: another region, the region's store, or another rack. The store
+// is kept apart because it has most pieces long before any host. If that started the clock, every rack gateway's turn
+// would already have come when another rack first offered the piece.
 func (d *download) sightingsAt(p *Peer) *sightings {
 	switch {
-	case p.tier == far:
+	case p.tier == otherRegion:
 		return &d.seenAbroad
 	case p.isStore():
 		return &d.seenInStore
@@ -174,7 +185,7 @@ func (d *download) sightingsAt(p *Peer) *sightings {
 	return &d.seenInRegion
 }
 
-// sighted notes that pieces can be had from the peer.
+// sighted records when pieces first became available outside the rack.
 func (d *download) sighted(now Time, at *Peer, span Span) {
 	if at.tier == sameRack {
 		return
@@ -190,27 +201,29 @@ func (d *download) sighted(now Time, at *Peer, span Span) {
 	}
 }
 
-// waited is how long those before this node have had to take the piece from the peer or its like.
+// waited is how long the importers before this node have had to request the piece from peers of this kind.
 func (d *download) waited(now Time, from *Peer, piece int) time.Duration {
-	return now - max(d.unsettledAt, d.startedAt+Time((*d.sightingsAt(from))[piece]-1)*time.Millisecond)
+	return now - max(d.turnsRestartedAt, d.startedAt+Time((*d.sightingsAt(from))[piece]-1)*time.Millisecond)
 }
 
 // claim tells the other importers on this side of the border that the pieces are on their way.
 func (n *Node) claim(now Time, d *download, beyond tier, span Span) {
-	// The others take this node's lanes only when they run short, so a claim to those can mostly wait. A store takes any.
+	// Other importers take this node's own stripes only when they run short of work, so a claim on those can wait and
+	// be batched. A store imports from any stripe, so it is told at once.
 	by, b := now, &d.borders[beyond]
-	if !n.isStore() && b.turn[bits.TrailingZeros64(span.Bits)%lanes] == 0 && n.pace.timeFor(d, d.lacks) > regionLead {
-		by = n.pace.reviews(now, 2)
+	if !n.isStore() && b.turn[bits.TrailingZeros64(span.Bits)%stripes] == 0 && n.est.timeFor(d, d.lacks) > regionLead {
+		by = n.est.reviewTime(now, 2)
 	}
-	d.borders[beyond].backlog += bits.OnesCount64(span.Bits)
+	b.backlog += bits.OnesCount64(span.Bits)
 	for _, w := range d.watchers {
-		if t := w.peer.tier; t == sameRack && w.standing&isRackGateway != 0 ||
-			t == sameRegion && beyond == far && w.standing&isGateway != 0 {
-			note := Note{Kind: Claim, Slot: w.slot, Span: span}
+		t := w.peer.tier
+		if t == sameRack && w.flags&isRackGateway != 0 ||
+			t == sameRegion && beyond == otherRegion && w.flags&isGateway != 0 {
+			msg := Message{Kind: Claim, Slot: w.slot, Span: span}
 			if w.peer.isStore() {
-				w.peer.send(now, note)
+				w.peer.send(now, msg)
 			} else {
-				w.peer.send(by, note)
+				w.peer.send(by, msg)
 			}
 		}
 	}

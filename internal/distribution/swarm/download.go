@@ -7,60 +7,62 @@ import (
 )
 
 const (
-	// strandedAfter is how long a download makes no progress before its host turns to the stores. If the stores are the
-	// cause, the whole fleet is in that state. So each host adds a random wait, of up to strandedStagger for every host
-	// in its region.
-	strandedAfter   = 4 * time.Second
-	strandedStagger = 100 * time.Millisecond
-	// maxClaims bounds the claims that are remembered of one peer. To forget one costs at most a duplicate.
-	maxClaims = 2 * MaxAsks
+	// A download that has made no progress for stalledAfter is stalled, and its host connects to the stores. If the
+	// stores are the cause, the whole fleet stalls together, so each host adds a jitter of up to stallJitterPerHost for
+	// every host in its region.
+	stalledAfter       = 4 * time.Second
+	stallJitterPerHost = 100 * time.Millisecond
+	// maxClaims bounds the claims remembered for one peer. Ignoring a claim costs at most a duplicate piece.
+	maxClaims = 2 * MaxRequests
 )
 
 // A download is the fetching of one build.
 type download struct {
 	*build
-	service *service
-	urgent  bool
-	slot    uint32
-	told    Note // the Watch that peers last had
+	service   *service
+	urgent    bool
+	slot      uint32
+	lastWatch Message // the latest Watch message that was sent to the peers
 
-	sources []*source // one for each peer, nearest first
-	asked   pieceSet  // and still expected in good time
-	plain   pieceSet  // whose delta could not be decoded here
-	// askedManifest counts such requests for the manifest.
-	askedManifest int
-	pieceBytes    int           // what a piece weighs lately
-	progress      int           // how many pieces the hosts of its rack have, on average
-	doubtful      int           // how many missing pieces are in the region, but only with peers that are not trusted
-	queue         time.Duration // how long its requests are meant to wait
-	weighed       int           // how many that is judged from
+	sources   []*source // one for each peer, nearest first
+	requested pieceSet  // pieces with an outstanding request that has not timed out
+	plain     pieceSet  // pieces whose delta could not be decoded here, and must be requested whole
+	// manifestRequests counts the outstanding requests for the manifest that have not timed out.
+	manifestRequests int
+	pieceBytes       int           // the moving average of the size of a piece on the wire
+	progress         int           // how many pieces the hosts of this rack have, on average
+	onlyOnDistrusted int           // how many missing pieces are in the region, but only with peers that are not trusted
+	queue            time.Duration // the queueing delay that the request windows aim for
+	sizeSamples      int           // how many samples pieceBytes averages, up to maxSizeSamples
 
-	borders     [tiers]border // of the rack and of the region, under the tier that lies beyond
-	startedAt   Time
-	unsettledAt Time // when a peer that others relied on last failed
+	borders          [tiers]border // indexed by the tier beyond: sameRegion for the rack's border, otherRegion for the region's
+	startedAt        Time
+	turnsRestartedAt Time // when an importer last failed; turns are timed from no earlier than this
 
 	seenInRegion, seenInStore, seenAbroad sightings
 
-	movedAt, fedAt     Time // when a piece last came at all, and when one last came by the usual rules
-	starving, stranded bool
-	pausedUntil        Time
-	stuck              bool // nothing more can be asked for in this step
+	lastPieceAt        Time // when a piece last arrived
+	lastRegularPieceAt Time // when a piece last arrived that was not a last resort
+	starving           bool // lastRegularPieceAt is long ago, so last resorts are allowed
+	stalled            bool // lastPieceAt was long ago, so the node connects to the stores
+	pausedUntil        Time // if not zero, when to try again after a disk error
+	stuck              bool // nothing more can be requested in the current step
 }
 
-// A source is what one peer has of a download.
+// A source is one peer as seen by one download.
 type source struct {
 	peer      *Peer
-	described bool
+	described bool // the peer is believed to have the manifest
 	has       pieceSet
-	holds     int // how many that is
-	progress  int // of its rack, as it last told
-	claimed   pieceSet
-	claims    []claim // oldest first
-	standing  uint64
-	hunger    uint8 // as it was last told
-	trusted   bool  // to deliver in good time what it has or has claimed
-	quiet     bool  // it is heard, and not asked
-	dry       bool  // it had nothing for us when last looked at
+	holds     int      // the number of pieces in has
+	progress  int      // the average progress of the peer's rack, as it last announced
+	claimed   pieceSet // the union of claims
+	claims    []claim  // oldest first
+	flags     uint64   // from the peer's Watch of this build, or zero if it does not watch it
+	interest  uint8    // the stripes in the latest Interested message that we sent it
+	trusted   bool     // it is expected to deliver in good time what it has or has claimed
+	quiet     bool     // we listen to its announcements, but request nothing from it
+	exhausted bool     // pick found nothing to request from it; cleared by news or a review
 }
 
 type claim struct {
@@ -86,7 +88,7 @@ func (n *Node) replan(now Time) {
 			}
 			if b.download == nil {
 				n.lastSlot++
-				b.download = &download{build: b, slot: n.lastSlot, startedAt: now, movedAt: now, fedAt: now}
+				b.download = &download{build: b, slot: n.lastSlot, startedAt: now, lastPieceAt: now, lastRegularPieceAt: now}
 			}
 			b.download.service, b.download.urgent = s, stage.Urgent
 			n.downloads = append(n.downloads, b.download)
@@ -95,18 +97,18 @@ func (n *Node) replan(now Time) {
 	for _, d := range before {
 		if !slices.Contains(n.downloads, d) {
 			d.download = nil
-			d.tell(now, Note{Kind: Unwatch, Slot: d.slot})
+			d.broadcast(now, Message{Kind: Unwatch, Slot: d.slot})
 			n.forgetIfIdle(d.build)
 		}
 	}
 	for _, d := range n.downloads {
-		if d.weighed == 0 {
+		if d.sizeSamples == 0 {
 			d.pieceBytes = max(d.chunkBytes, 1)
 		}
-		standing := n.standing(d)
-		if d.told.Subject == nil || d.told.Bits != standing || d.told.Subject.Base != d.base {
-			d.told = Note{Kind: Watch, Slot: d.slot, Span: Span{Bits: standing}, Subject: &Subject{d.id, d.base}}
-			d.tell(now, d.told)
+		flags := n.watchFlags(d)
+		if d.lastWatch.Subject == nil || d.lastWatch.Bits != flags || d.lastWatch.Subject.Base != d.base {
+			d.lastWatch = Message{Kind: Watch, Slot: d.slot, Span: Span{Bits: flags}, Subject: &Subject{d.id, d.base}}
+			d.broadcast(now, d.lastWatch)
 		}
 		if !slices.Contains(before, d) {
 			for _, p := range n.peers {
@@ -117,34 +119,36 @@ func (n *Node) replan(now Time) {
 	n.reviewAt = now
 }
 
-func (n *Node) standing(d *download) (standing uint64) {
+// watchFlags returns the flags for this node's Watch message.
+func (n *Node) watchFlags(d *download) (flags uint64) {
 	if slices.Contains(d.service.place.GetRackGateways(), n.self.Name) {
-		standing |= isRackGateway
+		flags |= isRackGateway
 	}
 	if slices.Contains(d.service.place.GetGateways(), n.self.Name) || n.isStore() {
-		standing |= isGateway
+		flags |= isGateway
 	}
 	if d.opened && d.pausedUntil == 0 {
-		standing |= isReady
+		flags |= isReady
 	}
 	if d.base != "" {
-		standing |= hasBase
+		flags |= hasBase
 	}
-	return standing
+	return flags
 }
 
-func (d *download) tell(now Time, note Note) {
+// broadcast sends a message to every peer.
+func (d *download) broadcast(now Time, msg Message) {
 	for _, s := range d.sources {
-		s.peer.send(now, note)
+		s.peer.send(now, msg)
 	}
 }
 
 func (d *download) addSource(now Time, p *Peer) {
-	// A store is asked for the manifest on the chance that it has it, which saves a round trip.
-	s := &source{peer: p, trusted: true, hunger: allLanes, described: p.isStore() && !d.described}
+	// Assume that a store has the manifest. Requesting it without waiting for an announcement saves a round trip.
+	s := &source{peer: p, trusted: true, interest: allStripes, described: p.isStore() && !d.described}
 	for _, w := range p.watchers {
 		if w.build == d.build {
-			s.standing = w.standing
+			s.flags = w.flags
 		}
 	}
 	i := slices.IndexFunc(d.sources, func(o *source) bool { return o.peer.tier > p.tier })
@@ -152,37 +156,38 @@ func (d *download) addSource(now Time, p *Peer) {
 		i = len(d.sources)
 	}
 	d.sources = slices.Insert(d.sources, i, s)
-	d.linesStale()
-	p.send(now, d.told)
+	d.invalidateTurns()
+	p.send(now, d.lastWatch)
 }
 
 func (d *download) source(p *Peer) *source {
 	return d.sources[slices.IndexFunc(d.sources, func(s *source) bool { return s.peer == p })]
 }
 
-func (b *build) restand(p *Peer, standing uint64) {
+// setPeerFlags records the flags with which a peer watches the build.
+func (b *build) setPeerFlags(p *Peer, flags uint64) {
 	if d := b.download; d != nil {
-		d.source(p).standing = standing
-		d.linesStale()
+		d.source(p).flags = flags
+		d.invalidateTurns()
 	}
 }
 
-// hear takes a peer's news of the build.
-func (d *download) hear(now Time, s *source, note Note) {
-	switch note.Kind {
+// handleAnnouncement records what a peer says about its copy of the build.
+func (d *download) handleAnnouncement(now Time, s *source, msg Message) {
+	switch msg.Kind {
 	case Have:
-		s.described, s.dry = true, false
-		s.holds += bits.OnesCount64(note.Bits &^ s.has.word(note.Word))
-		s.has.add(note.Span)
-		d.sighted(now, s.peer, note.Span)
+		s.described, s.exhausted = true, false
+		s.holds += bits.OnesCount64(msg.Bits &^ s.has.word(msg.Word))
+		s.has.add(msg.Span)
+		d.sighted(now, s.peer, msg.Span)
 	case Lost:
-		s.lose(note.Span)
+		s.lose(msg.Span)
 	case Progress:
-		s.progress = int(min(note.Bits, MaxPieces))
+		s.progress = int(min(msg.Bits, MaxPieces))
 	case Claim:
-		if s.peer.tier != far && len(s.claims) < maxClaims {
-			s.claimed.add(note.Span)
-			s.claims = append(s.claims, claim{note.Span, now})
+		if s.peer.tier != otherRegion && len(s.claims) < maxClaims {
+			s.claimed.add(msg.Span)
+			s.claims = append(s.claims, claim{msg.Span, now})
 		}
 	}
 }
@@ -192,38 +197,39 @@ func (s *source) lose(span Span) {
 	s.has.remove(span)
 }
 
-// changed notes that a piece was gained or lost.
+// changed updates the download after this node has gained or lost a piece.
 func (d *download) changed(now Time, gained bool) {
 	if gained {
-		d.movedAt = now
+		d.lastPieceAt = now
 		d.borders[sameRegion].backlog--
-		d.borders[far].backlog--
+		d.borders[otherRegion].backlog--
 	} else {
 		d.refresh()
 	}
 }
 
-// refresh has every source looked at again.
+// refresh makes the next step consider every source again.
 func (d *download) refresh() {
 	for _, s := range d.sources {
-		s.dry = false
+		s.exhausted = false
 	}
 }
 
-// unsettle notes that the peer can no longer be relied on. Those who relied on it all learn so at once, and must take
-// their turns afresh.
-func (d *download) unsettle(now Time, p *Peer) {
-	if p.tier != far {
-		d.unsettledAt = now
-		d.linesStale()
+// restartTurns is called when a peer fails that may have been importing. Every importer behind it learns of that at
+// about the same time, so their delays start again. Otherwise they would all import the same pieces at once.
+func (d *download) restartTurns(now Time, p *Peer) {
+	if p.tier != otherRegion {
+		d.turnsRestartedAt = now
+		d.invalidateTurns()
 	}
 }
 
-// review does all that depends on time passing: it gives up on what is late, and notices a download that is stuck.
+// review does the periodic work. It times out requests and claims, decides which sources to trust, and notices
+// downloads that are starving or stalled.
 func (n *Node) review(now Time) {
-	n.reviewAt = n.pace.reviews(now, 1)
+	n.reviewAt = n.est.reviewTime(now, 1)
 	for _, p := range n.peers {
-		n.chase(now, p)
+		n.expireRequests(now, p)
 	}
 	resumed := false
 	for _, d := range n.downloads {
@@ -231,60 +237,61 @@ func (n *Node) review(now Time) {
 			n.expireClaims(now, d, s)
 			trusted := n.trusts(now, d, s.peer)
 			if s.trusted && !trusted {
-				d.unsettle(now, s.peer)
+				d.restartTurns(now, s.peer)
 			}
 			s.trusted, s.quiet = trusted, n.isQuiet(d, s)
 		}
-		d.starving = now-d.fedAt > n.pace.starvedAfter()
-		stagger := uint64(strandedStagger) * uint64(max(1, d.service.place.GetRegionHosts()))
-		d.stranded = d.stranded && d.starving ||
-			now-d.movedAt > strandedAfter+Time(hashName(n.self.Name+d.id)%stagger) && d.pausedUntil == 0
+		d.starving = now-d.lastRegularPieceAt > n.est.starvedAfter()
+		jitter := uint64(stallJitterPerHost) * uint64(max(1, d.service.place.GetRegionHosts()))
+		d.stalled = d.stalled && d.starving ||
+			now-d.lastPieceAt > stalledAfter+Time(hashName(n.self.Name+d.id)%jitter) && d.pausedUntil == 0
 		if d.pausedUntil != 0 && now >= d.pausedUntil {
 			d.pausedUntil, resumed = 0, true
 		}
 		d.refresh()
-		d.linesStale()
-		n.survey(now, d)
+		d.invalidateTurns()
+		n.updateProgress(now, d)
 		for _, s := range d.sources {
-			n.tellHunger(now, d, s)
+			n.updateInterest(now, d, s)
 		}
-		d.queue = n.pace.queue(d)
+		d.queue = n.est.targetDelay(d)
 	}
 	if resumed {
 		n.replan(now)
 	}
 }
 
-// isQuiet says whether to leave what the source has to come by way of others. Only asking shows that a peer crawls or
-// hangs, with pieces that nobody else will import. So it is asked after all if it is far behind, and near the end.
+// isQuiet reports whether to request nothing from a source that the layout lists as quiet, and let its pieces arrive
+// through other peers. It is used after all if it is far behind, or near the end of the download: it may be slow or
+// hung while holding pieces that nobody else will import, and only a request reveals that.
 func (n *Node) isQuiet(d *download, s *source) bool {
-	lead := n.pace.lead(d, sameRegion)
+	lead := n.est.maxBacklog(d, sameRegion)
 	return d.lacks > lead/8 && d.pieces-d.lacks-s.holds < lead/2 && !d.starving &&
 		slices.Contains(d.service.place.GetQuiet(), s.peer.Node.Name)
 }
 
-// tellHunger lets the source know which news can wait: that of lanes which others are to import, and all of it while the
-// source has plenty for us anyway.
-func (n *Node) tellHunger(now Time, d *download, s *source) {
+// updateInterest tells the source which stripes we want announced promptly. We are not interested in stripes that
+// others import first, nor in any while the source already offers plenty of pieces that we need.
+func (n *Node) updateInterest(now Time, d *download, s *source) {
 	if !d.opened {
 		return
 	}
-	hunger, others := uint8(allLanes), d.leftToOtherGatewayGroups(s.peer)
+	interest, others := uint8(allStripes), d.leftToOtherGatewayGroups(s.peer)
 	if s.quiet {
-		hunger = 0
+		interest = 0
 	} else if s.peer.tier != sameRack {
-		for lane, turn := range n.border(d, s.peer.tier).turn {
+		for stripe, turn := range n.border(d, s.peer.tier).turn {
 			if turn > 0 {
-				hunger &^= 1 << lane
+				interest &^= 1 << stripe
 			}
 		}
 	}
 	offers, enough := 0, max(plenty, plenty*minWindowBytes/d.pieceBytes)
-	if s.hunger == 0 {
-		enough /= 2 // So that it does not change at every review.
+	if s.interest == 0 {
+		enough /= 2 // Hysteresis keeps the interest from flipping at every review.
 	}
-	for w := uint32(0); int(w) < len(d.missing) && offers < enough && hunger != 0; w++ {
-		offer := s.has.word(w) & d.missing[w] &^ d.asked.word(w) &^ others & (uint64(hunger) * laneBits(0))
+	for w := uint32(0); int(w) < len(d.missing) && offers < enough && interest != 0; w++ {
+		offer := s.has.word(w) & d.missing[w] &^ d.requested.word(w) &^ others & (uint64(interest) * stripeBits(0))
 		for _, o := range d.sources {
 			if offer != 0 && o.peer.tier < s.peer.tier {
 				offer &^= o.has.word(w) | o.claimed.word(w)
@@ -293,34 +300,34 @@ func (n *Node) tellHunger(now Time, d *download, s *source) {
 		offers += bits.OnesCount64(offer)
 	}
 	if offers >= enough {
-		hunger = 0
+		interest = 0
 	}
-	if hunger != s.hunger {
-		by := n.pace.sometime(now, s.peer)
-		if hunger&^s.hunger != 0 {
+	if interest != s.interest {
+		by := n.est.announceLazilyBy(now, s.peer)
+		if interest&^s.interest != 0 {
 			by = now
 		}
-		s.hunger = hunger
-		s.peer.send(by, Note{Kind: Hunger, Slot: d.slot, Span: Span{Bits: uint64(hunger)}})
+		s.interest = interest
+		s.peer.send(by, Message{Kind: Interested, Slot: d.slot, Span: Span{Bits: uint64(interest)}})
 	}
 }
 
-// expireClaims forgets the claims that are settled or overdue.
+// expireClaims drops the claims that are fulfilled or overdue. A peer with an overdue claim is distrusted for a while.
 func (n *Node) expireClaims(now Time, d *download, s *source) {
-	beyond := far
-	if s.peer.tier == sameRack && s.standing&isGateway == 0 {
+	beyond := otherRegion
+	if s.peer.tier == sameRack && s.flags&isGateway == 0 {
 		beyond = sameRegion
 	}
-	patience := 2 * n.pace.patience(d, beyond)
+	timeout := 2 * n.est.timeout(d, beyond)
 	s.claims = slices.DeleteFunc(s.claims, func(c claim) bool {
 		unmet := c.Bits & d.missing.word(c.Word) &^ s.has.word(c.Word)
-		if unmet != 0 && now-c.at < patience {
+		if unmet != 0 && now-c.at < timeout {
 			return false
 		}
 		s.claimed.remove(c.Span)
 		if unmet != 0 {
-			d.unsettle(now, s.peer)
-			s.peer.restUntil = max(s.peer.restUntil, now+patience)
+			d.restartTurns(now, s.peer)
+			s.peer.distrustedUntil = max(s.peer.distrustedUntil, now+timeout)
 		}
 		return true
 	})

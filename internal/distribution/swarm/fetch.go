@@ -7,64 +7,65 @@ import (
 )
 
 const (
-	// A peer that sends wrong bytes is not asked at all for shunFor, and then only as a last resort for distrustFor. It
-	// may be mended by then, and be the only one with a piece.
-	shunFor     = time.Second
+	// A peer that sends wrong bytes is banned for banFor, and is then only a last resort until distrustFor has passed.
+	// The ban is short because the peer may have been repaired, and may be the only one with a piece.
+	banFor      = time.Second
 	distrustFor = time.Minute
-	// pauseFor is how long a download waits after the disk has refused a piece.
+	// pauseFor is how long a download waits after the disk has failed to store a piece.
 	pauseFor = time.Second
-	// weighedPieces is about how many pieces the size of the next is judged from.
-	weighedPieces = 32
-	// manifestBytes is the room that a manifest is assumed to take in a window.
+	// maxSizeSamples is the length of the moving average of piece sizes.
+	maxSizeSamples = 32
+	// manifestBytes is the size that a request for a manifest is assumed to have, for the request window.
 	manifestBytes = 64 << 10
 )
 
-// An ask is a request that has not been answered.
-type ask struct {
+// A request is one that we have sent, and the peer has not yet answered.
+type request struct {
 	download   *download
 	piece      int32 // or Manifest
-	bytes      int32 // as expected
+	bytes      int32 // the expected size of the answer
 	at         Time
-	received   int64 // by the node, before this was asked
-	late       bool  // so others may be asked, and it takes no room
-	lastResort bool
+	received   int64 // estimator.received when the request was sent
+	timedOut   bool  // it has timed out, so the piece may be requested from others
+	lastResort bool  // it broke the usual rules, because the download was starving
 }
 
-// Outcome is what came of an answer.
+// An Outcome is the result of handling a peer's answer to a request.
 type Outcome uint8
 
 const (
-	Stored      Outcome = iota // it was right, whether or not it was still needed
-	Refused                    // the peer does not have it after all
-	Wrong                      // the peer lied
-	Undecodable                // it is a delta, and the base is damaged here
-	Unstorable                 // the disk here failed
+	Stored      Outcome = iota // the answer was correct, whether or not it was still needed
+	Refused                    // the peer does not have the piece after all
+	Wrong                      // the bytes failed verification
+	Undecodable                // the piece is a delta, and this node's base is damaged
+	Unstorable                 // this node's disk failed
 )
 
 // Expected names the peer's oldest unanswered request, if it has one.
 func (p *Peer) Expected() (build string, piece int, ok bool) {
-	if len(p.asks) == 0 {
+	if len(p.requests) == 0 {
 		return "", 0, false
 	}
-	return p.asks[0].download.id, int(p.asks[0].piece), true
+	return p.requests[0].download.id, int(p.requests[0].piece), true
 }
 
-// Answered settles the peer's oldest request. If that brought a manifest or a piece, call Described or Holds first.
+// Answered completes the peer's oldest request. If the answer held a manifest or a piece, call Described or Holds
+// first.
 func (n *Node) Answered(now Time, p *Peer, outcome Outcome, bytes int) {
-	full := p.askedBytes+int(p.asks[0].bytes) > p.window
-	a := n.settle(p)
+	full := p.requestedBytes+int(p.requests[0].bytes) > p.window
+	a := n.popRequest(p)
 	d := a.download
 	n.count(d.build, p, bytes)
 	n.spend(now, d, p, bytes-int(a.bytes))
 	n.arrivals.spend(now, bytes)
 	if outcome == Stored && a.piece != Manifest {
-		d.weigh(bytes)
-		n.pace.answered(now, p, a, bytes, full)
-		if a.lastResort && now >= p.shunUntil {
-			p.restUntil = 0
+		d.recordSize(bytes)
+		n.est.answered(now, p, a, bytes, full)
+		if a.lastResort && now >= p.bannedUntil {
+			p.distrustedUntil = 0
 		}
 		if !a.lastResort {
-			d.fedAt, d.starving = now, false
+			d.lastRegularPieceAt, d.starving = now, false
 		}
 	}
 	if d.download != d {
@@ -75,13 +76,17 @@ func (n *Node) Answered(now Time, p *Peer, outcome Outcome, bytes int) {
 	switch {
 	case outcome == Refused && a.piece == Manifest:
 	case outcome == Refused:
-		// An honest peer has found damage. Any other could go on offering pieces, and so keep them from being imported.
+		// An honest peer refuses when it finds its copy damaged. A dishonest one could keep offering pieces and
+		// refusing them, so that nobody imports them. Distrust it either way.
 		s.lose(spanOf(int(a.piece)))
-		p.restUntil, n.reviewAt = max(p.restUntil, now+2*n.pace.starvedAfter()), now
+		p.distrustedUntil = max(p.distrustedUntil, now+2*n.est.starvedAfter())
+		n.reviewAt = now
 	case outcome == Undecodable && !d.plain.has(int(a.piece)):
 		d.plain.add(spanOf(int(a.piece)))
 	case outcome == Wrong || outcome == Undecodable:
-		p.shunUntil, p.restUntil, n.reviewAt = now+shunFor, now+distrustFor, now
+		p.bannedUntil = now + banFor
+		p.distrustedUntil = now + distrustFor
+		n.reviewAt = now
 	case outcome == Unstorable:
 		d.pausedUntil = now + pauseFor
 		n.replan(now)
@@ -91,79 +96,81 @@ func (n *Node) Answered(now Time, p *Peer, outcome Outcome, bytes int) {
 	}
 }
 
-// weigh keeps the mean size of the first pieces, and then of the latest.
-func (d *download) weigh(bytes int) {
-	d.weighed = min(d.weighed+1, weighedPieces)
-	d.pieceBytes = max(1, d.pieceBytes+(bytes-d.pieceBytes)/d.weighed)
+// recordSize adds a sample to the moving average of piece sizes.
+func (d *download) recordSize(bytes int) {
+	d.sizeSamples = min(d.sizeSamples+1, maxSizeSamples)
+	d.pieceBytes = max(1, d.pieceBytes+(bytes-d.pieceBytes)/d.sizeSamples)
 }
 
+// count adds received bytes to the build's Flow, according to where they came from.
 func (n *Node) count(b *build, from *Peer, bytes int) {
 	counter := [tiers]*int64{&b.flow.RackBytes, &b.flow.RegionBytes, &b.flow.WanBytes}[from.tier]
-	if from.isStore() && from.tier != far {
+	if from.isStore() && from.tier != otherRegion {
 		counter = &b.flow.StoreBytes
 	}
 	*counter += int64(bytes)
 }
 
-// settle removes the peer's oldest request.
-func (n *Node) settle(p *Peer) ask {
-	a := p.asks[0]
-	p.asks = p.asks[:copy(p.asks, p.asks[1:])]
-	p.askedBytes -= int(a.bytes)
-	if !a.late {
+// popRequest removes and returns the peer's oldest request.
+func (n *Node) popRequest(p *Peer) request {
+	a := p.requests[0]
+	p.requests = p.requests[:copy(p.requests, p.requests[1:])]
+	p.requestedBytes -= int(a.bytes)
+	if !a.timedOut {
 		n.release(p, a)
 	}
 	return a
 }
 
-// release lets others be asked for the piece.
-func (n *Node) release(p *Peer, a ask) {
-	n.pace.askedBytes[p.tier] -= int(a.bytes)
+// release stops counting a request as outstanding, so that its piece may be requested from another peer.
+func (n *Node) release(p *Peer, a request) {
+	n.est.requestedBytes[p.tier] -= int(a.bytes)
 	if a.piece == Manifest {
-		a.download.askedManifest--
+		a.download.manifestRequests--
 	} else {
-		a.download.asked.remove(spanOf(int(a.piece)))
+		a.download.requested.remove(spanOf(int(a.piece)))
 	}
 }
 
-// chase gives up on the peer's requests if it has kept us waiting too long. Nothing is cancelled: by now the bytes are
-// in some socket, and they are welcome if they come first.
-func (n *Node) chase(now Time, p *Peer) {
-	for i := range p.asks {
-		a := &p.asks[i]
-		if a.late {
+// expireRequests times out the peer's overdue requests. It does not cancel them: the bytes are probably in a socket
+// buffer by now, and are used if they arrive first.
+func (n *Node) expireRequests(now Time, p *Peer) {
+	for i := range p.requests {
+		a := &p.requests[i]
+		if a.timedOut {
 			continue
 		}
 		d, waited := a.download, now-a.at
-		if waited <= n.pace.patience(d, sameRack) && waited <= n.pace.patience(d, p.tier) {
+		if waited <= n.est.timeout(d, sameRack) && waited <= n.est.timeout(d, p.tier) {
 			return
 		}
-		if waited <= n.pace.patience(d, p.tier) && !d.inRack(a.piece) {
+		if waited <= n.est.timeout(d, p.tier) && !d.inRack(a.piece) {
 			continue
 		}
-		a.late = true
+		a.timedOut = true
 		n.release(p, *a)
-		n.pace.overdue(now, p, *a)
+		n.est.overdue(now, p, *a)
 	}
 }
 
-// inRack says whether the piece has come into the rack by some other way.
+// inRack reports whether a peer in this rack has the piece.
 func (d *download) inRack(piece int32) bool {
 	return piece != Manifest &&
 		slices.ContainsFunc(d.sources, func(s *source) bool { return s.peer.tier == sameRack && s.has.has(int(piece)) })
 }
 
-// trusts says whether the peer can be expected to deliver in good time. One that was slow gets another chance once it
-// has rested for many times as long as it took.
+// trusts reports whether the peer can be expected to deliver in good time. A slow peer gets another chance after
+// slowPeerFactor times its latency.
 func (n *Node) trusts(now Time, d *download, p *Peer) bool {
-	if now < p.restUntil || now < p.shunUntil || len(p.asks) > 0 && p.asks[0].late {
+	if now < p.distrustedUntil || now < p.bannedUntil || len(p.requests) > 0 && p.requests[0].timedOut {
 		return false
 	}
-	return p.latency <= n.pace.patience(d, p.tier) || now-p.answeredAt > restFactor*p.latency
+	return p.latency <= n.est.timeout(d, p.tier) || now-p.answeredAt > slowPeerFactor*p.latency
 }
 
-// fetch fills the windows. Unless a build is urgent, each request goes to the service that has had least, and to the
-// first of its builds that anyone with room can supply.
+// fetch sends requests until every window is full or there is nothing left to request. Urgent builds go first.
+// Otherwise each request goes to the service that has had the fewest bytes, and to the first of its builds that some
+// peer with room can supply.
 func (n *Node) fetch(now Time) {
 	for _, d := range n.downloads {
 		d.stuck = now < d.pausedUntil
@@ -178,7 +185,7 @@ func (n *Node) fetch(now Time) {
 		if next == nil {
 			return
 		}
-		next.stuck = !n.askOnce(now, next)
+		next.stuck = !n.requestPieces(now, next)
 	}
 }
 
@@ -189,19 +196,21 @@ func (d *download) precedes(o *download) bool {
 	return d.service.spent < o.service.spent
 }
 
-func (n *Node) askOnce(now Time, d *download) bool {
+// requestPieces sends one request message for the download. It returns false if it can send no more in this step.
+func (n *Node) requestPieces(now Time, d *download) bool {
 	if !d.described {
-		return n.askManifest(now, d)
+		n.requestManifest(now, d)
+		return false
 	}
 	if !d.opened {
 		return false
 	}
 	size := d.pieceBytes
 	for {
-		// Imports come first, since all on this side of the border wait for them.
+		// Imports come first, because every node on this side of the border waits for them.
 		var from *source
 		for _, s := range d.sources {
-			if !s.dry && (from == nil || s.before(from)) && n.room(now, d, s, size) > 0 {
+			if !s.exhausted && (from == nil || s.before(from)) && n.room(now, d, s, size) > 0 {
 				from = s
 			}
 		}
@@ -210,18 +219,18 @@ func (n *Node) askOnce(now Time, d *download) bool {
 		}
 		span, lastResort := n.pick(now, d, from, n.room(now, d, from, size))
 		if span.Bits == 0 {
-			from.dry = true
+			from.exhausted = true
 			continue
 		}
 
-		kind := Ask
+		kind := Request
 		if span.Bits&d.plain.word(span.Word) != 0 {
-			kind, size = AskPlain, d.chunkBytes
+			kind, size = RequestPlain, d.chunkBytes
 		}
-		from.peer.send(now, Note{Kind: kind, Slot: d.slot, Span: span})
-		d.asked.add(span)
+		from.peer.send(now, Message{Kind: kind, Slot: d.slot, Span: span})
+		d.requested.add(span)
 		for piece := range span.pieces() {
-			n.expect(from.peer, ask{download: d, piece: int32(piece), bytes: int32(size), at: now, lastResort: lastResort})
+			n.addRequest(from.peer, request{download: d, piece: int32(piece), bytes: int32(size), at: now, lastResort: lastResort})
 		}
 		if from.peer.tier != sameRack {
 			n.claim(now, d, from.peer.tier, span)
@@ -231,47 +240,49 @@ func (n *Node) askOnce(now Time, d *download) bool {
 	}
 }
 
-func (n *Node) askManifest(now Time, d *download) bool {
+// requestManifest keeps one request for the manifest outstanding, and at the very start also asks the stores.
+func (n *Node) requestManifest(now Time, d *download) {
 	for _, s := range d.sources {
 		p := s.peer
-		if d.askedManifest > 0 && (!p.isStore() || now > d.startedAt) {
+		if d.manifestRequests > 0 && (!p.isStore() || now > d.startedAt) {
 			continue
 		}
-		if s.described && len(p.asks) < MaxAsks && now >= p.shunUntil && (s.trusted || d.starving && len(p.asks) == 0) {
-			p.send(now, Note{Kind: AskManifest, Slot: d.slot})
-			n.expect(p, ask{download: d, piece: Manifest, bytes: manifestBytes, at: now})
-			d.askedManifest++
+		if s.described && len(p.requests) < MaxRequests && now >= p.bannedUntil && (s.trusted || d.starving && len(p.requests) == 0) {
+			p.send(now, Message{Kind: RequestManifest, Slot: d.slot})
+			n.addRequest(p, request{download: d, piece: Manifest, bytes: manifestBytes, at: now})
+			d.manifestRequests++
 			s.described = false
 		}
 	}
-	return false
 }
 
-func (n *Node) expect(p *Peer, a ask) {
-	a.received = n.pace.received
-	p.asks = append(p.asks, a)
-	p.askedBytes += int(a.bytes)
-	n.pace.askedBytes[p.tier] += int(a.bytes)
+// addRequest records a request that has been sent.
+func (n *Node) addRequest(p *Peer, a request) {
+	a.received = n.est.received
+	p.requests = append(p.requests, a)
+	p.requestedBytes += int(a.bytes)
+	n.est.requestedBytes[p.tier] += int(a.bytes)
 	n.spend(a.at, a.download, p, int(a.bytes))
 }
 
-// charge counts bytes against a service's share. One that has had nothing to fetch saves up no credit.
+// charge counts bytes against a service's fair share. As in fair queueing, an idle service accumulates no credit.
 func (n *Node) charge(s *service, bytes int) {
 	n.spent = max(n.spent, s.spent)
 	s.spent = n.spent + int64(bytes)
 }
 
-// before orders the peers that have room.
+// before reports whether to request from s rather than from other. It prefers the farther tier, then more spare
+// capacity, then fewer outstanding bytes, and then the peer that answered longest ago.
 func (s *source) before(other *source) bool {
 	p, o := s.peer, other.peer
 	if p.tier != o.tier {
 		return p.tier > o.tier
 	}
-	if p.tier != sameRack && s.ease() != other.ease() {
-		return s.ease() > other.ease()
+	if p.tier != sameRack && s.spareCapacity() != other.spareCapacity() {
+		return s.spareCapacity() > other.spareCapacity()
 	}
-	if p.askedBytes != o.askedBytes {
-		return p.askedBytes < o.askedBytes
+	if p.requestedBytes != o.requestedBytes {
+		return p.requestedBytes < o.requestedBytes
 	}
 	return p.answeredAt < o.answeredAt
 }

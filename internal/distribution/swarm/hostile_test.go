@@ -11,7 +11,7 @@ import (
 
 var someBuild = strings.Repeat("ab", hashBytes)
 
-func encode(notes ...Note) (b []byte) {
+func encode(notes ...Message) (b []byte) {
 	for _, n := range notes {
 		b = n.Append(b)
 	}
@@ -19,42 +19,43 @@ func encode(notes ...Note) (b []byte) {
 }
 
 func FuzzParseNote(f *testing.F) {
-	f.Add(encode(Note{Kind: Watch, Slot: 1, Subject: &Subject{Build: someBuild}}, Note{Kind: Ping}))
-	f.Add(encode(Note{Kind: Have, Slot: 7, Span: Span{3, 5}}))
+	f.Add(encode(Message{Kind: Watch, Slot: 1, Subject: &Subject{Build: someBuild}}, Message{Kind: Ping}))
+	f.Add(encode(Message{Kind: Have, Slot: 7, Span: Span{3, 5}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if note, rest, err := ParseNote(b); err == nil && !bytes.Equal(append(note.Append(nil), rest...), b) {
-			t.Fatalf("%+v is not what %x says", note, b)
+		if msg, rest, err := ParseMessage(b); err == nil && !bytes.Equal(append(msg.Append(nil), rest...), b) {
+			t.Fatalf("%+v is not what %x says", msg, b)
 		}
 	})
 }
 
-// Whatever a rack mate says, and whether it then lies or says nothing, a host gets the build from an honest store.
+// Whatever a peer in its rack announces, and whether that peer then lies or says nothing, a host gets the build from an
+// honest store.
 func FuzzAHostilePeerCannotStopADownload(f *testing.F) {
 	const pieces, everything = 100, ^uint64(0)
-	watch := Note{Kind: Watch, Slot: 1, Span: Span{Bits: everything}, Subject: &Subject{someBuild, someBuild}}
+	watch := Message{Kind: Watch, Slot: 1, Span: Span{Bits: everything}, Subject: &Subject{someBuild, someBuild}}
 	both := func(kind Kind) []byte {
-		return encode(watch, Note{Kind: kind, Slot: 1, Span: Span{0, everything}},
-			Note{Kind: kind, Slot: 1, Span: Span{1, everything}})
+		return encode(watch, Message{Kind: kind, Slot: 1, Span: Span{0, everything}},
+			Message{Kind: kind, Slot: 1, Span: Span{1, everything}})
 	}
-	for _, kind := range []Kind{Have, Claim, Ask, Lost, Progress, Spent, Unwatch} {
+	for _, kind := range []Kind{Have, Claim, Request, Lost, Progress, Spent, Unwatch} {
 		for outcome := range byte(4) {
 			f.Add(both(kind), outcome)
 		}
 	}
-	f.Add(encode(Note{Kind: Have, Slot: 1, Span: Span{MaxPieces/64 - 1, everything}}), byte(0))
+	f.Add(encode(Message{Kind: Have, Slot: 1, Span: Span{MaxPieces/64 - 1, everything}}), byte(0))
 
 	f.Fuzz(func(t *testing.T, said []byte, outcome byte) {
 		host := func(name string) *api.Node { return &api.Node{Name: name, Role: api.Role_ROLE_HOST} }
 		n, now := NewNode(host("victim")), Time(0)
-		seats := []string{"hostile", "victim", "hostile", "victim", "hostile", "victim", "hostile", "victim"}
-		n.SetNeighbourhood(now, &api.Neighbourhood{Service: "search", RackGateways: seats, Gateways: seats})
+		owners := []string{"hostile", "victim", "hostile", "victim", "hostile", "victim", "hostile", "victim"}
+		n.SetNeighbourhood(now, &api.Neighbourhood{Service: "search", RackGateways: owners, Gateways: owners})
 		n.Want(now, "search", []*api.Stage{{Build: someBuild}})
 		n.Described(now, someBuild, pieces, 1<<16)
 		n.Opened(now, someBuild, "", nil)
 		hostile := n.Connected(now, host("hostile"))
 		store := n.Connected(now, &api.Node{Name: "store", Role: api.Role_ROLE_STORE})
 		for word, all := range allPieces(pieces) {
-			n.Receive(now, store, Note{Kind: Have, Slot: 1, Span: Span{uint32(word), all}})
+			n.Receive(now, store, Message{Kind: Have, Slot: 1, Span: Span{uint32(word), all}})
 		}
 
 		for ; n.builds[someBuild].lacks > 0; now += 50 * time.Millisecond {
@@ -63,11 +64,11 @@ func FuzzAHostilePeerCannotStopADownload(f *testing.F) {
 			}
 			// It says the same again and again, and calls again whenever it is hung up on.
 			for rest := said; ; {
-				note, after, err := ParseNote(rest)
+				msg, after, err := ParseMessage(rest)
 				if rest = after; err != nil {
 					break
 				}
-				if n.Receive(now, hostile, note) != nil {
+				if n.Receive(now, hostile, msg) != nil {
 					n.Disconnected(now, hostile)
 					hostile = n.Connected(now, hostile.Node)
 				}

@@ -12,44 +12,46 @@ import (
 )
 
 const (
-	// lanes is how many ways the pieces are dealt: piece i is in lane i % lanes.
-	lanes = 8
-	// rackRings and laneRings say how many rings join a rack's hosts and a lane's rack gateways. A host shares its link evenly
-	// among those who ask, so with more neighbours each piece takes longer at each hop.
-	rackRings = 3
-	laneRings = 2
-	// maxStrideGrowth bounds the groups whose rings are all in one order. Beyond it their paths would be long.
+	// stripes is how many ways the pieces are divided: piece i is in stripe i % stripes.
+	stripes = 8
+	// A rack's hosts are connected in rackRings rings, and one stripe's rack gateways in stripeRings rings. The numbers
+	// are small because a host shares its link among all who request from it, so more neighbours make each hop slower.
+	rackRings   = 3
+	stripeRings = 2
+	// maxStrideGrowth is the largest ratio between the strides of successive rings. A group that would need more gives
+	// each ring its own order: see join.
 	maxStrideGrowth = 5
-	// A region has two gateway groups of gateways, and maxGatewayGroups from manyRacks racks. More would each get too thin a share of a
-	// slow store or WAN, and take longer over their first pieces than they saved.
+	// A region has two gateway groups, or maxGatewayGroups if it has at least manyRacks racks. With more, each would
+	// get so thin a share of a slow store or WAN link that its first pieces would be late.
 	maxGatewayGroups = 4
-	manyRacks        = maxGatewayGroups * lanes
+	manyRacks        = maxGatewayGroups * stripes
 	// farNeighbours bounds the regions that one gateway talks to.
 	farNeighbours = 12
 )
 
-// A Layout places the hosts of one service. It does not change once made, and is safe for concurrent use.
+// A Layout gives each host of one service its neighbours and gateways. It is immutable, and safe for concurrent use.
 //
-// Every choice is made by hashing names, so a host that comes or goes moves few others, and services that run on the
+// Every choice is made by hashing names. So a host that comes or goes affects few others, and services that run on the
 // same hosts share their connections.
 type Layout struct {
 	service string
 	places  map[string]*place
 }
 
+// A place is one host's position in the layout.
 type place struct {
 	node       *api.Node
 	hash       uint64
 	rack       *rack
 	neighbours []*api.Node
-	quiet      []string
+	quiet      []string // the neighbours that it is linked to only for their announcements: see introduce
 }
 
 type rack struct {
 	hash         uint64
 	region       *region
 	hosts        []*place
-	rackGateways [lanes]*place
+	rackGateways [stripes]*place
 }
 
 type region struct {
@@ -59,8 +61,9 @@ type region struct {
 	gatewayGroups []gatewayGroup
 }
 
-// A gateway group is a gateway for each lane. Runs of one piece from each lane are dealt to a region's gateway groups in turn.
-type gatewayGroup = [lanes]*place
+// A gatewayGroup has one gateway for each stripe. Runs of eight consecutive pieces are assigned to a region's groups in
+// rotation.
+type gatewayGroup = [stripes]*place
 
 // NewLayout arranges the hosts. The result does not depend on the order of either list.
 func NewLayout(service string, hosts, stores []*api.Node) *Layout {
@@ -74,13 +77,13 @@ func NewLayout(service string, hosts, stores []*api.Node) *Layout {
 	}
 	joinRegions(regions)
 	for _, s := range stores {
-		attachStore(brief(s), regions)
+		attachStore(contactOf(s), regions)
 	}
 	return l
 }
 
-// SeenFrom returns those of the hosts on which the places in some regions depend: all that are there, and elsewhere only
-// the racks that may have gateways. A relay has no need to lay out the rest. It reuses the slice.
+// SeenFrom filters hosts, in place, to those that affect the layout of the given regions: all hosts in them, and
+// elsewhere only the racks that may hold gateways. This saves a relay from laying out the whole fleet.
 func SeenFrom(regions map[string]bool, hosts []*api.Node) []*api.Node {
 	racks, seen := map[string][]string{}, map[[2]string]bool{}
 	for _, h := range hosts {
@@ -90,7 +93,7 @@ func SeenFrom(regions map[string]bool, hosts []*api.Node) []*api.Node {
 	}
 	clear(seen)
 	for region, names := range racks {
-		for _, name := range foremost(names, hashName) {
+		for _, name := range gatewayRacks(names, hashName) {
 			seen[[2]string{region, name}] = true
 		}
 	}
@@ -113,9 +116,9 @@ func (l *Layout) Neighbourhood(name string) *api.Neighbourhood {
 	}
 	if i := slices.IndexFunc(region.gatewayGroups, func(c gatewayGroup) bool { return slices.Contains(c[:], p) }); i >= 0 {
 		n.Gateways = names(region.gatewayGroups[i])
-		for run := range 64 / lanes {
+		for run := range 64 / stripes {
 			if run%len(region.gatewayGroups) != i {
-				n.OtherGroupsPieces |= allLanes << (run * lanes)
+				n.OtherGroupsPieces |= allStripes << (run * stripes)
 			}
 		}
 	}
@@ -141,7 +144,7 @@ func (l *Layout) group(hosts []*api.Node) []*region {
 			racks[[2]string{h.Region, h.Rack}] = k
 			r.racks = append(r.racks, k)
 		}
-		p := &place{node: brief(h), hash: hashName(h.Name), rack: k}
+		p := &place{node: contactOf(h), hash: hashName(h.Name), rack: k}
 		l.places[h.Name] = p
 		k.hosts = append(k.hosts, p)
 		r.hosts++
@@ -150,65 +153,67 @@ func (l *Layout) group(hosts []*api.Node) []*region {
 }
 
 func (k *rack) arrange() {
-	k.rackGateways = seat(k.hosts, func(p *place) uint64 { return p.hash })
+	k.rackGateways = assignStripes(k.hosts, func(p *place) uint64 { return p.hash })
 	join(k.hosts, rackRings, 0)
 	introduce(k.rackGateways)
 }
 
-// arrange gives the region several gateway groups if it can. A whole lane is more than a gateway can pass on to each neighbour,
-// so with one gateway group the pieces queue there for longer than all their other hops take.
+// arrange chooses the region's gateway groups, and links the rack gateways of each stripe. It makes several groups if
+// it can. A whole stripe is more than one gateway can forward to all its neighbours, so with one group the pieces would
+// queue there for longer than all their other hops take.
 func (r *region) arrange() {
 	count := 2
 	if len(r.racks) >= manyRacks {
 		count = maxGatewayGroups
 	}
 	for ; r.gatewayGroups == nil; count /= 2 {
-		r.gatewayGroups = seatGatewayGroups(foremost(r.racks, func(k *rack) uint64 { return k.hash }), count)
+		r.gatewayGroups = chooseGatewayGroups(gatewayRacks(r.racks, func(k *rack) uint64 { return k.hash }), count)
 	}
 	rackGateways := make([]*place, len(r.racks))
-	for lane := range lanes {
+	for stripe := range stripes {
 		for i, k := range r.racks {
-			rackGateways[i] = k.rackGateways[lane]
+			rackGateways[i] = k.rackGateways[stripe]
 		}
-		join(rackGateways, laneRings, uint64(lane))
+		join(rackGateways, stripeRings, uint64(stripe))
 	}
 	for _, c := range r.gatewayGroups {
 		introduce(c)
 	}
 }
 
-// foremost returns the racks from which a region's gateways are chosen. It reorders them all.
-func foremost[T any](racks []T, hash func(T) uint64) []T {
+// gatewayRacks returns the racks from which a region's gateways are chosen. It sorts its argument.
+func gatewayRacks[T any](racks []T, hash func(T) uint64) []T {
 	slices.SortFunc(racks, func(a, b T) int { return cmp.Compare(hash(a), hash(b)) })
 	return racks[:min(len(racks), manyRacks)]
 }
 
-// seatGatewayGroups spreads each gateway group over the racks, so that it outlives any one. It returns nil if there are too few rack gateways for
-// each to be in one gateway group only.
-func seatGatewayGroups(racks []*rack, count int) []gatewayGroup {
-	gatewayGroups, gatewayGroupOf, seats := make([]gatewayGroup, count), map[*place]int{}, map[*rack]int{}
-	for lane := range lanes {
+// chooseGatewayGroups makes count groups from the racks' gateways. It spreads each group over the racks, so that the
+// group survives the loss of any one. No host may be in two groups; if that is impossible it returns nil.
+func chooseGatewayGroups(racks []*rack, count int) []gatewayGroup {
+	gatewayGroups, gatewayGroupOf, owners := make([]gatewayGroup, count), map[*place]int{}, map[*rack]int{}
+	for stripe := range stripes {
 		for i := range gatewayGroups {
 			free := slices.DeleteFunc(slices.Clone(racks), func(k *rack) bool {
-				other, seated := gatewayGroupOf[k.rackGateways[lane]]
-				return seated && other != i
+				other, taken := gatewayGroupOf[k.rackGateways[stripe]]
+				return taken && other != i
 			})
 			if len(free) == 0 {
 				return nil
 			}
-			// Of the racks with fewest seats, the one that has this gateway group's last comes last.
+			// Prefer the racks that hold the fewest gateways so far. Among those, avoid the rack of this group's
+			// previous stripe.
 			load := func(k *rack) int {
-				if lane > 0 && gatewayGroups[i][lane-1].rack == k {
-					return 2*seats[k] + 1
+				if stripe > 0 && gatewayGroups[i][stripe-1].rack == k {
+					return 2*owners[k] + 1
 				}
-				return 2 * seats[k]
+				return 2 * owners[k]
 			}
-			salt := uint64(i*lanes + lane)
+			salt := uint64(i*stripes + stripe)
 			k := slices.MinFunc(free, func(a, b *rack) int {
 				return cmp.Or(load(a)-load(b), cmp.Compare(mix(b.hash+salt), mix(a.hash+salt)))
 			})
-			gatewayGroups[i][lane], gatewayGroupOf[k.rackGateways[lane]] = k.rackGateways[lane], i
-			seats[k]++
+			gatewayGroups[i][stripe], gatewayGroupOf[k.rackGateways[stripe]] = k.rackGateways[stripe], i
+			owners[k]++
 		}
 	}
 	return gatewayGroups
@@ -222,17 +227,17 @@ func joinRegions(regions []*region) {
 	}
 	gateways := make([]*place, len(regions))
 	for turn := range gatewayGroups {
-		for lane := range lanes {
+		for stripe := range stripes {
 			for i, r := range regions {
-				gateways[i] = r.gatewayGroups[turn%len(r.gatewayGroups)][lane]
+				gateways[i] = r.gatewayGroups[turn%len(r.gatewayGroups)][stripe]
 			}
-			join(gateways, farNeighbours/2, uint64(lane))
+			join(gateways, farNeighbours/2, uint64(stripe))
 		}
 	}
 }
 
-// attachStore gives the store every gateway of its own region, and for each lane two in one other region. With more,
-// the far regions would crowd the store's own out of its link; they can feed each other.
+// attachStore links a store to every gateway of its own region, and for each stripe to two gateways in one other
+// region. More would let other regions use up the store's link, and they can fetch from each other instead.
 func attachStore(store *api.Node, regions []*region) {
 	var others []*region
 	for _, r := range regions {
@@ -249,33 +254,35 @@ func attachStore(store *api.Node, regions []*region) {
 	if len(others) == 0 {
 		return
 	}
-	for lane, r := range seat(others, func(r *region) uint64 { return hashName(r.name) ^ hashName(store.Name) }) {
+	for stripe, r := range assignStripes(others, func(r *region) uint64 { return hashName(r.name) ^ hashName(store.Name) }) {
 		for i := range 2 {
-			g := r.gatewayGroups[(lane+i)%len(r.gatewayGroups)][lane]
+			g := r.gatewayGroups[(stripe+i)%len(r.gatewayGroups)][stripe]
 			g.neighbours = append(g.neighbours, store)
 		}
 	}
 }
 
-// seat gives each lane to the candidate that hashes highest for it, among those with the fewest lanes so far.
-func seat[T comparable](candidates []T, hash func(T) uint64) (seats [lanes]T) {
-	for lane := range seats {
-		seated := seats[lane-lane%len(candidates) : lane]
+// assignStripes gives each stripe to the candidate that hashes highest for it, among those with the fewest stripes so
+// far.
+func assignStripes[T comparable](candidates []T, hash func(T) uint64) (owners [stripes]T) {
+	for stripe := range owners {
+		taken := owners[stripe-stripe%len(candidates) : stripe]
 		var highest uint64
 		for _, c := range candidates {
-			if h := mix(hash(c) + uint64(lane)); h >= highest && !slices.Contains(seated, c) {
-				seats[lane], highest = c, h
+			if h := mix(hash(c) + uint64(stripe)); h >= highest && !slices.Contains(taken, c) {
+				owners[stripe], highest = c, h
 			}
 		}
 	}
-	return seats
+	return owners
 }
 
-// join links the places in rings, or each to all the others if that takes no more links. It reorders them.
+// join links the places in rings, or each to all the others if that needs no more links. It reorders places.
 //
-// In a large group each ring has an order of its own, which makes paths grow with the logarithm of its size. In a small
-// one such rings would often meet, and a host with fewer links than its neighbours falls behind for good. So there the
-// rings go through one order in ever longer strides, and all have the same number.
+// In a large group each ring has its own pseudo-random order, so path lengths grow with the logarithm of the size. In a
+// small group such rings would often share links, and a host with fewer links than its neighbours falls behind and
+// stays there. So a small group uses one order and gives each ring a longer stride, which gives all hosts the same
+// number of links.
 func join(places []*place, rings int, salt uint64) {
 	size := len(places)
 	if size <= 2*rings+1 {
@@ -306,11 +313,12 @@ func joinAll(places []*place) {
 	}
 }
 
-// introduce lets those who share a border hear each other. If they all traded too, they would have more neighbours than
-// other hosts, and would feed each other first.
-func introduce(seats [lanes]*place) {
-	for i, a := range seats {
-		for _, b := range seats[:i] {
+// introduce links the importers of one border, so that they receive each other's claims. The added links are quiet. If
+// pieces were requested over them too, importers would have more neighbours than other hosts and would serve each other
+// first.
+func introduce(owners [stripes]*place) {
+	for i, a := range owners {
+		for _, b := range owners[:i] {
 			if a != b && !slices.Contains(a.neighbours, b.node) {
 				link(a, b)
 				a.quiet, b.quiet = append(a.quiet, b.node.Name), append(b.quiet, a.node.Name)
@@ -326,7 +334,8 @@ func link(a, b *place) {
 	}
 }
 
-func brief(n *api.Node) *api.Node {
+// contactOf copies only the fields that a neighbour needs.
+func contactOf(n *api.Node) *api.Node {
 	return &api.Node{Name: n.Name, Role: n.Role, Region: n.Region, Rack: n.Rack, Address: n.Address}
 }
 
@@ -336,10 +345,10 @@ func distinct(nodes []*api.Node) []*api.Node {
 	return slices.CompactFunc(nodes, func(a, b *api.Node) bool { return a.GetName() == b.GetName() })
 }
 
-func names(seats [lanes]*place) []string {
-	list := make([]string, lanes)
-	for lane, p := range seats {
-		list[lane] = p.node.Name
+func names(owners [stripes]*place) []string {
+	list := make([]string, stripes)
+	for stripe, p := range owners {
+		list[stripe] = p.node.Name
 	}
 	return list
 }

@@ -47,7 +47,7 @@ func TestLinksAreMutualAndEveryHostIsFewHopsFromAStore(t *testing.T) {
 			}
 		}
 	}
-	if len(queue) > (maxGatewayGroups+2)*lanes {
+	if len(queue) > (maxGatewayGroups+2)*stripes {
 		t.Errorf("%d hosts are linked to one store", len(queue))
 	}
 	for ; len(queue) > 0; queue = queue[1:] {
@@ -69,9 +69,9 @@ func TestThoseWhoShareABorderHearEachOther(t *testing.T) {
 	l := NewLayout("search", hosts, stores)
 	for _, h := range hosts {
 		place := l.Neighbourhood(h.Name)
-		for _, seats := range [][]string{place.RackGateways, place.Gateways} {
-			for _, other := range seats {
-				if slices.Contains(seats, h.Name) && other != h.Name && !slices.Contains(neighboursOf(l, h.Name), other) {
+		for _, owners := range [][]string{place.RackGateways, place.Gateways} {
+			for _, other := range owners {
+				if slices.Contains(owners, h.Name) && other != h.Name && !slices.Contains(neighboursOf(l, h.Name), other) {
 					t.Fatalf("%s cannot hear the claims of %s", h.Name, other)
 				}
 			}
@@ -99,7 +99,7 @@ func TestEachPieceHasOneFirstGatewayInEachRegionAndTheyAreLinked(t *testing.T) {
 	for piece := range 64 {
 		var first []string
 		for _, h := range hosts {
-			if p := l.Neighbourhood(h.Name); p.Gateways != nil && p.Gateways[piece%lanes] == h.Name && p.OtherGroupsPieces>>piece&1 == 0 {
+			if p := l.Neighbourhood(h.Name); p.Gateways != nil && p.Gateways[piece%stripes] == h.Name && p.OtherGroupsPieces>>piece&1 == 0 {
 				first = append(first, h.Name)
 			}
 		}

@@ -7,48 +7,54 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// usableShare is the part of a cap that pieces may fill. The rest is for headers, acknowledgements and notes.
+// usableShare is the part of a cap that pieces may use. The rest is left for headers, acknowledgements and control
+// messages.
 const usableShare = 0.95
 
-// maxDebt bounds the wait that a peer's word can cause.
+// maxDebt bounds the delay that peers' Spent messages can impose, since they may be false.
 const maxDebt = time.Minute
 
-// A budget saves up unused time, or each late wake would lower the rate. One that is shared saves less.
+// A budget may catch up on this much unused time, or every late timer would lower its rate. A budget that several nodes
+// share allows a smaller burst.
 const (
-	ownSavings    = 200 * time.Millisecond
-	sharedSavings = 40 * time.Millisecond
+	ownBurst    = 200 * time.Millisecond
+	sharedBurst = 40 * time.Millisecond
 )
 
-// A budget holds requests to a rate. It is spent when a piece is asked for, and corrected when its size is known.
+// A budget is a token bucket that holds requests to a rate. It is charged the expected size when a piece is requested,
+// and corrected when the real size is known.
 type budget struct {
-	rate    float64 // bytes a second, or zero for no limit
-	freeAt  Time    // when all that has been spent will have been earned
-	savings time.Duration
-	// hesitation differs among those who share a budget, so that they do not all spend the same savings.
-	hesitation time.Duration
+	rate   float64 // bytes a second, or zero for no limit
+	freeAt Time    // when all that has been spent will have been paid for at that rate
+	burst  time.Duration
+	// jitter differs among the nodes that share a budget, so that they do not all spend the same tokens at once.
+	jitter time.Duration
 }
 
 func (b *budget) spend(now Time, bytes int) {
 	if b.rate > 0 {
-		b.freeAt = max(b.freeAt, now-b.savings) + time.Duration(float64(bytes)/b.rate*float64(time.Second))
+		b.freeAt = max(b.freeAt, now-b.burst) + time.Duration(float64(bytes)/b.rate*float64(time.Second))
 	}
 }
 
 func (b *budget) allows(now Time) bool {
-	return b == nil || b.rate == 0 || b.freeAt+b.hesitation <= now
+	return b == nil || b.rate == 0 || b.freeAt+b.jitter <= now
 }
 
-// opensAt is when a budget that allows nothing now next does, and otherwise Never.
+// opensAt returns when an exhausted budget will allow a request again, or Never if it allows one now.
 func (b *budget) opensAt(now Time) Time {
 	if b.allows(now) {
 		return Never
 	}
-	return b.freeAt + b.hesitation
+	return b.freeAt + b.jitter
 }
 
-// spend counts bytes from the peer against the caps. A link between regions is shared by all the importers at its end,
-// so each keeps the same account of it, and tells the others what it takes. Any one of them can then use the whole cap.
-// Gateway groups do not hear each other, so each supposes that the others take as much as it does. A store hears them all.
+// spend charges bytes from the peer to the host's cap and to the cap on the link from the peer's region.
+//
+// All of a region's importers share that link. Each keeps its own copy of the budget and tells the others what it
+// spends, so that any one of them can use the whole cap. Gateway groups are not linked to each other, so a gateway
+// assumes that the other groups spend as much as its own. A store is linked to all groups, and is told the real
+// amounts.
 func (n *Node) spend(now Time, d *download, from *Peer, bytes int) {
 	n.intake.spend(now, bytes)
 	if from.wan == nil || from.wan.rate == 0 || bytes == 0 {
@@ -56,21 +62,23 @@ func (n *Node) spend(now Time, d *download, from *Peer, bytes int) {
 	}
 	byAllGatewayGroups := bytes * d.service.gatewayGroups()
 	from.wan.spend(now, byAllGatewayGroups)
-	note := Note{Kind: Spent, Slot: uint32(hashName(from.Node.Region))}
+	msg := Message{Kind: Spent, Slot: uint32(hashName(from.Node.Region))}
 	for _, p := range n.peers {
-		if p.tier != far && slices.ContainsFunc(p.watchers, func(w *watcher) bool { return w.standing&isGateway != 0 }) {
-			if note.Bits = uint64(byAllGatewayGroups); p.isStore() {
-				note.Bits = uint64(bytes)
+		if p.tier != otherRegion && slices.ContainsFunc(p.watchers, func(w *watcher) bool { return w.flags&isGateway != 0 }) {
+			msg.Bits = uint64(byAllGatewayGroups)
+			if p.isStore() {
+				msg.Bits = uint64(bytes)
 			}
-			p.send(now, note)
+			p.send(now, msg)
 		}
 	}
 }
 
-func (n *Node) hearSpent(now Time, from *Peer, note Note) {
+// handleSpent charges what another importer has spent to this node's copy of the shared budget.
+func (n *Node) handleSpent(now Time, from *Peer, msg Message) {
 	for region, b := range n.wan {
-		if from.tier != far && uint32(hashName(region)) == note.Slot {
-			b.spend(now, int(int32(note.Bits)))
+		if from.tier != otherRegion && uint32(hashName(region)) == msg.Slot {
+			b.spend(now, int(int32(msg.Bits)))
 			b.freeAt = min(b.freeAt, now+maxDebt)
 		}
 	}
@@ -80,7 +88,7 @@ func (n *Node) hearSpent(now Time, from *Peer, note Note) {
 func (n *Node) SetLimits(now Time, limits *api.Limits) {
 	n.limits = limits
 	if rate := n.UploadLimit(); rate != n.intake.rate {
-		n.intake = budget{rate: rate, savings: ownSavings}
+		n.intake = budget{rate: rate, burst: ownBurst}
 		n.arrivals = n.intake
 	}
 	for region, b := range n.wan {
@@ -91,8 +99,8 @@ func (n *Node) SetLimits(now Time, limits *api.Limits) {
 	n.reviewAt = now
 }
 
-// UploadLimit is the bytes a second that this node may send to all its peers together, or zero for no limit. The caller
-// keeps to it, since only the caller knows the size of what it sends.
+// UploadLimit returns the bytes per second that this node may send to all its peers together, or zero for no limit. The
+// caller enforces it, because only the caller knows the size of what it sends.
 func (n *Node) UploadLimit() float64 {
 	if n.isStore() {
 		return 0
@@ -109,11 +117,11 @@ func (n *Node) wanLimit(region string) float64 {
 	return bytesPerSecond(n.limits.GetWanMbit())
 }
 
-// wanBudget is for the link from another region into this one.
+// wanBudget returns the budget of the link from another region into this one.
 func (n *Node) wanBudget(region string) *budget {
 	if n.wan[region] == nil {
 		n.wan[region] = &budget{
-			rate: n.wanLimit(region), savings: sharedSavings, hesitation: Time(hashName(n.self.Name) % uint64(sharedSavings)),
+			rate: n.wanLimit(region), burst: sharedBurst, jitter: Time(hashName(n.self.Name) % uint64(sharedBurst)),
 		}
 	}
 	return n.wan[region]

@@ -20,7 +20,7 @@ const Never = Time(math.MaxInt64)
 // concurrent use.
 type Node struct {
 	self   *api.Node
-	random uint64
+	random uint64 // the state of nextRandom
 
 	stores    []*api.Node
 	services  []*service // by name
@@ -28,15 +28,16 @@ type Node struct {
 	builds    map[string]*build
 	downloads []*download
 	lastSlot  uint32
-	spent     int64 // the most that a service had spent when it was served
+	spent     int64 // the virtual time of fair queueing: the highest service.spent at which a service was served
 
 	limits *api.Limits
-	// The cap on a host holds for its requests, and for the answers too, which can come in a bunch.
+	// The host's cap is applied twice: intake to requests as they are sent, and arrivals to answers, which can come in
+	// bursts.
 	intake, arrivals budget
 	wan              map[string]*budget // by the region at the other end
 
-	pace     pace
-	reviewAt Time // when deadlines are next looked at
+	est      estimator
+	reviewAt Time // when review is next due
 	effects  Effects
 }
 
@@ -44,34 +45,34 @@ type service struct {
 	name  string
 	place *api.Neighbourhood
 	wants []*api.Stage // most urgent first
-	// spent is the bytes asked for on its behalf. The service that has had least goes next.
+	// spent is the bytes requested for this service. The service with the least goes next.
 	spent int64
 }
 
-// gateway groups is how many gateway groups of gateways share the region's imports with this host's, counting that.
+// gatewayGroups returns how many gateway groups this gateway's region has.
 func (s *service) gatewayGroups() int {
-	return 64 / max(lanes, bits.OnesCount64(^s.place.GetOtherGroupsPieces()))
+	return 64 / max(stripes, bits.OnesCount64(^s.place.GetOtherGroupsPieces()))
 }
 
-// A build is known for as long as it is held, wanted or watched.
+// A build is the state of one build, which is kept while this node holds or wants it, or a peer watches it.
 type build struct {
 	id   string
-	base string // that it can be decoded against here; until it is opened, that it is hoped to be
+	base string // the build that deltas can be decoded against here; until opened, the one that the goal names
 
-	described  bool // its manifest is at hand
+	described  bool // this node has the manifest, so pieces and chunkBytes are set
 	pieces     int
 	chunkBytes int
 
-	opened  bool // its pieces can be stored and served
+	opened  bool // the copy on disk is open, so pieces can be stored and served
 	missing pieceSet
-	lacks   int // how many are missing
+	lacks   int // the number of pieces in missing
 
 	watchers []*watcher
-	download *download // while it is wanted and not whole
+	download *download // nil unless the build is wanted and not yet whole
 	flow     api.Flow
 }
 
-// Effects are what a Node wants done. They are good until its next call.
+// Effects are the actions that a Node asks its caller to take. They are valid only until the next call on the Node.
 type Effects struct {
 	Sends   []Send
 	Uploads []Upload
@@ -79,26 +80,27 @@ type Effects struct {
 	Wake Time
 }
 
-// A Send is notes for a peer's control connection.
+// A Send is a batch of messages for a peer's control connection.
 type Send struct {
-	To    *Peer
-	Notes []Note
+	To       *Peer
+	Messages []Message
 }
 
-// An Upload is the next answer that a peer's data connection owes: the piece, or else a refusal.
+// An Upload is the next answer to write on a peer's data connection. The caller sends a refusal if it cannot supply the
+// piece.
 type Upload struct {
 	To    *Peer
-	Build string // empty if the answer is a refusal anyway
+	Build string // empty if the request must be refused
 	Base  string
 	Piece int // or Manifest
 }
 
-// NewNode returns the part of a host or store that knows nothing yet.
+// NewNode returns a Node with no peers and no builds.
 func NewNode(self *api.Node) *Node {
-	return &Node{self: self, random: hashName(self.Name), builds: map[string]*build{}, wan: map[string]*budget{}, pace: newPace()}
+	return &Node{self: self, random: hashName(self.Name), builds: map[string]*build{}, wan: map[string]*budget{}, est: newEstimator()}
 }
 
-// Step decides what to do about all that has happened since the last one.
+// Step returns what to do about everything that has happened since the previous Step.
 func (n *Node) Step(now Time) *Effects {
 	if now >= n.reviewAt {
 		n.review(now)
@@ -111,11 +113,12 @@ func (n *Node) Step(now Time) *Effects {
 		e.Wake = min(n.reviewAt, n.intake.opensAt(now), n.arrivals.opensAt(now))
 	}
 	for _, p := range n.peers {
-		e.Uploads = append(e.Uploads, p.owed...)
-		p.owed = p.owed[:0]
+		e.Uploads = append(e.Uploads, p.uploads...)
+		p.uploads = p.uploads[:0]
 		if p.flushAt <= now {
 			e.Sends = append(e.Sends, Send{p, p.outbox})
-			p.outbox, p.flushAt, p.flushedAt = p.outbox[:0], Never, now
+			p.outbox = p.outbox[:0]
+			p.flushAt, p.flushedAt = Never, now
 		}
 		e.Wake = min(e.Wake, p.flushAt, p.wan.opensAt(now))
 	}
@@ -149,18 +152,18 @@ func (n *Node) Neighbours() []*api.Node {
 	for _, s := range n.services {
 		all = append(all, s.place.GetNeighbours()...)
 	}
-	if n.isStore() || n.Stranded() {
+	if n.isStore() || n.Stalled() {
 		all = append(all, n.stores...)
 	}
 	return slices.DeleteFunc(distinct(all), func(o *api.Node) bool { return o.GetName() == n.self.Name })
 }
 
-// Stranded says whether some build has made no progress for so long that the node turns to the stores.
-func (n *Node) Stranded() bool {
-	return slices.ContainsFunc(n.downloads, func(d *download) bool { return d.stranded })
+// Stalled reports whether some download has made no progress for so long that the node should connect to the stores.
+func (n *Node) Stalled() bool {
+	return slices.ContainsFunc(n.downloads, func(d *download) bool { return d.stalled })
 }
 
-// Described says that a build's manifest is at hand, and can be passed on.
+// Described records that this node has a build's manifest, and can serve it.
 func (n *Node) Described(now Time, id string, pieces, chunkBytes int) {
 	b := n.build(id)
 	if b.described {
@@ -168,12 +171,12 @@ func (n *Node) Described(now Time, id string, pieces, chunkBytes int) {
 	}
 	b.described, b.pieces, b.chunkBytes = true, pieces, chunkBytes
 	for _, w := range b.watchers {
-		w.peer.send(now, Note{Kind: Have, Slot: w.slot})
+		w.peer.send(now, Message{Kind: Have, Slot: w.slot})
 	}
 }
 
-// Opened says that a described build is on disk with these pieces, and can take deltas against base. It may be
-// repeated.
+// Opened records that a described build is on disk with these pieces, and can decode deltas against base. It may be
+// called again when either changes.
 func (n *Node) Opened(now Time, id, base string, have []bool) {
 	b := n.builds[id]
 	if !b.opened {
@@ -221,10 +224,10 @@ func (n *Node) Closed(now Time, id string) {
 	n.forgetIfIdle(b)
 }
 
-// Watched says whether any peer waits to hear of the build.
+// Watched reports whether any peer watches the build.
 func (n *Node) Watched(id string) bool { return n.builds[id] != nil && len(n.builds[id].watchers) > 0 }
 
-// Flow says from where a build's bytes have come, or is nil if the build is not known.
+// Flow returns how many of a build's bytes came from each kind of peer, or nil if the build is unknown.
 func (n *Node) Flow(id string) *api.Flow {
 	b := n.builds[id]
 	if b == nil {
@@ -259,8 +262,8 @@ func (n *Node) forgetIfIdle(b *build) {
 	}
 }
 
-// roll returns the next of a sequence of numbers that looks random, and depends only on the node's name.
-func (n *Node) roll() uint64 {
+// nextRandom returns the next number of a pseudo-random sequence that is seeded by the node's name.
+func (n *Node) nextRandom() uint64 {
 	n.random += 0x9e3779b97f4a7c15
 	return mix(n.random)
 }

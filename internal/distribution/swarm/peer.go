@@ -9,19 +9,19 @@ import (
 )
 
 const (
-	// MaxAsks is how many answers a peer may be owed at once.
-	MaxAsks = 512
-	// maxWatches is how many builds a peer may watch, and a node fetch, at once.
+	// MaxRequests is how many requests may be outstanding at one peer.
+	MaxRequests = 512
+	// maxWatches is how many builds a peer may watch at once. A node downloads at most half as many.
 	maxWatches = 128
 )
 
-// A tier says which boundaries lie between two nodes. A store is in no rack.
+// A tier is the distance between two nodes. A store belongs to no rack, so it is never nearer than sameRegion.
 type tier uint8
 
 const (
 	sameRack tier = iota
 	sameRegion
-	far
+	otherRegion
 	tiers
 )
 
@@ -31,40 +31,40 @@ type Peer struct {
 	// Link is for the caller's use.
 	Link any
 	tier tier
-	wan  *budget // if it is far
+	wan  *budget // the cap on the link from its region, or nil if that is our own
 
-	// What we ask of it.
-	asks       []ask // unanswered, oldest first
-	askedBytes int
-	window     int           // how many bytes it may owe
-	roundTrip  time.Duration // the least seen
-	latency    time.Duration // from asking to having, smoothed
-	answeredAt Time
-	restUntil  Time // it is not trusted, after a lie or a broken claim
-	shunUntil  Time // it is not asked, after a lie
+	// Downloading from the peer.
+	requests        []request // unanswered, oldest first
+	requestedBytes  int
+	window          int           // the limit on requestedBytes
+	roundTrip       time.Duration // the shortest round trip measured
+	latency         time.Duration // the smoothed time from a request to its stored answer
+	answeredAt      Time
+	distrustedUntil Time // not trusted until then, after wrong bytes, a refusal or an overdue claim
+	bannedUntil     Time // sent no requests until then, after wrong bytes
 
-	// What it asks of us.
+	// Uploading to the peer.
 	watchers []*watcher
-	owed     []Upload
+	uploads  []Upload // answers that the next Step will hand to the caller
 
-	outbox             []Note
-	flushAt, flushedAt Time
-	outboxWords        pieceWords // that its notes speak of
+	outbox             []Message
+	flushAt, flushedAt Time       // when the outbox must be sent, and when it last was
+	outboxWords        wordFilter // the Words in the outbox, so that send can skip most searches for a message to merge with
 }
 
-// A watcher is a peer's interest in one build.
+// A watcher is one peer's subscription to one build.
 type watcher struct {
 	peer     *Peer
 	build    *build
 	slot     uint32
 	base     string
-	standing uint64
-	hunger   uint8
+	flags    uint64
+	interest uint8
 }
 
 // Connected adds a peer.
 func (n *Node) Connected(now Time, node *api.Node) *Peer {
-	p := &Peer{Node: node, tier: far, flushAt: Never, answeredAt: now}
+	p := &Peer{Node: node, tier: otherRegion, flushAt: Never, answeredAt: now}
 	if node.Region == n.self.Region {
 		p.tier = sameRegion
 		if node.Rack == n.self.Rack && !p.isStore() && !n.isStore() {
@@ -80,17 +80,17 @@ func (n *Node) Connected(now Time, node *api.Node) *Peer {
 	return p
 }
 
-// Disconnected removes a peer. Whatever it owed is asked of others.
+// Disconnected removes a peer. The pieces that were requested from it will be requested from others.
 func (n *Node) Disconnected(now Time, p *Peer) {
-	for len(p.asks) > 0 {
-		n.settle(p)
+	for len(p.requests) > 0 {
+		n.popRequest(p)
 	}
 	for len(p.watchers) > 0 {
 		n.unwatch(p.watchers[0])
 	}
 	for _, d := range n.downloads {
 		d.sources = slices.DeleteFunc(d.sources, func(s *source) bool { return s.peer == p })
-		d.unsettle(now, p)
+		d.restartTurns(now, p)
 	}
 	n.peers = slices.DeleteFunc(n.peers, func(o *Peer) bool { return o == p })
 }
@@ -102,55 +102,55 @@ func (p *Peer) Measured(roundTrip time.Duration) {
 	}
 }
 
-// Idle says whether neither side wants anything of the other.
-func (p *Peer) Idle() bool { return len(p.asks) == 0 && len(p.watchers) == 0 }
+// Idle reports whether we have no request outstanding at the peer, and it watches no build.
+func (p *Peer) Idle() bool { return len(p.requests) == 0 && len(p.watchers) == 0 }
 
-// Receive takes a note from a peer. After an error the peer is to be disconnected.
-func (n *Node) Receive(now Time, p *Peer, note Note) error {
-	switch note.Kind {
+// Receive handles a message from a peer. After an error the caller must disconnect the peer.
+func (n *Node) Receive(now Time, p *Peer, msg Message) error {
+	switch msg.Kind {
 	case Watch:
-		return n.watch(now, p, note)
+		return n.watch(now, p, msg)
 	case Unwatch:
-		if w := p.watcher(note.Slot); w != nil {
+		if w := p.watcher(msg.Slot); w != nil {
 			n.unwatch(w)
 		}
-	case Hunger:
-		if w := p.watcher(note.Slot); w != nil {
-			w.hunger = uint8(note.Bits)
-			if w.hunger != 0 && len(p.outbox) > 0 {
-				p.flushAt = min(p.flushAt, n.pace.announceBy(now, now, p))
+	case Interested:
+		if w := p.watcher(msg.Slot); w != nil {
+			w.interest = uint8(msg.Bits)
+			if w.interest != 0 && len(p.outbox) > 0 {
+				p.flushAt = min(p.flushAt, n.est.announceBy(now, now, p))
 			}
 		}
-	case AskManifest, Ask, AskPlain:
-		return p.owe(note)
+	case RequestManifest, Request, RequestPlain:
+		return p.queueUploads(msg)
 	case Spent:
-		n.hearSpent(now, p, note)
+		n.handleSpent(now, p, msg)
 	case Have, Lost, Claim, Progress:
 		for _, d := range n.downloads {
-			if d.slot == note.Slot {
-				d.hear(now, d.source(p), note)
+			if d.slot == msg.Slot {
+				d.handleAnnouncement(now, d.source(p), msg)
 			}
 		}
 	}
 	return nil
 }
 
-func (n *Node) watch(now Time, p *Peer, note Note) error {
-	w := p.watcher(note.Slot)
+func (n *Node) watch(now Time, p *Peer, msg Message) error {
+	w := p.watcher(msg.Slot)
 	if w == nil {
 		if len(p.watchers) == maxWatches {
-			return fmt.Errorf("it watches more than %d builds", maxWatches)
+			return fmt.Errorf("the peer watches more than %d builds", maxWatches)
 		}
-		w = &watcher{peer: p, build: n.build(note.Subject.Build), slot: note.Slot, hunger: allLanes}
+		w = &watcher{peer: p, build: n.build(msg.Subject.Build), slot: msg.Slot, interest: allStripes}
 		p.watchers = append(p.watchers, w)
 		w.build.watchers = append(w.build.watchers, w)
 		if w.build.described {
-			p.send(now, Note{Kind: Have, Slot: w.slot})
+			p.send(now, Message{Kind: Have, Slot: w.slot})
 			n.announceAll(now, w.build, []*watcher{w}, Have)
 		}
 	}
-	w.base, w.standing = note.Subject.Base, note.Bits
-	w.build.restand(p, w.standing)
+	w.base, w.flags = msg.Subject.Base, msg.Bits
+	w.build.setPeerFlags(p, w.flags)
 	return nil
 }
 
@@ -158,7 +158,7 @@ func (n *Node) unwatch(w *watcher) {
 	is := func(o *watcher) bool { return o == w }
 	w.peer.watchers = slices.DeleteFunc(w.peer.watchers, is)
 	w.build.watchers = slices.DeleteFunc(w.build.watchers, is)
-	w.build.restand(w.peer, 0)
+	w.build.setPeerFlags(w.peer, 0)
 	n.forgetIfIdle(w.build)
 }
 
@@ -171,44 +171,46 @@ func (p *Peer) watcher(slot uint32) *watcher {
 	return nil
 }
 
-// owe queues the answers to a request.
-func (p *Peer) owe(note Note) error {
+// queueUploads queues the answers to a request message.
+func (p *Peer) queueUploads(msg Message) error {
 	u := Upload{To: p, Piece: Manifest}
-	if w := p.watcher(note.Slot); w != nil {
+	if w := p.watcher(msg.Slot); w != nil {
 		u.Build = w.build.id
-		if note.Kind == Ask {
+		if msg.Kind == Request {
 			u.Base = w.base
 		}
 	}
-	if note.Kind == AskManifest {
-		p.owed = append(p.owed, u)
+	if msg.Kind == RequestManifest {
+		p.uploads = append(p.uploads, u)
 	} else {
-		for u.Piece = range note.pieces() {
-			p.owed = append(p.owed, u)
+		for u.Piece = range msg.pieces() {
+			p.uploads = append(p.uploads, u)
 		}
 	}
-	if len(p.owed) > MaxAsks {
-		return fmt.Errorf("it asks for more than %d pieces at once", MaxAsks)
+	if len(p.uploads) > MaxRequests {
+		return fmt.Errorf("the peer requests more than %d pieces at once", MaxRequests)
 	}
 	return nil
 }
 
-// announce tells a build's watchers that pieces are held or lost. A write costs far more than the few bytes in it, so
-// the news waits for other notes to travel with: a little if the watcher is waiting for it, and otherwise longer.
+// announce tells a build's watchers that pieces were gained or lost. A write costs far more than the few bytes in it,
+// so announcements are batched: briefly if the watcher is interested, and otherwise for longer.
 func (n *Node) announce(now Time, b *build, kind Kind, span Span) {
 	for _, w := range b.watchers {
-		by := n.pace.sometime(now, w.peer)
-		if span.Bits&(uint64(w.hunger)*laneBits(0)) != 0 && b.isNewsTo(w.peer, span) || b.lacks == 0 {
-			by = n.pace.announceBy(now, w.peer.flushedAt, w.peer)
+		by := n.est.announceLazilyBy(now, w.peer)
+		if span.Bits&(uint64(w.interest)*stripeBits(0)) != 0 && b.isNewsTo(w.peer, span) || b.lacks == 0 {
+			by = n.est.announceBy(now, w.peer.flushedAt, w.peer)
 		}
-		w.peer.send(by, Note{Kind: kind, Slot: w.slot, Span: span})
+		w.peer.send(by, Message{Kind: kind, Slot: w.slot, Span: span})
 	}
 }
 
+// isNewsTo reports whether the peer may lack some of the pieces.
 func (b *build) isNewsTo(p *Peer, span Span) bool {
 	return b.download == nil || span.Bits&^b.download.source(p).has.word(span.Word) != 0
 }
 
+// announceAll sends a Have or a Lost for every piece that this node holds.
 func (n *Node) announceAll(now Time, b *build, to []*watcher, kind Kind) {
 	if !b.opened {
 		return
@@ -216,31 +218,31 @@ func (n *Node) announceAll(now Time, b *build, to []*watcher, kind Kind) {
 	for word, all := range allPieces(b.pieces) {
 		if held := all &^ b.missing[word]; held != 0 {
 			for _, w := range to {
-				w.peer.send(now, Note{Kind: kind, Slot: w.slot, Span: Span{uint32(word), held}})
+				w.peer.send(now, Message{Kind: kind, Slot: w.slot, Span: Span{uint32(word), held}})
 			}
 		}
 	}
 }
 
-// send queues a note, to leave by the given time.
-func (p *Peer) send(by Time, note Note) {
+// send queues a message that must be sent by the given time, merging it with an earlier one where it can.
+func (p *Peer) send(by Time, msg Message) {
 	p.flushAt = min(p.flushAt, by)
-	// Announcements may pass each other, but nothing else.
-	announcement := func(n Note) bool { return n.Kind == Have || n.Kind == Progress || n.Kind == Claim }
+	// Merging reorders messages, which is safe among announcements but not past any other kind.
+	announcement := func(n Message) bool { return n.Kind == Have || n.Kind == Progress || n.Kind == Claim }
 	if len(p.outbox) == 0 {
-		p.outboxWords = pieceWords{}
+		p.outboxWords = wordFilter{}
 	}
-	mayMerge := p.outboxWords.add(note.Word) && announcement(note)
+	mayMerge := p.outboxWords.add(msg.Word) && announcement(msg)
 	for i := len(p.outbox) - 1; i >= 0 && mayMerge && announcement(p.outbox[i]); i-- {
-		if o := &p.outbox[i]; o.Kind == note.Kind && o.Slot == note.Slot && o.Word == note.Word {
-			if note.Kind != Progress {
-				note.Bits |= o.Bits
+		if o := &p.outbox[i]; o.Kind == msg.Kind && o.Slot == msg.Slot && o.Word == msg.Word {
+			if msg.Kind != Progress {
+				msg.Bits |= o.Bits
 			}
-			*o = note
+			*o = msg
 			return
 		}
 	}
-	p.outbox = append(p.outbox, note)
+	p.outbox = append(p.outbox, msg)
 }
 
 func (p *Peer) isStore() bool { return p.Node.Role == api.Role_ROLE_STORE }

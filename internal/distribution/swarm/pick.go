@@ -6,11 +6,12 @@ import (
 	"time"
 )
 
-// wordsToCompare bounds the work of one choice: the best piece is taken from this many words that offer any.
+// wordsToCompare bounds the work in pick, which compares at most this many words that have a candidate piece.
 const wordsToCompare = 16
 
-// pick chooses up to limit pieces to ask of the source. They are the best that it has, and equally good. It also
-// says whether they are a last resort, which the usual rules forbid.
+// pick chooses up to limit pieces to request from the source. It leaves out pieces that a nearer peer has or has
+// claimed, and those that it is not this node's turn to import. Of the rest it prefers this node's own stripes, and
+// then the rarest. lastResort reports that the choice breaks the usual rules, which only a starving download may do.
 func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, lastResort bool) {
 	tier := from.peer.tier
 	if from.quiet || !from.trusted && !d.starving {
@@ -18,35 +19,37 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 	}
 	var line *border
 	if tier != sameRack {
-		if line = n.border(d, tier); line.turn[0] == barred && !d.starving {
+		line = n.border(d, tier)
+		if line.turn[0] == mayNotImport && !d.starving {
 			return Span{}, false
 		}
 	}
 
-	respite := n.respite(d, from)
-	thrifty := tier == far && n.pace.canWaitForDoubtful(d)
-	// A host asks a store only for what no other host can give it. That is left for the next build, and for other services.
+	holdOff := n.holdOff(d, from)
+	waitForDistrusted := tier == otherRegion && n.est.canWaitForDistrusted(d)
+	// A host requests from a store only what no other host offers, to keep the store's link free for other builds.
 	spareStore := from.peer.isStore() && !n.isStore()
 	others := d.leftToOtherGatewayGroups(from.peer)
 	words := uint32(min(len(from.has), len(d.missing)))
-	start, bestScore, compared := uint32(n.roll()>>33), math.MaxInt, 0
+	start := uint32(n.nextRandom() >> 33)
+	bestScore, compared := math.MaxInt, 0
 	for i := uint32(0); i < words && compared < wordsToCompare; i++ {
 		w := (start + i) % words
-		offer := from.has[w] & d.missing[w] &^ d.asked.word(w)
+		offer := from.has[w] & d.missing[w] &^ d.requested.word(w)
 		if offer&^others != 0 || !d.starving {
 			offer &^= others
 		}
 		if offer == 0 {
 			continue
 		}
-		// The pieces that more than 0, 1, 2 and 3 others of the source's tier have.
+		// common[i] holds the pieces that more than i other peers of the source's tier have.
 		var common [4]uint64
 		for _, s := range d.sources {
 			if s.peer.tier > tier || offer == 0 {
 				break
 			}
 			switch has := s.has.word(w); {
-			case !s.trusted && thrifty && s.peer.tier < far:
+			case !s.trusted && waitForDistrusted && s.peer.tier < otherRegion:
 				offer &^= has | s.claimed.word(w)
 			case !s.trusted || s == from:
 			case s.peer.tier < tier:
@@ -62,7 +65,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 		}
 		score := 0
 		if line != nil {
-			offer, score = n.myTurn(now, d, from.peer, Span{w, offer}, respite)
+			offer, score = n.myTurn(now, d, from.peer, Span{w, offer}, holdOff)
 		}
 		if offer == 0 {
 			continue
@@ -74,7 +77,8 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 			}
 			score++
 		}
-		if compared++; score < bestScore {
+		compared++
+		if score < bestScore {
 			best, bestScore = Span{w, offer}, score
 		}
 		if score == 0 {
@@ -86,20 +90,23 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 		best.Bits = plain
 	}
 	best.Bits = someOf(best.Bits, limit, int(start>>20))
-	return best, !from.trusted || best.Bits&others != 0 || line != nil && line.turn[0] == barred
+	return best, !from.trusted || best.Bits&others != 0 || line != nil && line.turn[0] == mayNotImport
 }
 
-// myTurn narrows an offer from beyond a border to the pieces that this node may import, and has the best seat for.
-func (n *Node) myTurn(now Time, d *download, from *Peer, offer Span, respite time.Duration) (mine uint64, score int) {
+// myTurn narrows an offer from beyond a border to the pieces that this node may import now, in the stripes where its
+// rank is lowest. A lower score is better, and rank outweighs rarity in it.
+func (n *Node) myTurn(now Time, d *download, from *Peer, offer Span, holdOff time.Duration) (mine uint64, score int) {
 	beyond := from.tier
-	line, moment, bestSeat := &d.borders[beyond], n.pace.moment(d, beyond), uint8(math.MaxUint8)
-	short := n.isStore() || line.backlog < n.pace.lead(d, beyond)/2
-	for lane := range lanes {
-		due := offer.Bits & laneBits(lane)
-		if due == 0 || line.seat[lane] > bestSeat || line.turn[lane] > 0 && !short {
+	line := &d.borders[beyond]
+	turnDelay := n.est.turnDelay(d, beyond)
+	bestRank := uint8(math.MaxUint8)
+	short := n.isStore() || line.backlog < n.est.maxBacklog(d, beyond)/2
+	for stripe := range stripes {
+		due := offer.Bits & stripeBits(stripe)
+		if due == 0 || line.rank[stripe] > bestRank || line.turn[stripe] > 0 && !short {
 			continue
 		}
-		if wait := time.Duration(min(line.turn[lane], lanes))*moment + respite; wait > 0 {
+		if wait := time.Duration(min(line.turn[stripe], stripes))*turnDelay + holdOff; wait > 0 {
 			for piece := range (Span{offer.Word, due}).pieces() {
 				if d.waited(now, from, piece) < wait {
 					due &^= spanOf(piece).Bits
@@ -108,16 +115,16 @@ func (n *Node) myTurn(now Time, d *download, from *Peer, offer Span, respite tim
 		}
 		switch {
 		case due == 0:
-		case line.seat[lane] < bestSeat:
-			mine, bestSeat = due, line.seat[lane]
+		case line.rank[stripe] < bestRank:
+			mine, bestRank = due, line.rank[stripe]
 		default:
 			mine |= due
 		}
 	}
-	return mine, 8 * int(bestSeat)
+	return mine, 8 * int(bestRank)
 }
 
-// someOf keeps at most limit of the bits, starting from an arbitrary one.
+// someOf keeps at most limit of the set bits. start varies which ones.
 func someOf(set uint64, limit, start int) uint64 {
 	set = bits.RotateLeft64(set, -start)
 	for bits.OnesCount64(set) > limit {

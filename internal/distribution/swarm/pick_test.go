@@ -13,31 +13,31 @@ import (
 func TestWhatALateGatewayHasIsImportedAgainOnlyIfItMatters(t *testing.T) {
 	const chunkBytes, piecesPerSecond = 1 << 16, 100
 	for name, c := range map[string]struct {
-		missing, doubtful int
-		imported          bool
+		missing, onlyOnDistrusted int
+		imported                  bool
 	}{
 		"with much else to fetch":    {1024, 64, false},
 		"near the end":               {128, 64, true},
 		"when it claims to have all": {1024, 1024, true},
 	} {
 		n := NewNode(&api.Node{Name: "self", Region: "here", Rack: "a"})
-		seats := slices.Repeat([]string{"self"}, lanes)
-		n.SetNeighbourhood(0, &api.Neighbourhood{Service: "search", RackGateways: seats, Gateways: seats})
+		owners := slices.Repeat([]string{"self"}, stripes)
+		n.SetNeighbourhood(0, &api.Neighbourhood{Service: "search", RackGateways: owners, Gateways: owners})
 		n.Want(0, "search", []*api.Stage{{Build: someBuild}})
 		n.Described(0, someBuild, c.missing, chunkBytes)
 		n.Opened(0, someBuild, "", nil)
-		n.pace.rate = piecesPerSecond * chunkBytes
+		n.est.rate = piecesPerSecond * chunkBytes
 
-		late := n.Connected(0, &api.Node{Name: "late", Region: "here", Rack: "b"})
-		late.restUntil = time.Minute
-		for word, all := range allPieces(c.doubtful) {
-			n.Receive(0, late, Note{Kind: Have, Slot: 1, Span: Span{uint32(word), all}})
+		timedOut := n.Connected(0, &api.Node{Name: "late", Region: "here", Rack: "b"})
+		timedOut.distrustedUntil = time.Minute
+		for word, all := range allPieces(c.onlyOnDistrusted) {
+			n.Receive(0, timedOut, Message{Kind: Have, Slot: 1, Span: Span{uint32(word), all}})
 		}
 		abroad := n.Connected(0, &api.Node{Name: "abroad", Region: "there"})
-		n.Receive(0, abroad, Note{Kind: Have, Slot: 1, Span: spanOf(0)})
+		n.Receive(0, abroad, Message{Kind: Have, Slot: 1, Span: spanOf(0)})
 		n.Step(time.Millisecond)
-		if _, _, asked := abroad.Expected(); asked != c.imported {
-			t.Errorf("%s, the piece is asked for across the WAN: %v", name, asked)
+		if _, _, requested := abroad.Expected(); requested != c.imported {
+			t.Errorf("%s, the piece is asked for across the WAN: %v", name, requested)
 		}
 	}
 }
@@ -55,15 +55,15 @@ func TestALargeBuildDoesNotStarveASmallOne(t *testing.T) {
 		n.Opened(now, id, "", nil)
 		for _, p := range mates {
 			for word, all := range allPieces(pieces) {
-				n.Receive(now, p, Note{Kind: Have, Slot: n.lastSlot, Span: Span{uint32(word), all}})
+				n.Receive(now, p, Message{Kind: Have, Slot: n.lastSlot, Span: Span{uint32(word), all}})
 			}
 		}
 	}
 	// The host's own link is the limit, and carries the oldest request's answer next.
 	carryOne := func() {
 		n.Step(now)
-		owing := slices.DeleteFunc(slices.Clone(mates), func(p *Peer) bool { return len(p.asks) == 0 })
-		p := slices.MinFunc(owing, func(p, o *Peer) int { return cmp.Compare(p.asks[0].at, o.asks[0].at) })
+		owing := slices.DeleteFunc(slices.Clone(mates), func(p *Peer) bool { return len(p.requests) == 0 })
+		p := slices.MinFunc(owing, func(p, o *Peer) int { return cmp.Compare(p.requests[0].at, o.requests[0].at) })
 		id, piece, _ := p.Expected()
 		bytes := n.builds[id].chunkBytes
 		now += Time(bytes) * time.Second / bytesPerSecond
@@ -87,27 +87,27 @@ func TestALargeBuildDoesNotStarveASmallOne(t *testing.T) {
 
 // fetching returns a node that is its rack's only rack gateway and has the first half of a build of 1024 pieces, at 100 a second.
 func fetching(quiet ...string) *Node {
-	n, seats := NewNode(&api.Node{Name: "self", Region: "here", Rack: "a"}), slices.Repeat([]string{"self"}, lanes)
-	n.SetNeighbourhood(0, &api.Neighbourhood{Service: "search", RackGateways: seats, Quiet: quiet})
+	n, owners := NewNode(&api.Node{Name: "self", Region: "here", Rack: "a"}), slices.Repeat([]string{"self"}, stripes)
+	n.SetNeighbourhood(0, &api.Neighbourhood{Service: "search", RackGateways: owners, Quiet: quiet})
 	n.Want(0, "search", []*api.Stage{{Build: someBuild}})
 	n.Described(0, someBuild, 1024, 1<<16)
 	n.Opened(0, someBuild, "", slices.Repeat([]bool{true}, 512))
-	n.pace.rate = 100 << 16
+	n.est.rate = 100 << 16
 	return n
 }
 
-// offer has the peer tell of the first pieces, and of the last.
+// offer makes the peer announce pieces at the start and at the end of the build.
 func offer(n *Node, p *Peer, first int) {
 	for word, all := range allPieces(first) {
-		n.Receive(0, p, Note{Kind: Have, Slot: 1, Span: Span{uint32(word), all}})
+		n.Receive(0, p, Message{Kind: Have, Slot: 1, Span: Span{uint32(word), all}})
 	}
-	n.Receive(0, p, Note{Kind: Have, Slot: 1, Span: spanOf(1023)})
+	n.Receive(0, p, Message{Kind: Have, Slot: 1, Span: spanOf(1023)})
 }
 
 func TestAQuietNeighbourIsAskedOnlyIfItMayBeHoldingThingsUp(t *testing.T) {
 	for name, c := range map[string]struct {
 		ours, theirs int
-		asked        bool
+		requested    bool
 	}{
 		"level with us": {512, 512, false},
 		"far behind":    {512, 64, true},
@@ -118,8 +118,8 @@ func TestAQuietNeighbourIsAskedOnlyIfItMayBeHoldingThingsUp(t *testing.T) {
 		mate := n.Connected(0, &api.Node{Name: "mate", Region: "here", Rack: "a"})
 		offer(n, mate, c.theirs)
 		n.Step(time.Millisecond)
-		if _, _, asked := mate.Expected(); asked != c.asked {
-			t.Errorf("%s, it is asked: %v", name, asked)
+		if _, _, requested := mate.Expected(); requested != c.requested {
+			t.Errorf("%s, it is asked: %v", name, requested)
 		}
 	}
 }
@@ -128,13 +128,13 @@ func TestARackThatLagsIsAskedLaterButIsAsked(t *testing.T) {
 	for progress, atOnce := range map[uint64]bool{512: true, 400: false} {
 		n := fetching()
 		rackGateway := n.Connected(0, &api.Node{Name: "rack gateway", Region: "here", Rack: "b"})
-		n.Receive(0, rackGateway, Note{Kind: Watch, Slot: 1, Span: Span{Bits: isRackGateway | isReady}, Subject: &Subject{Build: someBuild}})
-		n.Receive(0, rackGateway, Note{Kind: Progress, Slot: 1, Span: Span{Bits: progress}})
+		n.Receive(0, rackGateway, Message{Kind: Watch, Slot: 1, Span: Span{Bits: isRackGateway | isReady}, Subject: &Subject{Build: someBuild}})
+		n.Receive(0, rackGateway, Message{Kind: Progress, Slot: 1, Span: Span{Bits: progress}})
 		offer(n, rackGateway, 0)
 		for _, now := range []Time{time.Millisecond, 2 * time.Second} {
 			n.Step(now)
-			if _, _, asked := rackGateway.Expected(); asked != (atOnce || now > time.Second) {
-				t.Errorf("a rack that has %d pieces to our 512 is asked after %v: %v", progress, now, asked)
+			if _, _, requested := rackGateway.Expected(); requested != (atOnce || now > time.Second) {
+				t.Errorf("a rack that has %d pieces to our 512 is asked after %v: %v", progress, now, requested)
 			}
 		}
 	}

@@ -11,7 +11,7 @@ const MaxPieces = 1 << 19
 // Manifest stands in for a piece's number where the build's manifest is meant.
 const Manifest = -1
 
-// A Span is a set of pieces that lie within one run of 64: piece 64*Word + n is in it if bit n is set.
+// A Span is a set of pieces within one word, which is an aligned run of 64. Piece 64*Word + n is in it if bit n is set.
 type Span struct {
 	Word uint32
 	Bits uint64
@@ -26,7 +26,7 @@ func (s Span) pieces() iter.Seq[int] {
 	}
 }
 
-// A pieceSet grows as needed, since a peer may speak of pieces before the manifest says how many there are.
+// A pieceSet is a bitmap of pieces. It grows as needed, because a peer may announce pieces before we have the manifest.
 type pieceSet []uint64
 
 func (p pieceSet) word(w uint32) uint64 {
@@ -51,11 +51,11 @@ func (p pieceSet) remove(s Span) {
 	}
 }
 
-// pieceWords is a rough set of Spans' Words: it may take one for another.
-type pieceWords [3]uint64
+// A wordFilter is a Bloom filter of Spans' Words: it can report a word that was never added, but never misses one.
+type wordFilter [3]uint64
 
-// add says whether the word may have been there already.
-func (s *pieceWords) add(word uint32) bool {
+// add adds a word, and reports whether it may have been there already.
+func (s *wordFilter) add(word uint32) bool {
 	at, bit := &s[word/64%uint32(len(s))], uint64(1)<<(word%64)
 	had := *at&bit != 0
 	*at |= bit
@@ -70,7 +70,7 @@ func allPieces(count int) pieceSet {
 	return set
 }
 
-const allLanes = 1<<lanes - 1
+const allStripes = 1<<stripes - 1
 
-// laneBits has a bit for each piece of the lane, in any word.
-func laneBits(lane int) uint64 { return 0x0101010101010101 << lane }
+// stripeBits returns a mask, valid for every word, of the pieces in a stripe.
+func stripeBits(stripe int) uint64 { return 0x0101010101010101 << stripe }

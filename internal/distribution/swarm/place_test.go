@@ -10,10 +10,11 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// A neighbourhood is a relay's word alone. A host must outlive any, also one that comes in the middle of a download.
+// A neighbourhood comes from a relay and is not signed. A host must survive any, even one that arrives in the middle of
+// a download.
 func FuzzNeighbourhood(f *testing.F) {
-	for _, seats := range []string{"", "me", "a b c d e f g h", "a a a a a a a me", "me me me me me me me me me"} {
-		names := strings.Fields(seats)
+	for _, owners := range []string{"", "me", "a b c d e f g h", "a a a a a a a me", "me me me me me me me me me"} {
+		names := strings.Fields(owners)
 		seed, _ := proto.Marshal(&api.Neighbourhood{
 			RackGateways: names, Gateways: names, RegionHosts: 1<<32 - 1, Neighbours: []*api.Node{{}, {Name: "me"}},
 		})
@@ -29,8 +30,8 @@ func FuzzNeighbourhood(f *testing.F) {
 			{Name: "a", Region: "r"}, {Name: "b", Region: "r", Rack: "other"}, {Name: "c", Region: "far"},
 		} {
 			p := n.Connected(now, node)
-			n.Receive(now, p, Note{Kind: Watch, Slot: 1, Span: Span{Bits: ^uint64(0) >> 61}, Subject: &Subject{Build: build}})
-			n.Receive(now, p, Note{Kind: Have, Slot: 1, Span: Span{Bits: 0xffff << (16 * len(n.peers))}})
+			n.Receive(now, p, Message{Kind: Watch, Slot: 1, Span: Span{Bits: ^uint64(0) >> 61}, Subject: &Subject{Build: build}})
+			n.Receive(now, p, Message{Kind: Have, Slot: 1, Span: Span{Bits: 0xffff << (16 * len(n.peers))}})
 		}
 		for _, data := range [][]byte{first, second} {
 			if place := new(api.Neighbourhood); proto.Unmarshal(data, place) == nil {

@@ -183,7 +183,7 @@ func (n *Node) startLink(now swarm.Time, c *contact, conns [2]*wire.Conn, outgoi
 	c.link, l.peer = l, n.core.Connected(now, peer)
 	l.peer.Link = l
 	n.ping(now, l)
-	for _, loop := range []func(*link) error{n.readNotes, n.readPieces} {
+	for _, loop := range []func(*link) error{n.readMessages, n.readPieces} {
 		n.tasks.Go(func() {
 			err := loop(l)
 			n.update(func(now swarm.Time) {

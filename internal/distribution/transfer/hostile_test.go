@@ -38,20 +38,20 @@ func (f *testFleet) impostor(victim *member) impostor {
 	return impostor{f.t, conns[forControl], conns[forData]}
 }
 
-func (i impostor) say(note swarm.Note) { i.control.Write(note.Append(nil)) }
+func (i impostor) say(msg swarm.Message) { i.control.Write(msg.Append(nil)) }
 
 func (i impostor) answer(b []byte) {
 	i.data.WriteAll(binary.BigEndian.AppendUint32(nil, uint32(len(b))), b)
 }
 
-// await returns the victim's next note of that kind.
-func (i impostor) await(kind swarm.Kind) swarm.Note {
+// await returns the victim's next message of that kind.
+func (i impostor) await(kind swarm.Kind) swarm.Message {
 	for b := []byte{}; ; {
 		b = append(b, 0)
 		must(io.ReadFull(i.control, b[len(b)-1:]))
-		if note, _, err := swarm.ParseNote(b); err == nil {
-			if b = nil; note.Kind == kind {
-				return note
+		if msg, _, err := swarm.ParseMessage(b); err == nil {
+			if b = nil; msg.Kind == kind {
+				return msg
 			}
 		}
 	}
@@ -112,10 +112,10 @@ func TestAFalseManifestIsNeverStored(t *testing.T) {
 			victim, b := f.addHost("east", "r0", cache.Options{}), f.newBuild(1<<16)
 			thief := f.impostor(victim)
 			want(b, victim)
-			thief.say(swarm.Note{Kind: swarm.Have, Slot: thief.await(swarm.Watch).Slot})
-			thief.await(swarm.AskManifest)
+			thief.say(swarm.Message{Kind: swarm.Have, Slot: thief.await(swarm.Watch).Slot})
+			thief.await(swarm.RequestManifest)
 			thief.answer(must(proto.Marshal(forge(f, b))))
-			thief.await(swarm.AskManifest) // With nobody else to ask, it tries again.
+			thief.await(swarm.RequestManifest) // With nobody else to ask, it tries again.
 			if builds := victim.Cache.List(); len(builds) > 0 {
 				t.Fatalf("the cache holds %v", builds)
 			}
@@ -133,8 +133,8 @@ func TestWrongPiecesAreFetchedAgainFromOthers(t *testing.T) {
 	want(b, victim)
 	// Without this, the thief might be asked only for the manifest, and never for a piece.
 	eventually(t, "the manifest", func() bool { return len(victim.Cache.List()) > 0 })
-	thief.say(swarm.Note{Kind: swarm.Have, Slot: thief.await(swarm.Watch).Slot, Span: swarm.Span{Bits: 1<<64 - 1}})
-	thief.await(swarm.Ask)
+	thief.say(swarm.Message{Kind: swarm.Have, Slot: thief.await(swarm.Watch).Slot, Span: swarm.Span{Bits: 1<<64 - 1}})
+	thief.await(swarm.Request)
 	thief.answer(make([]byte, b.Manifest.ChunkBytes()))
 	store.putAll(b)
 	f.await(b, victim)
@@ -144,17 +144,17 @@ func TestAPeerThatBreaksTheProtocolIsHungUpOn(t *testing.T) {
 	t.Parallel()
 	for name, attack := range map[string]func(impostor, *testBuild){
 		"an answer to nothing": func(i impostor, _ *testBuild) { i.answer([]byte("x")) },
-		"an unknown note":      func(i impostor, _ *testBuild) { i.say(swarm.Note{Kind: 0xff}) },
+		"an unknown msg":       func(i impostor, _ *testBuild) { i.say(swarm.Message{Kind: 0xff}) },
 		"too many watches": func(i impostor, b *testBuild) {
 			for slot := range uint32(1000) {
-				i.say(swarm.Note{Kind: swarm.Watch, Slot: slot, Subject: &swarm.Subject{Build: b.stage.Build}})
+				i.say(swarm.Message{Kind: swarm.Watch, Slot: slot, Subject: &swarm.Subject{Build: b.stage.Build}})
 			}
 		},
 		"asking without reading": func(i impostor, b *testBuild) {
-			i.say(swarm.Note{Kind: swarm.Watch, Subject: &swarm.Subject{Build: b.stage.Build}})
+			i.say(swarm.Message{Kind: swarm.Watch, Subject: &swarm.Subject{Build: b.stage.Build}})
 			i.await(swarm.Have)
 			for range 1000 {
-				i.say(swarm.Note{Kind: swarm.Ask, Span: swarm.Span{Bits: 1<<64 - 1}})
+				i.say(swarm.Message{Kind: swarm.Request, Span: swarm.Span{Bits: 1<<64 - 1}})
 			}
 		},
 	} {
@@ -167,7 +167,7 @@ func TestAPeerThatBreaksTheProtocolIsHungUpOn(t *testing.T) {
 			attack(thief, b)
 			// It keeps talking, so that silence is not the reason.
 			eventually(t, "the victim to hang up", func() bool {
-				_, err := thief.control.Write(swarm.Note{Kind: swarm.Pong}.Append(nil))
+				_, err := thief.control.Write(swarm.Message{Kind: swarm.Pong}.Append(nil))
 				return err != nil
 			})
 		})

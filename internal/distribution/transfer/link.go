@@ -14,13 +14,13 @@ import (
 const (
 	pingEvery    = 4 * time.Second
 	silenceLimit = 3 * pingEvery
-	// maxUnsentBytes bounds the notes that wait for a peer which does not read them.
+	// maxUnsentBytes bounds the messages that wait for a peer which does not read them.
 	maxUnsentBytes = 1 << 20
-	// readBytes is the size of the buffer for incoming notes, which bounds how many are handled in one step.
+	// readBytes is the size of the buffer for incoming messages, which bounds how many are handled in one step.
 	readBytes = 4 << 10
 )
 
-// A link is two connections to one peer: one for notes and one for pieces, so that a request never waits behind data.
+// A link is two connections to one peer: one for messages and one for pieces, so that a request never waits behind data.
 //
 // Each connection has a goroutine that reads it. A goroutine that writes runs only while there is something to send.
 type link struct {
@@ -31,12 +31,12 @@ type link struct {
 
 	// The node's lock guards the rest.
 	peer                    *swarm.Peer
-	notes                   []byte
+	messages                []byte
 	uploads                 []upload
 	lastReadAt, lastWriteAt swarm.Time
-	// sendingNotes and sendingPieces are true while the writer of that connection is running.
-	sendingNotes, sendingPieces bool
-	pingedAt                    swarm.Time
+	// sendingMessages and sendingPieces are true while the writer of that connection is running.
+	sendingMessages, sendingPieces bool
+	pingedAt                       swarm.Time
 }
 
 func newLink(now swarm.Time, control, data *wire.Conn, outgoing bool) *link {
@@ -61,37 +61,37 @@ func (l *link) isClosed() bool {
 	}
 }
 
-func (n *Node) queueNotes(now swarm.Time, l *link, notes ...swarm.Note) {
-	if len(l.notes) > maxUnsentBytes {
+func (n *Node) queueMessages(now swarm.Time, l *link, messages ...swarm.Message) {
+	if len(l.messages) > maxUnsentBytes {
 		l.control.Close() // Its loops fail, and unlink it.
 		return
 	}
-	for _, note := range notes {
-		l.notes = note.Append(l.notes)
+	for _, msg := range messages {
+		l.messages = msg.Append(l.messages)
 	}
 	l.lastWriteAt = now
-	if !l.sendingNotes {
-		l.sendingNotes = true
-		n.tasks.Go(func() { n.sendNotes(l) })
+	if !l.sendingMessages {
+		l.sendingMessages = true
+		n.tasks.Go(func() { n.sendMessages(l) })
 	}
 }
 
 func (n *Node) ping(now swarm.Time, l *link) {
 	l.pingedAt = now
-	n.queueNotes(now, l, swarm.Note{Kind: swarm.Ping, Span: swarm.Span{Bits: uint64(now)}})
+	n.queueMessages(now, l, swarm.Message{Kind: swarm.Ping, Span: swarm.Span{Bits: uint64(now)}})
 }
 
-// sendNotes writes the link's queued notes until none are left. After a failed write it closes the connection, and the
+// sendMessages writes the link's queued messages until none are left. After a failed write it closes the connection, and the
 // reader then removes the link.
-func (n *Node) sendNotes(l *link) {
+func (n *Node) sendMessages(l *link) {
 	for batch := []byte(nil); ; {
 		n.mu.Lock()
-		if len(l.notes) == 0 {
-			l.notes, l.sendingNotes = batch[:0], false
+		if len(l.messages) == 0 {
+			l.messages, l.sendingMessages = batch[:0], false
 			n.mu.Unlock()
 			return
 		}
-		batch, l.notes = l.notes, batch[:0]
+		batch, l.messages = l.messages, batch[:0]
 		n.mu.Unlock()
 		if _, err := l.control.Write(batch); err != nil {
 			l.control.Close()
@@ -100,7 +100,7 @@ func (n *Node) sendNotes(l *link) {
 	}
 }
 
-func (n *Node) readNotes(l *link) error {
+func (n *Node) readMessages(l *link) error {
 	buf, held := make([]byte, readBytes), 0
 	for {
 		got, err := l.control.Read(buf[held:])
@@ -114,9 +114,9 @@ func (n *Node) readNotes(l *link) error {
 				err = net.ErrClosed
 			}
 			for err == nil {
-				var note swarm.Note
-				if note, rest, err = swarm.ParseNote(rest); err == nil {
-					err = n.takeNote(now, l, note)
+				var msg swarm.Message
+				if msg, rest, err = swarm.ParseMessage(rest); err == nil {
+					err = n.takeMessage(now, l, msg)
 				}
 			}
 		})
@@ -127,18 +127,18 @@ func (n *Node) readNotes(l *link) error {
 	}
 }
 
-func (n *Node) takeNote(now swarm.Time, l *link, note swarm.Note) error {
-	switch note.Kind {
+func (n *Node) takeMessage(now swarm.Time, l *link, msg swarm.Message) error {
+	switch msg.Kind {
 	case swarm.Ping:
-		n.queueNotes(now, l, swarm.Note{Kind: swarm.Pong, Span: note.Span})
+		n.queueMessages(now, l, swarm.Message{Kind: swarm.Pong, Span: msg.Span})
 	case swarm.Pong:
-		if note.Bits == uint64(l.pingedAt) {
+		if msg.Bits == uint64(l.pingedAt) {
 			l.peer.Measured(now - l.pingedAt)
 		}
 	case swarm.Watch:
-		if n.builds[note.Subject.Build] == nil {
+		if n.builds[msg.Subject.Build] == nil {
 			wait.Nudge(n.nudge)
 		}
 	}
-	return n.core.Receive(now, l.peer, note)
+	return n.core.Receive(now, l.peer, msg)
 }

@@ -185,7 +185,7 @@ func (n *Node) update(change func(now swarm.Time)) {
 	}
 	effects := n.core.Step(now)
 	for _, s := range effects.Sends {
-		n.queueNotes(now, s.To.Link.(*link), s.Notes...)
+		n.queueMessages(now, s.To.Link.(*link), s.Messages...)
 	}
 	for _, u := range effects.Uploads {
 		n.queueUpload(u.To.Link.(*link), n.upload(u))

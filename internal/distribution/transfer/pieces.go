@@ -53,7 +53,7 @@ func (n *Node) upload(u swarm.Upload) upload {
 }
 
 func (n *Node) queueUpload(l *link, u upload) {
-	if len(l.uploads) == swarm.MaxAsks {
+	if len(l.uploads) == swarm.MaxRequests {
 		l.data.Close() // Its loops fail, and unlink it.
 		return
 	}
@@ -81,7 +81,7 @@ func (u upload) appendAnswer(b []byte) []byte {
 	return b
 }
 
-// sendPieces writes the link's queued answers until none are left. It handles a failure as sendNotes does.
+// sendPieces writes the link's queued answers until none are left. It handles a failure as sendMessages does.
 func (n *Node) sendPieces(l *link) {
 	for {
 		n.mu.Lock()

@@ -52,7 +52,7 @@ type parcel struct {
 	outcome     swarm.Outcome
 	unsentBytes int
 
-	notes []swarm.Note
+	messages []swarm.Message
 	// Of an answer.
 	build                 *Build
 	base                  string
@@ -62,7 +62,7 @@ type parcel struct {
 type contents uint8
 
 const (
-	notes contents = iota
+	messages contents = iota
 	answer
 	farewell
 )
@@ -71,7 +71,7 @@ var spareParcels = sync.Pool{New: func() any { return &parcel{} }}
 
 func (l *link) newParcel(kind contents) *parcel {
 	p := spareParcels.Get().(*parcel)
-	*p = parcel{to: l.to, by: l.other, kind: kind, notes: p.notes[:0]}
+	*p = parcel{to: l.to, by: l.other, kind: kind, messages: p.messages[:0]}
 	return p
 }
 
@@ -93,10 +93,10 @@ func (q *parcels) pop() *parcel {
 	return p
 }
 
-func (l *link) sendNotes(all []swarm.Note) {
-	p := l.newParcel(notes)
-	p.notes = append(p.notes, all...)
-	l.control.send(len(all)*swarm.NoteBytes, p)
+func (l *link) sendMessages(all []swarm.Message) {
+	p := l.newParcel(messages)
+	p.messages = append(p.messages, all...)
+	l.control.send(len(all)*swarm.MessageBytes, p)
 }
 
 func (l *link) answer(u swarm.Upload) {
@@ -147,8 +147,8 @@ func (p *parcel) unpack() {
 	case l.peer == nil:
 	case p.kind == farewell:
 		l.close()
-	case p.kind == notes:
-		for _, note := range p.notes {
+	case p.kind == messages:
+		for _, note := range p.messages {
 			if err := m.core.Receive(now, l.peer, note); err != nil {
 				panic("swarmsim: " + l.to.Node.Name + " broke the protocol: " + err.Error())
 			}

@@ -208,7 +208,7 @@ func (m *Machine) do(change func()) {
 func (m *Machine) step() {
 	effects := m.core.Step(m.clock.now)
 	for _, s := range effects.Sends {
-		s.To.Link.(*link).sendNotes(s.Notes)
+		s.To.Link.(*link).sendMessages(s.Messages)
 	}
 	for _, u := range effects.Uploads {
 		u.To.Link.(*link).answer(u)
