@@ -29,9 +29,9 @@ type Neighbourhood struct {
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// Each has only its name, role, region, rack and address.
 	Neighbours []*Node `protobuf:"bytes,2,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
-	// For each lane of pieces, the host that brings it into this rack.
+	// For each stripe of pieces, the host that brings it into this rack.
 	RackGateways []string `protobuf:"bytes,3,rep,name=rack_gateways,json=rackGateways,proto3" json:"rack_gateways,omitempty"`
-	// This host's gateway group: for each lane, the host that brings it into this region. Empty unless this host is one of them.
+	// This host's gateway group: for each stripe, the host that brings it into this region. Empty unless this host is one of them.
 	Gateways []string `protobuf:"bytes,4,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// How many of the service's hosts the region has, rounded up to a power of two so that it seldom changes.
 	RegionHosts uint32 `protobuf:"varint,5,opt,name=region_hosts,json=regionHosts,proto3" json:"region_hosts,omitempty"`

@@ -29,7 +29,7 @@ var backupMagic = [16]byte([]byte("fleetwave backup"))
 // Backup returns the state, with all that was committed before the call, once all of it is durable. It holds none of
 // the fleet's keys: those are in a controller's identity.
 func (t *Term) Backup(ctx context.Context) ([]byte, error) {
-	if err := t.settle(ctx); err != nil {
+	if err := t.makeAllDurable(ctx); err != nil {
 		return nil, err
 	}
 	taken := t.r.raft.Snapshot()
@@ -47,7 +47,7 @@ func (t *Term) Backup(ctx context.Context) ([]byte, error) {
 	if _, err := io.Copy(&backup, state); err != nil {
 		return nil, fmt.Errorf("reading the snapshot: %w", err)
 	}
-	if err := t.settle(ctx); err != nil {
+	if err := t.makeAllDurable(ctx); err != nil {
 		return nil, err
 	}
 	sum := sha256.Sum256(backup.Bytes())
@@ -69,12 +69,12 @@ func parseBackup(backup, fleet []byte) (at position, state []byte, err error) {
 	return position{header.Term, header.Index}, backup[size:end], nil
 }
 
-// Restore founds the cluster anew, when a majority of the controllers or all of their data is gone for good. The state
-// is the backup's or, if that is nil, what this controller's own log has. The voters, which it returns, are the
-// controllers that answer now; the others must stay down until they have been removed, or there may be two clusters.
+// Restore creates the cluster again, when a majority of the controllers or all of their data is permanently lost. The
+// state comes from the backup or, if that is nil, from this controller's log. The new voters, which it returns, are the
+// controllers that answer now. The others must stay down until they have been removed, or two clusters could form.
 //
-// The new log begins in an era beyond afterTerm and all else that is known. So it outranks every surviving log and every
-// mark in the stores, none of which need be erased, and its first term is LostEntries.
+// The new log begins in an era beyond afterTerm and every known term. So it outranks all surviving logs and marks,
+// which need not be erased, and its first term reports LostEntries.
 func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err error) {
 	var from position
 	var state []byte
@@ -93,23 +93,23 @@ func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err er
 		for n.replica.Load() == r && wait.Sleep(n.ctx, retryEvery/10) {
 		}
 	}
-	err = n.order(func(e evidence) (verdict, error) {
+	err = n.submitOverride(func(e evidence) (bootDecision, error) {
 		newest, _ := e.newest()
 		own := n.disk.last()
 		switch {
 		case slices.ContainsFunc(slices.Collect(maps.Values(e.controllers)), (*api.Standing).GetLed):
-			return verdict{}, errLed
+			return bootDecision{}, errLed
 		case backup == nil && !genesis.below(own):
-			return verdict{}, errors.New("this controller has no data: give a backup, or ask one that has")
+			return bootDecision{}, errors.New("this controller has no data: give a backup, or ask one that has")
 		case backup == nil && own.below(lastOf(newest)):
-			return verdict{}, errors.New("another controller has a newer log: ask that one")
+			return bootDecision{}, errors.New("another controller has a newer log: ask that one")
 		}
 		voters = slices.Sorted(maps.Keys(e.controllers))
-		at := position{e.blindLeap(max(afterTerm, from.term)), own.index + 1}
+		at := position{e.overrideTerm(max(afterTerm, from.term)), own.index + 1}
 		if backup != nil {
 			at.index = max(from.index, newest.LastIndex, e.highestMark().GetIndex()) + 1
 		}
-		return verdict{by: byOperator, floor: at, term: at.term}, n.refound(at, configurationOf(voters), state)
+		return bootDecision{by: byOperator, floor: at, term: at.term}, n.writeNewCluster(at, configurationOf(voters), state)
 	})
 	if errors.Is(err, ErrNotWaiting) {
 		err = errors.New("this controller has been vouched for, so a majority is up and nothing needs restoring")
@@ -118,9 +118,9 @@ func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err er
 }
 
 // refound puts a new configuration at the end of the log or, given a state, in place of the log.
-func (n *Node) refound(at position, c raft.Configuration, state []byte) error {
+func (n *Node) writeNewCluster(at position, c raft.Configuration, state []byte) error {
 	if state != nil {
-		if err := n.machine.Restore(io.NopCloser(bytes.NewReader(state))); err != nil {
+		if err := n.fsmAdapter.Restore(io.NopCloser(bytes.NewReader(state))); err != nil {
 			return fmt.Errorf("the backup cannot be read: %w", err)
 		}
 	}

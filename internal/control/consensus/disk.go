@@ -18,7 +18,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// A write that has taken this long counts as failed, until it ends.
+// A write that has taken longer than maxWriteTime counts as failed until it completes.
 const maxWriteTime = 5 * time.Second
 
 var (
@@ -39,9 +39,9 @@ type storage interface {
 	Close() error
 }
 
-// A disk adds to storage what Raft takes for granted. Damage is noticed, because everything has a checksum. And a write
-// that fails is repeated until it succeeds, where Raft would panic or lose track of its log; the node stands aside
-// meanwhile.
+// A disk wraps storage with two things that Raft assumes. Everything has a checksum, so damage is detected. And a
+// failed write is retried until it succeeds, because Raft would panic or lose track of its log. The node takes no part
+// in Raft meanwhile.
 type disk struct {
 	storage
 	log  *slog.Logger
@@ -121,8 +121,8 @@ func (d *disk) write(ctx context.Context, do func() error) error {
 	}
 }
 
-// trouble says why the disk cannot be written now, if it cannot.
-func (d *disk) trouble() error {
+// writeError returns why the disk cannot be written at present, or nil.
+func (d *disk) writeError() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for w := range d.writes {
@@ -136,7 +136,7 @@ func (d *disk) trouble() error {
 	return nil
 }
 
-// raiseTerm is for when Raft is not running, and the caller has the node's turn.
+// raiseTerm writes the term directly. Raft must be stopped, and the caller must hold Node.lifecycle.
 func (d *disk) raiseTerm(ctx context.Context, term uint64) error {
 	if term <= d.term.Load() {
 		return nil
@@ -200,7 +200,8 @@ func (d *disk) read(index uint64, into *raft.Log) error {
 		return errDamaged
 	}
 	sum := binary.BigEndian.Uint32(into.Extensions[size:])
-	if into.Extensions = into.Extensions[:size]; sum != entrySum(into) || into.Index != index {
+	into.Extensions = into.Extensions[:size]
+	if sum != entrySum(into) || into.Index != index {
 		return errDamaged
 	}
 	return nil
@@ -281,7 +282,8 @@ func (d *disk) configuration() *raft.Configuration {
 	return new(raft.Configuration)
 }
 
-// clear drops the log and the snapshot, and keeps the term. A crash in between leaves what looks like an old disk.
+// clear deletes the log and the snapshot, and keeps the term. A crash halfway leaves what looks like an old disk, which
+// the guard handles.
 func (d *disk) clear(ctx context.Context) error {
 	defer d.noteSnapshot()
 	return d.write(ctx, func() error {
@@ -308,7 +310,8 @@ func (d raftDisk) StoreLogs(entries []*raft.Log) error {
 	return d.append(d.r.ctx, entries...)
 }
 
-// GetLog restarts the process if an entry has been damaged since the start. The next start finds out how much is lost.
+// GetLog panics if an entry has been damaged since the process started. The check at the next start finds out how much
+// is lost.
 func (d raftDisk) GetLog(index uint64, into *raft.Log) error {
 	err := d.read(index, into)
 	if err != nil && !errors.Is(err, raft.ErrLogNotFound) {
@@ -328,7 +331,8 @@ func (d raftDisk) Get(key []byte) ([]byte, error)       { return d.get(key) }
 func (d raftDisk) GetUint64(key []byte) (uint64, error) { return d.getNumber(key) }
 func (d raftDisk) Set(key, value []byte) error          { return d.set(d.r.ctx, key, value) }
 
-// SetUint64 fails only when the replica is stopping. Raft would panic at that, and nothing that it says is sent any more.
+// SetUint64 hides its error, at which Raft would panic. It can fail only while the replica is stopping, when nothing
+// that Raft sends leaves the node any more.
 func (d raftDisk) SetUint64(key []byte, number uint64) error {
 	_ = d.setNumber(d.r.ctx, key, number)
 	return nil

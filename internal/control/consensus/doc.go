@@ -1,17 +1,37 @@
-// Package consensus keeps the controllers' log: Raft, made safe for a controller that returns with an old or an empty
-// disk. It knows nothing of what the commands mean.
+// Package consensus keeps the controllers' replicated log. It is hashicorp/raft behind a guard, which makes Raft safe
+// for a controller that returns with an old or an empty disk. It knows nothing of what the commands mean.
 //
-// Raft trusts a node to remember three promises: its term, its vote, and the entries that it acknowledged. An old disk
-// breaks them and looks sound from inside, so every boot is suspect. A node does not start Raft until others have told
-// it an upper bound on all that it may have promised (verdict.go). It then starts above that term, and backs no
-// candidate, itself included, whose log is below that floor.
+// # Why Raft needs a guard
 //
-// With only a bare majority up, the peers cannot give such a bound. For that case the stores are witnesses
-// (witness.go), and a leader shows a decision only once it is durable: on one controller more than a majority, or
-// committed and marked in a store (secure.go). What is committed but not durable can be lost when a witness vouches.
-// The term number then leaps to a new era, which tells the next leader so (Term.LostEntries), and a follower that has
-// applied a lost entry goes back (reconcile.go).
+// Raft relies on each node remembering its current term, its vote, and the entries that it acknowledged. A disk that was
+// wiped, restored from a backup or lost synced writes breaks those promises, and an old disk looks healthy from the
+// inside. So no controller trusts its own disk when it boots.
 //
-// Nothing durable is lost as long as at most one controller at a time lacks what it once had, and, if a witness is
-// needed, the store that holds the last mark tells the truth. model/guard.pml checks these rules.
+// # Terms
+//
+//   - A position is the term and index of a log entry.
+//   - A booting controller is vouched for when others have told it an upper bound on all that it may have promised. The
+//     bound is a term, and a position called its floor.
+//   - To fence a node is to raise its term, so that it refuses leaders and candidates of earlier terms.
+//   - A witness is a store that keeps the leader's latest mark: the signed position of the last committed entry.
+//     Witnesses vouch for a controller when only a bare majority is up, since its peers alone then cannot.
+//   - An entry is committed, as in Raft, once a majority has it. It is durable once one controller more than a majority
+//     has it, or it is committed and a witness has marked it. A durable entry survives any one bad disk.
+//   - An era is a range of a million terms. When the witnesses or an operator vouch, the term jumps to a new era.
+//
+// # Invariants
+//
+//   - A controller does not start Raft until it has been vouched for. It then votes only in later terms, and never for
+//     a candidate, itself included, whose log ends below its floor.
+//   - The caller must show a decision to nobody until it is durable (Term.MakeDurable).
+//   - An entry that is committed but not durable can be lost, but only at the start of a new era. The next leader can
+//     therefore tell (Term.LostEntries), and a follower that has applied a lost entry rebuilds its state.
+//   - No durable entry is lost, provided that at most one controller at a time lacks data that it once had and, if
+//     witnesses are needed, the store with the latest mark reports it truthfully.
+//
+// model/guard.pml checks these rules.
+//
+// node.go is a controller's life cycle, and term.go a leader's interface. boot.go decides whether a controller may
+// start, and guard.go gathers the evidence. durability.go and witness.go are the two ends of marking. transport.go and
+// receive.go filter what Raft sends and receives, over the connections of link.go. disk.go and folder.go store the log.
 package consensus

@@ -12,23 +12,26 @@ import (
 )
 
 const (
-	// remarkEvery bounds how long a store that came back with an old or an empty disk stays so.
+	// remarkEvery is how often a mark is repeated. It bounds how long a store with an old or empty disk stays out of
+	// date.
 	remarkEvery = 500 * time.Millisecond
 	// Status reports decisions that have waited this long to be durable.
 	notDurableAfter = 3 * time.Second
 )
 
-// security is what a Term knows of where its entries are. The Term's lock guards it.
-type security struct {
-	first, committed, durable uint64            // first is the index of the term's barrier
-	held                      map[string]uint64 // by follower
-	marked                    map[string]uint64 // by store
-	// lodged is a member list that a majority has. Whoever is vouched for by the witnesses will ask all of its stores.
-	lodged       *api.MemberList
-	waived       bool
-	waitingSince time.Time
+// durability tracks which of a term's entries are durable. Term.mu guards it.
+type durability struct {
+	first              uint64            // the index of the term's first entry, its barrier
+	committed, durable uint64            // the highest such indexes; durable <= committed
+	held               map[string]uint64 // by follower: the highest index that it is known to hold
+	marked             map[string]uint64 // by store: the highest index that it has marked in this term
+	// majorityList is a member list that a majority is known to have. Only marks in its stores count, because those are
+	// the stores that a booting controller is sure to ask.
+	majorityList *api.MemberList
+	waived       bool          // an operator has declared committed entries durable for this term
+	waitingSince time.Time     // since when durable has been below committed without rising, or zero
 	changed      chan struct{} // closed when committed or durable rises
-	announced    [2]uint64
+	announced    [2]uint64     // committed and durable when changed was last replaced
 }
 
 // MakeDurable waits until the entry at index can survive any one old or empty disk, whichever majority is left.
@@ -60,22 +63,22 @@ func (t *Term) progress() (committed, durable uint64, changed <-chan struct{}) {
 	return t.committed, t.durable, t.changed
 }
 
-func (t *Term) note(change func()) {
+func (t *Term) update(change func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	change()
-	t.reckon()
+	t.updateDurable()
 }
 
-func (t *Term) noteHeld(follower string, index uint64) { t.note(func() { t.held[follower] = index }) }
+func (t *Term) noteHeld(follower string, index uint64) { t.update(func() { t.held[follower] = index }) }
 
-// reckon works out what is durable.
-func (t *Term) reckon() {
+// updateDurable recomputes the durable index, and wakes those who wait for it.
+func (t *Term) updateDurable() {
 	if t.durable < t.committed {
 		if t.first == 0 {
 			t.first = t.committed
 		}
-		// As with committing, an inherited entry is safe only under one of this term's.
+		// As in Raft's commit rule, an entry from an earlier term is safe only once an entry of this term after it is.
 		if index := min(t.committed, max(t.onExtraController(), t.inStore())); index >= t.first && index > t.durable {
 			t.durable, t.waitingSince = index, time.Time{}
 		}
@@ -89,7 +92,8 @@ func (t *Term) reckon() {
 	}
 }
 
-// onExtraController returns the highest index that every majority holds twice.
+// onExtraController returns the highest index that one controller more than a majority holds, so that every majority
+// has it on at least two disks.
 func (t *Term) onExtraController() uint64 {
 	voters, _ := t.r.members()
 	if len(voters) < 2 {
@@ -97,7 +101,8 @@ func (t *Term) onExtraController() uint64 {
 	}
 	held := make([]uint64, len(voters))
 	for i, name := range voters {
-		if held[i] = t.held[name]; name == t.r.name {
+		held[i] = t.held[name]
+		if name == t.r.name {
 			held[i] = t.committed
 		}
 	}
@@ -105,10 +110,11 @@ func (t *Term) onExtraController() uint64 {
 	return held[len(voters)-min(len(voters)/2+2, len(voters))]
 }
 
+// inStore returns the highest index that a witness has marked, or the committed index if no mark is needed.
 func (t *Term) inStore() (highest uint64) {
-	stores := names(t.lodged, api.Role_ROLE_STORE)
-	// With no stores, nobody is vouched for by witnesses, and so what is committed cannot be lost.
-	if t.waived || t.lodged != nil && len(stores) == 0 {
+	stores := names(t.majorityList, api.Role_ROLE_STORE)
+	// In a fleet with no stores, witnesses never vouch, so committed entries cannot be lost.
+	if t.waived || t.majorityList != nil && len(stores) == 0 {
 		return t.committed
 	}
 	for _, name := range stores {
@@ -126,17 +132,18 @@ func (t *Term) notDurable() string {
 	return "decisions are held back until a store, or one controller more than a majority, has a record of them"
 }
 
-// waive reports whether there was anything to waive.
+// waive treats committed entries as durable from now on. It does nothing, and returns false, unless some have been held
+// back.
 func (t *Term) waive() bool {
 	if t.notDurable() == "" {
 		return false
 	}
-	t.note(func() { t.waived = true })
+	t.update(func() { t.waived = true })
 	return true
 }
 
-// keepWitnesses keeps the mark up to date in every store, whether or not anybody waits for it. Each store is on its
-// own, so the nearest that is not busy decides how long MakeDurable takes.
+// keepWitnesses keeps the mark up to date in every store. The stores are marked independently, so the fastest one
+// decides how long MakeDurable takes.
 func (t *Term) keepWitnesses() {
 	for t.ctx.Err() == nil {
 		changed, memberList := t.r.id.MemberListChanged(), t.r.id.MemberList()
@@ -147,7 +154,7 @@ func (t *Term) keepWitnesses() {
 		if t.r.id.MemberList().GetVersion() != memberList.GetVersion() {
 			continue
 		}
-		t.note(func() { t.lodged = memberList })
+		t.update(func() { t.majorityList = memberList })
 		ctx, cancel := context.WithCancel(t.ctx)
 		var markers sync.WaitGroup
 		stores := names(memberList, api.Role_ROLE_STORE)
@@ -170,22 +177,24 @@ func (t *Term) keepMarked(ctx context.Context, store string, witnesses []string)
 		if committed > 0 {
 			mark := t.r.sign(&api.Mark{Term: t.Number, Index: committed, Witnesses: witnesses})
 			reply, _ := t.r.link(store, wire.Guard).call(ctx, &api.GuardCall{Probe: true, Mark: mark, Nonce: nonce})
-			says, err := examine(t.r.id, reply.GetTestimony())
+			state, err := verifyTestimony(t.r.id, reply.GetTestimony())
 			switch {
 			case err != nil:
 				wait.Sleep(ctx, retryEvery)
 				continue
-			case says.fence > t.Number:
-				// Another leads, or somebody fenced the stores and then failed. Only a later term can mark them now.
-				_ = t.r.raiseTerm(ctx, says.fence)
-			case says.mark == nil:
-				// A deposed leader's mark would pass for all that there is to know.
-				if !slices.Equal(nonce, says.nonce) && wait.Sleep(ctx, roundGap) && t.Confirm(ctx) == nil {
-					nonce = says.nonce
+			case state.fence > t.Number:
+				// Either another controller leads, or one fenced the stores and then failed. Only a later term can mark
+				// them now, so step down.
+				_ = t.r.raiseTerm(ctx, state.fence)
+			case state.mark == nil:
+				// The store has no mark, and would take a deposed leader's for the latest. So confirm the leadership
+				// after receiving the store's nonce, and only then send the nonce back.
+				if !slices.Equal(nonce, state.nonce) && wait.Sleep(ctx, roundGap) && t.Confirm(ctx) == nil {
+					nonce = state.nonce
 					continue
 				}
-			case says.mark.Term == t.Number:
-				t.note(func() { t.marked[store] = says.mark.Index })
+			case state.mark.Term == t.Number:
+				t.update(func() { t.marked[store] = state.mark.Index })
 			}
 		}
 		for refresh, now := time.After(remarkEvery), committed; now == committed && refresh != nil; {

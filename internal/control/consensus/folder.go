@@ -28,7 +28,8 @@ type folder struct {
 	dir string
 }
 
-// openFolder sets damaged files aside, under damaged/, and starts empty. The guard makes that safe.
+// openFolder opens the log in dir. If it is damaged, the files are moved to damaged/ and the node starts empty, which
+// the guard makes safe.
 func openFolder(dir string, log *slog.Logger) (*disk, error) {
 	d, err := readFolder(dir, log)
 	if errors.Is(err, errDamaged) {

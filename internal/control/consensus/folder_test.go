@@ -41,14 +41,14 @@ func fillFolder(t *testing.T, dir string, entries uint64, snapshot position) {
 // Damage may cost entries, which the guard makes up for. It must never change one.
 func TestADamagedFolderNeverGivesAWrongEntry(t *testing.T) {
 	t.Parallel()
-	sound := t.TempDir()
-	fillFolder(t, sound, 100, position{2, 40})
-	files := append(must(filepath.Glob(filepath.Join(sound, "snapshots/*/*"))), filepath.Join(sound, "log.db"))
+	peersCaughtUp := t.TempDir()
+	fillFolder(t, peersCaughtUp, 100, position{2, 40})
+	files := append(must(filepath.Glob(filepath.Join(peersCaughtUp, "snapshots/*/*"))), filepath.Join(peersCaughtUp, "log.db"))
 	var emptied int
 	for seed := range fromEnv("CONSENSUS_DAMAGES", 40) {
 		random, dir := rand.New(rand.NewPCG(uint64(seed), 0)), t.TempDir()
-		must(0, os.CopyFS(dir, os.DirFS(sound)))
-		path := filepath.Join(dir, strings.TrimPrefix(files[min(random.IntN(10), len(files)-1)], sound))
+		must(0, os.CopyFS(dir, os.DirFS(peersCaughtUp)))
+		path := filepath.Join(dir, strings.TrimPrefix(files[min(random.IntN(10), len(files)-1)], peersCaughtUp))
 		data := must(os.ReadFile(path))
 		used := len(bytes.TrimRight(data, "\x00"))
 		for range 1 + random.IntN(3) {
@@ -113,14 +113,14 @@ func TestAReallyFullDisk(t *testing.T) {
 	defer d.Close()
 	large, written := &raft.Log{Index: 11, Term: 2, Data: make([]byte, 200<<10)}, make(chan error)
 	go func() { written <- d.append(t.Context(), large) }()
-	for d.trouble() == nil {
+	for d.writeError() == nil {
 		time.Sleep(time.Millisecond)
 	}
-	if !strings.Contains(d.trouble().Error(), "no space") || d.last().index != 10 {
-		t.Errorf("at %v: %v", d.last(), d.trouble())
+	if !strings.Contains(d.writeError().Error(), "no space") || d.last().index != 10 {
+		t.Errorf("at %v: %v", d.last(), d.writeError())
 	}
 	must(0, os.Remove(ballast))
-	if err := <-written; err != nil || d.last().index != 11 || d.trouble() != nil {
+	if err := <-written; err != nil || d.last().index != 11 || d.writeError() != nil {
 		t.Errorf("at %v: %v", d.last(), err)
 	}
 }

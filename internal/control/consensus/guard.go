@@ -13,35 +13,38 @@ import (
 )
 
 const (
-	surveyTimeout = 2 * time.Second
-	// An operator's word comes without knowledge of which eras are taken, so it leaps over a random number of them.
+	probeTimeout = 2 * time.Second
+	// An operator may overrule the guard without knowing which eras absent controllers have used. So the term skips a
+	// random number of eras, up to maxErasOverruled, which makes a collision unlikely.
 	maxErasOverruled = 100
 )
 
 // ErrNotWaiting means that there is nothing to overrule.
 var ErrNotWaiting = errors.New("this controller is not waiting for anything that can be overruled")
 
-// An order is an operator's, to a controller that waits. It turns the evidence so far into a verdict.
-type order struct {
-	decide func(evidence) (verdict, error)
+// An override is an operator's instruction to a controller that is waiting to be vouched for. Its decide function
+// replaces the usual decision.
+type override struct {
+	decide func(evidence) (bootDecision, error)
 	done   chan error
 }
 
-// vouch waits until this controller may start, and tells Status why it may not.
-func (n *Node) vouch(ctx context.Context) (verdict, error) {
-	// Fencing disturbs the others, so first see that it will not be in vain.
+// vouch waits until this controller may start Raft. Meanwhile Status reports why it may not.
+func (n *Node) vouch(ctx context.Context) (bootDecision, error) {
+	// Fencing forces an election, so first check that this controller will be able to take part.
 	if err := n.disk.tryWriting(ctx); err != nil {
-		return verdict{}, err
+		return bootDecision{}, err
 	}
 	var graceBegan time.Time
 	for {
-		e := n.survey(ctx, nil, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
+		e := n.probe(ctx, nil, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
 		if !graceBegan.IsZero() {
 			e.waited = time.Since(graceBegan)
 		}
-		v, pause := n.judge(e), retryEvery
-		if v.why == "" {
-			if v = n.fence(ctx, v); v.why == "" {
+		v, pause := n.decideBoot(e), retryEvery
+		if v.whyWait == "" {
+			v = n.fence(ctx, v)
+			if v.whyWait == "" {
 				return v, nil
 			}
 			pause = fenceGrace
@@ -51,59 +54,64 @@ func (n *Node) vouch(ctx context.Context) (verdict, error) {
 		} else if graceBegan.IsZero() {
 			graceBegan = time.Now()
 		}
-		n.setWaiting(v.why)
+		n.setWaiting(v.whyWait)
 		select {
-		case o := <-n.orders:
+		case o := <-n.overrides:
 			v, err := o.decide(e)
 			if err == nil {
-				n.survey(ctx, n.sign(&api.Mark{Term: v.term}), api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
+				n.probe(ctx, n.sign(&api.Mark{Term: v.term}), api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
 			}
-			if o.done <- err; err == nil {
+			o.done <- err
+			if err == nil {
 				return v, nil
 			}
 		case <-time.After(pause):
 		case <-ctx.Done():
-			return verdict{}, ctx.Err()
+			return bootDecision{}, ctx.Err()
 		}
 	}
 }
 
-// fence ends the terms in which a forgotten promise might still be counted, and judges again from what is said after.
-func (n *Node) fence(ctx context.Context, first verdict) verdict {
+// fence ends the terms in which a forgotten vote or acknowledgement might still be counted. It then decides again, from
+// the answers that were given after the fence.
+func (n *Node) fence(ctx context.Context, first bootDecision) bootDecision {
 	var e evidence
 	term := first.term + 1
 	switch first.by {
 	case byMostPeers:
-		e = n.survey(ctx, n.sign(&api.Mark{Term: term}), api.Role_ROLE_CONTROLLER)
+		e = n.probe(ctx, n.sign(&api.Mark{Term: term}), api.Role_ROLE_CONTROLLER)
 	case byWitnesses:
-		// No controller may use the new era before every store has it, or a later leap could land in it again.
-		term = leap(first.term)
+		// Every store must record the new era before any controller uses it. Otherwise a later jump could choose the
+		// same era.
+		term = nextEra(first.term)
 		fence := n.sign(&api.Mark{Term: term})
-		e = n.survey(ctx, fence, api.Role_ROLE_STORE)
-		if why := e.doubtWitnesses(names(e.memberList, api.Role_ROLE_STORE)); why != "" {
-			return verdict{why: "the stores could not be fenced: " + why}
+		e = n.probe(ctx, fence, api.Role_ROLE_STORE)
+		if why := e.whyWitnessesCannotVouch(names(e.memberList, api.Role_ROLE_STORE)); why != "" {
+			return bootDecision{whyWait: "the stores could not be fenced: " + why}
 		}
-		// The stores have the last word. One that lost its fence could be renewed by the old leader until the peers have it.
-		peers := n.survey(ctx, fence, api.Role_ROLE_CONTROLLER).controllers
-		e = n.survey(ctx, fence, api.Role_ROLE_STORE)
+		// Fence the peers, and then ask the stores again. Until the peers are fenced, the old leader could still mark a
+		// store that has lost its fence.
+		peers := n.probe(ctx, fence, api.Role_ROLE_CONTROLLER).controllers
+		e = n.probe(ctx, fence, api.Role_ROLE_STORE)
 		e.controllers = peers
 	default:
 		return first
 	}
 	e.waited = witnessGrace
-	v := n.judge(e)
-	if v.why == "" && v.by != first.by && v.by != byEveryPeer && v.by != byMostPeers {
-		v.why = "too few controllers could be fenced"
+	v := n.decideBoot(e)
+	if v.whyWait == "" && v.by != first.by && v.by != byEveryPeer && v.by != byMostPeers {
+		v.whyWait = "too few controllers could be fenced"
 	}
-	if v.term = max(v.term, term); v.floor.below(first.floor) && first.by == byMostPeers {
-		v.floor = first.floor // the stores were not asked again
+	v.term = max(v.term, term)
+	if v.floor.below(first.floor) && first.by == byMostPeers {
+		v.floor = first.floor // The stores were not asked again, so keep what they said before.
 	}
 	return v
 }
 
-// survey asks every server of these roles what it has, having first given it the fence if there is one.
-func (n *Node) survey(ctx context.Context, fence *api.Signed, roles ...api.Role) evidence {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+// probe asks every server of these roles for its term and last position, after applying the fence if there is one.
+func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) evidence {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	e := evidence{self: n.name, memberList: n.id.MemberList(), stores: map[string]testimony{},
 		controllers: map[string]*api.Standing{n.name: n.standing()}, marked: n.marked.Load()}
@@ -124,26 +132,26 @@ func (n *Node) survey(ctx context.Context, fence *api.Signed, roles ...api.Role)
 	for range asked {
 		a := <-answers
 		if a.reply.GetMemberListVersion() > n.id.MemberList().GetVersion() {
-			continue // it knows of servers that this node does not, and its member list is on the way
+			continue // It may know of servers that this node does not. Wait until its member list arrives.
 		}
 		if s := a.reply.GetStanding(); s != nil && a.from.Role == api.Role_ROLE_CONTROLLER {
 			e.controllers[a.from.Name] = s
-		} else if t, err := examine(n.id, a.reply.GetTestimony()); err == nil && a.from.Role == api.Role_ROLE_STORE {
+		} else if t, err := verifyTestimony(n.id, a.reply.GetTestimony()); err == nil && a.from.Role == api.Role_ROLE_STORE {
 			e.stores[a.from.Name] = t
 			if markOf(e.marked).below(markOf(t.mark)) {
 				e.marked = t.mark
 				n.marked.Store(t.mark)
 			}
 		}
-		if v := n.judge(e); v.by == byEveryPeer && v.why == "" && fence == nil {
+		if v := n.decideBoot(e); v.by == byEveryPeer && v.whyWait == "" && fence == nil {
 			break
 		}
 	}
-	e.memberList = n.id.MemberList() // a store that was learnt of meanwhile has not answered
+	e.memberList = n.id.MemberList() // A store that joined during the probe must count as silent.
 	return e
 }
 
-// answer is the other side of survey.
+// answer handles another controller's probe.
 func (n *Node) answer(ctx context.Context, call *api.GuardCall) (*api.GuardReply, error) {
 	if call.Mark != nil {
 		fence := new(api.Mark)
@@ -157,10 +165,11 @@ func (n *Node) answer(ctx context.Context, call *api.GuardCall) (*api.GuardReply
 	return &api.GuardReply{Standing: n.standing()}, nil
 }
 
+// standing describes this controller's term, log and health, for a peer that is booting.
 func (n *Node) standing() *api.Standing {
 	last := n.disk.last()
 	s := &api.Standing{Term: n.disk.term.Load(), LastTerm: last.term, LastIndex: last.index,
-		Stuck: n.disk.trouble() != nil}
+		Stuck: n.disk.writeError() != nil}
 	if r := n.replica.Load(); r != nil {
 		s.Voters, s.Learners = r.members()
 		s.Running, s.Sound, s.Led = true, !r.behind(), r.leader() != ""
@@ -172,21 +181,21 @@ func (n *Node) standing() *api.Standing {
 
 // raiseTerm returns once the node will acknowledge nothing from a term before this one.
 func (n *Node) raiseTerm(ctx context.Context, term uint64) error {
-	if err := n.turn.take(ctx); err != nil {
+	if err := n.lifecycle.lock(ctx); err != nil {
 		return err
 	}
 	r := n.replica.Load()
 	if r == nil {
-		defer n.turn.give()
+		defer n.lifecycle.unlock()
 		return n.disk.raiseTerm(ctx, term)
 	}
-	n.turn.give()
+	n.lifecycle.unlock()
 	return r.raiseTerm(ctx, term)
 }
 
-// Overrule lets a waiting controller start on an operator's word, with whatever the controllers that answer have. On a
-// leader that cannot secure its decisions, it lets them be shown not durable for the rest of the term. Either can lose
-// decisions that were confirmed.
+// Overrule lets a waiting controller start on an operator's authority, with the newest log among the controllers that
+// answer. On a leader that cannot make its decisions durable, it treats them as durable for the rest of the term.
+// Either can lose decisions that were already confirmed.
 func (n *Node) Overrule() error {
 	if r := n.replica.Load(); r != nil {
 		if t := r.term.Load(); t != nil && t.waive() {
@@ -195,35 +204,36 @@ func (n *Node) Overrule() error {
 		}
 		return ErrNotWaiting
 	}
-	return n.order(func(e evidence) (verdict, error) {
+	return n.submitOverride(func(e evidence) (bootDecision, error) {
 		newest, term := e.newest()
 		if genesis.below(lastOf(newest)) {
-			return verdict{by: byOperator, floor: lastOf(newest), term: e.blindLeap(0)}, nil
+			return bootDecision{by: byOperator, floor: lastOf(newest), term: e.overrideTerm(0)}, nil
 		}
 		if e.memberList.GetVersion() > 0 {
-			return verdict{}, errors.New("no controller that answers has any data: start one that has, or restore a backup")
+			return bootDecision{}, errors.New("no controller that answers has any data: start one that has, or restore a backup")
 		}
-		return verdict{by: byFounders, term: term}, nil
+		return bootDecision{by: byFounders, term: term}, nil
 	})
 }
 
-// blindLeap returns a term beyond any that is known, and very likely beyond any that is not.
-func (e evidence) blindLeap(known uint64) uint64 {
+// overrideTerm returns a term above every known one, and very likely above every unknown one.
+func (e evidence) overrideTerm(known uint64) uint64 {
 	_, term := e.newest()
 	for _, t := range e.stores {
 		term = max(term, t.fence)
 	}
-	return leap(max(term, known)) + (1+rand.Uint64N(maxErasOverruled))*eraTerms + rand.Uint64N(eraTerms/4)
+	return nextEra(max(term, known)) + (1+rand.Uint64N(maxErasOverruled))*eraTerms + rand.Uint64N(eraTerms/4)
 }
 
-func (n *Node) order(decide func(evidence) (verdict, error)) error {
-	o := order{decide, make(chan error, 1)}
+// submitOverride passes an override to vouch, and waits for the result.
+func (n *Node) submitOverride(decide func(evidence) (bootDecision, error)) error {
+	o := override{decide, make(chan error, 1)}
 	for n.replica.Load() == nil {
-		if err := n.disk.trouble(); err != nil {
+		if err := n.disk.writeError(); err != nil {
 			return err
 		}
 		select {
-		case n.orders <- o:
+		case n.overrides <- o:
 			return <-o.done
 		case <-time.After(retryEvery):
 		case <-n.ctx.Done():

@@ -13,33 +13,34 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
-// Ways to get the guard wrong. Each must lose a word in the schedules that name it.
-var flaws = map[string]func(evidence) verdict{
-	"no guard": func(e evidence) verdict {
+// Each of these is a deliberately flawed guard, which must lose a word in the schedules that name it.
+var flaws = map[string]func(evidence) bootDecision{
+	"no guard": func(e evidence) bootDecision {
 		if e.memberList.Version == 0 {
-			return judge(e)
+			return decideBoot(e)
 		}
-		return verdict{by: byItself}
+		return bootDecision{by: byItself}
 	},
-	"no fence": func(e evidence) verdict {
+	"no fence": func(e evidence) bootDecision {
 		e.waited = witnessGrace
-		v := judge(e)
+		v := decideBoot(e)
 		if v.by == byMostPeers || v.by == byWitnesses {
 			v.by = byItself
 		}
 		return v
 	},
-	"no marks": func(e evidence) verdict {
+	"no marks": func(e evidence) bootDecision {
 		stores := map[string]testimony{}
 		for name := range e.stores {
 			stores[name] = testimony{mark: &api.Mark{Term: 1, Index: 1}}
 		}
 		e.stores, e.marked = stores, nil
-		return judge(e)
+		return decideBoot(e)
 	},
 }
 
-// Each schedule shows a word, does damage, and says what became of the word. In all of them A leads at first.
+// Each schedule makes a word (a test command) durable, injects faults, and reports what became of the word. Controller
+// A leads at first.
 var schedules = []struct {
 	name        string
 	controllers int
@@ -187,7 +188,7 @@ var schedules = []struct {
 
 // powerCut shows a word on a bare majority and cuts all power. The first of its holders stay down, and the next
 // return with disks from before the word.
-func powerCut(w *world, dead, old int, amnesic bool) fate {
+func powerCut(w *world, dead, old int, lostEntries bool) fate {
 	leader := w.mustLead()
 	all := append([]*box{leader}, w.except(leader)...)
 	var disks []image
@@ -202,8 +203,8 @@ func powerCut(w *world, dead, old int, amnesic bool) fate {
 	}
 	w.start(slices.Concat(all[dead:], w.stores)...)
 	f := w.fateOf("W")
-	if f == kept && w.mustTerm().LostEntries != amnesic {
-		w.t.Errorf("the term's LostEntries is %v", !amnesic)
+	if f == kept && w.mustTerm().LostEntries != lostEntries {
+		w.t.Errorf("the term's LostEntries is %v", !lostEntries)
 	}
 	return f
 }
@@ -244,7 +245,7 @@ func TestAFlawedGuardLosesWhatWasShown(t *testing.T) {
 			t.Run(flaw+"/"+s.name, func(t *testing.T) {
 				t.Parallel()
 				flawed := standard
-				flawed.judge = flaws[flaw]
+				flawed.decideBoot = flaws[flaw]
 				var fates []fate
 				// Raft's timers are random, and now and then they spare a flawed guard.
 				for len(fates) < 10 && !slices.Contains(fates, lost) {
@@ -342,7 +343,7 @@ func TestAForgottenVoteIsNotCastAgain(t *testing.T) {
 	})
 }
 
-func TestAnNotDurableEntryCanBeLostAndTheNextTermsSaySo(t *testing.T) {
+func TestAnEntryThatIsNotDurableCanBeLostAndTheNextTermsSaySo(t *testing.T) {
 	t.Parallel()
 	for _, inSnapshot := range []bool{false, true} {
 		simulate(t, 3, 1, standard, func(t *testing.T, w *world) {
@@ -366,7 +367,7 @@ func TestAnNotDurableEntryCanBeLostAndTheNextTermsSaySo(t *testing.T) {
 			w.restartOn(b, old)
 			w.start(c, w.stores[0])
 			if w.mustLead(a); w.fateOf("not durable") != lost || !w.mustTerm().LostEntries {
-				t.Fatalf("expected a loss, and an amnesic term:%s", w.statuses())
+				t.Fatalf("expected a loss, and a term that reports it:%s", w.statuses())
 			}
 
 			w.heal()
@@ -378,13 +379,13 @@ func TestAnNotDurableEntryCanBeLostAndTheNextTermsSaySo(t *testing.T) {
 				w.start(leader)
 			}
 			if failOver(); !w.mustTerm().LostEntries {
-				t.Error("amnesia was forgotten before any leader had dealt with it")
+				t.Error("LostEntries was cleared before any leader had committed a command")
 			}
 			if all := w.mustAgree(); slices.Contains(all, "not durable") {
 				t.Errorf("a lost entry came back: %v", all)
 			}
 			if failOver(); w.mustTerm().LostEntries {
-				t.Error("amnesia outlasted a command")
+				t.Error("LostEntries was still set after a command")
 			}
 		})
 	}
@@ -409,7 +410,7 @@ func TestOverrule(t *testing.T) {
 		shown := leader.order("W")
 		time.Sleep(2 * notDurableAfter)
 		if err := leader.node.Overrule(); err != nil || !<-shown {
-			t.Errorf("overruling a leader that cannot secure: %v", err)
+			t.Errorf("overruling a leader that cannot make entries durable: %v", err)
 		}
 		w.start(a, c, w.stores[0])
 		w.mustAgree()

@@ -16,13 +16,15 @@ import (
 )
 
 const (
-	// Connections are kept warm, so that an election never pays for a handshake, or finds out that one has died.
+	// Keep-alives hold connections open, so that an election never waits for a handshake or discovers a dead
+	// connection.
 	keepAliveEvery = 500 * time.Millisecond
 	maxSilence     = 3 * time.Second
 	retryEvery     = 100 * time.Millisecond
 	maxRedialWait  = 400 * time.Millisecond
 
-	// A large call travels in parts that are acknowledged one by one, so that a thin link is not taken for a dead one.
+	// A large call is sent in parts that are acknowledged one by one, so that a slow link is not mistaken for a dead
+	// one.
 	partBytes     = 64 << 10
 	maxFrameBytes = 16 << 20 // a part and a member list
 	maxCallBytes  = MaxStateBytes + partBytes
@@ -65,7 +67,7 @@ func (l *link) keep(ctx context.Context, id *identity.Identity, dial dialer, pro
 }
 
 // start queues a call. Calls arrive in the order in which they were queued.
-func (l *link) start(ctx context.Context, call *api.GuardCall) (*flight, error) {
+func (l *link) start(ctx context.Context, call *api.GuardCall) (*pendingCall, error) {
 	if l == nil {
 		return nil, errors.New("not in the member list")
 	}
@@ -73,7 +75,7 @@ func (l *link) start(ctx context.Context, call *api.GuardCall) (*flight, error) 
 	if s == nil {
 		return nil, errNotConnected
 	}
-	f := &flight{session: s, id: s.lastID.Add(1), call: call, reply: make(chan *api.GuardReply, 1)}
+	f := &pendingCall{session: s, id: s.lastID.Add(1), call: call, reply: make(chan *api.GuardReply, 1)}
 	select {
 	case s.queue <- f:
 		return f, nil
@@ -92,15 +94,15 @@ func (l *link) call(ctx context.Context, call *api.GuardCall) (*api.GuardReply, 
 	return f.wait(ctx)
 }
 
-// A flight is a call that awaits its reply.
-type flight struct {
+// A pendingCall is a call that awaits its reply.
+type pendingCall struct {
 	session *session
 	id      uint64
 	call    *api.GuardCall
 	reply   chan *api.GuardReply
 }
 
-func (f *flight) wait(ctx context.Context) (*api.GuardReply, error) {
+func (f *pendingCall) wait(ctx context.Context) (*api.GuardReply, error) {
 	select {
 	case reply := <-f.reply:
 		if reply.Error != "" {
@@ -121,12 +123,12 @@ type session struct {
 	conn    conn
 	gossip  gossip
 	lastID  atomic.Uint64
-	queue   chan *flight
-	flights sync.Map // by id, until the reply: the other end answers every call, if only to say that it is busy
+	queue   chan *pendingCall
+	pending sync.Map // by id, until the reply arrives; the server answers every call, even when it is busy
 }
 
 func newSession(ctx context.Context, c conn, id *identity.Identity) *session {
-	s := &session{conn: c, gossip: gossip{id: id}, queue: make(chan *flight, maxOpenCalls)}
+	s := &session{conn: c, gossip: gossip{id: id}, queue: make(chan *pendingCall, maxOpenCalls)}
 	s.ctx, s.end = context.WithCancel(ctx)
 	return s
 }
@@ -143,9 +145,9 @@ func (s *session) run() {
 			return
 		}
 		watchdog.Reset(maxSilence)
-		s.gossip.hear(reply.MemberListVersion, reply.MemberList)
-		if f, ok := s.flights.LoadAndDelete(reply.Id); ok {
-			f.(*flight).reply <- reply
+		s.gossip.receive(reply.MemberListVersion, reply.MemberList)
+		if f, ok := s.pending.LoadAndDelete(reply.Id); ok {
+			f.(*pendingCall).reply <- reply
 		}
 	}
 }
@@ -157,7 +159,7 @@ func (s *session) write() {
 	for err := s.send(0, &api.GuardCall{}); err == nil; {
 		select {
 		case f := <-s.queue:
-			s.flights.Store(f.id, f)
+			s.pending.Store(f.id, f)
 			err = s.send(f.id, f.call)
 		case <-tick.C:
 			err = s.send(0, &api.GuardCall{})
@@ -167,7 +169,7 @@ func (s *session) write() {
 	}
 }
 
-// send leaves the call as it is, because one call may go to several servers.
+// send writes a call, in parts if it is large. It does not modify the call, which may be going to several servers.
 func (s *session) send(id uint64, call *api.GuardCall) error {
 	body := call.Raft
 	for ; len(body) > partBytes; body = body[partBytes:] {
@@ -176,17 +178,18 @@ func (s *session) send(id uint64, call *api.GuardCall) error {
 		}
 	}
 	frame := &api.GuardCall{Id: id, Raft: body, Probe: call.Probe, Mark: call.Mark, Nonce: call.Nonce}
-	frame.MemberListVersion, frame.MemberList = s.gossip.tell()
+	frame.MemberListVersion, frame.MemberList = s.gossip.outgoing()
 	return s.conn.Send(frame)
 }
 
-// gossip gives the other end of a connection this node's member list if it is the newer, and the other way round.
+// gossip exchanges member lists over a connection. Every message carries the version of the sender's list, and the list
+// itself if the receiver's is older.
 type gossip struct {
 	id     *identity.Identity
-	theirs atomic.Uint64 // their version plus one, or zero until they have spoken
+	theirs atomic.Uint64 // the other end's version plus one, or zero before its first message
 }
 
-func (g *gossip) tell() (uint64, *api.Signed) {
+func (g *gossip) outgoing() (uint64, *api.Signed) {
 	ours, theirs := g.id.MemberList().GetVersion(), g.theirs.Load()
 	if theirs == 0 || theirs > ours {
 		return ours, nil
@@ -194,7 +197,7 @@ func (g *gossip) tell() (uint64, *api.Signed) {
 	return ours, g.id.SignedMemberList()
 }
 
-func (g *gossip) hear(version uint64, memberList *api.Signed) {
+func (g *gossip) receive(version uint64, memberList *api.Signed) {
 	if memberList != nil && version > g.id.MemberList().GetVersion() {
 		_ = g.id.AdoptMemberList(memberList) // a forged one is ignored, and one that cannot be saved takes effect all the same
 	}
@@ -219,7 +222,7 @@ func serve(ctx context.Context, c conn, id *identity.Identity, inOrder bool, han
 			reply = &api.GuardReply{Error: err.Error()}
 		}
 		reply.Id = id
-		reply.MemberListVersion, reply.MemberList = gossip.tell()
+		reply.MemberListVersion, reply.MemberList = gossip.outgoing()
 		if c.Send(reply) != nil {
 			end()
 		}
@@ -233,7 +236,7 @@ func serve(ctx context.Context, c conn, id *identity.Identity, inOrder bool, han
 			return
 		}
 		watchdog.Reset(2 * maxSilence)
-		gossip.hear(call.MemberListVersion, call.MemberList)
+		gossip.receive(call.MemberListVersion, call.MemberList)
 		body = append(body, call.Raft...)
 		if call.Id == 0 {
 			send(0, &api.GuardReply{}, nil)
@@ -245,13 +248,13 @@ func serve(ctx context.Context, c conn, id *identity.Identity, inOrder bool, han
 			continue
 		}
 		open.Add(1)
-		turn, done := previous, make(chan struct{})
+		before, done := previous, make(chan struct{})
 		previous = done
 		handlers.Go(func() {
 			defer close(done)
 			defer open.Add(-1)
-			if inOrder && turn != nil {
-				<-turn
+			if inOrder && before != nil {
+				<-before
 			}
 			reply, err := handle(ctx, call)
 			send(call.Id, reply, err)

@@ -14,7 +14,8 @@ import (
 // Raft repeats itself many times a second while a peer is down.
 const repeatLogAfter = 30 * time.Second
 
-// raftLogger passes Raft's messages to slog, each a level lower: what Raft calls an error is a day's work here.
+// raftLogger passes Raft's messages to slog at one level lower, because what Raft calls an error, such as an
+// unreachable peer, is routine here.
 func raftLogger(log *slog.Logger) hclog.Logger {
 	l := hclog.NewInterceptLogger(&hclog.LoggerOptions{Output: io.Discard, Level: hclog.Off})
 	l.RegisterSink(&logSink{log: log, said: map[string]time.Time{}})

@@ -15,22 +15,22 @@ import (
 const (
 	// MaxControllers is the most that may vote: five, and one more while a controller is being replaced.
 	MaxControllers = 6
-	// abstainFor is how long a leader that is to be removed leaves the election to the others.
+	// abstainFor is how long a leader that is being removed refrains from standing for election.
 	abstainFor = 5 * time.Second
 )
 
-// AddVoter gives a vote to a controller of the member list, once it is running and has caught up. The guard relies on that
-// order: it looks for peers in the member list, and a voter that was empty would count as a second damaged disk. It is safe
-// to repeat.
+// AddVoter makes a controller a voter, once it is running and has caught up. It must already be in the member list,
+// which is where the guard looks for peers. It joins as a learner first, because a voter with an empty log would count
+// as a damaged disk. The call is safe to repeat.
 func (t *Term) AddVoter(ctx context.Context, name string) error {
-	if err := t.changing.take(ctx); err != nil {
+	if err := t.changing.lock(ctx); err != nil {
 		return fmt.Errorf("%w: another change of controllers is under way", ErrNotProposed)
 	}
-	defer t.changing.give()
+	defer t.changing.unlock()
 	id, address := raft.ServerID(name), raft.ServerAddress(name)
 	switch voters, _ := t.r.members(); {
 	case slices.Contains(voters, name):
-		return t.settle(ctx)
+		return t.makeAllDurable(ctx)
 	case len(voters) >= MaxControllers:
 		return fmt.Errorf("%w: there are %d controllers already: remove one first", ErrNotProposed, len(voters))
 	case !slices.Contains(names(t.r.id.MemberList(), api.Role_ROLE_CONTROLLER), name):
@@ -43,7 +43,8 @@ func (t *Term) AddVoter(ctx context.Context, name string) error {
 	if err := t.await(ctx, func() bool { return t.r.isMember(name) }); err != nil {
 		return err
 	}
-	// Every controller must be able to learn of the newcomer before it can matter.
+	// Commit the learner's configuration before promoting it, so that every controller can learn of it before its vote
+	// counts.
 	barrier, err := t.propose(ctx, nil, true)
 	if err != nil {
 		return err
@@ -55,18 +56,18 @@ func (t *Term) AddVoter(ctx context.Context, name string) error {
 	if err := t.await(ctx, func() bool { voters, _ := t.r.members(); return slices.Contains(voters, name) }); err != nil {
 		return err
 	}
-	return t.settle(ctx)
+	return t.makeAllDurable(ctx)
 }
 
 // RemoveVoter takes a controller out of the log's membership, if a majority of the rest has the whole log. Only then
 // may it leave the member list. A leader steps down instead, and returns ErrDeposed: repeat the call on the next one.
 func (t *Term) RemoveVoter(ctx context.Context, name string) error {
-	if err := t.changing.take(ctx); err != nil {
+	if err := t.changing.lock(ctx); err != nil {
 		return fmt.Errorf("%w: another change of controllers is under way", ErrNotProposed)
 	}
-	defer t.changing.give()
+	defer t.changing.unlock()
 	if !t.r.isMember(name) {
-		return t.settle(ctx)
+		return t.makeAllDurable(ctx)
 	}
 	voters, _ := t.r.members()
 	rest := slices.DeleteFunc(voters, func(voter string) bool { return voter == name })
@@ -88,7 +89,8 @@ func (t *Term) RemoveVoter(ctx context.Context, name string) error {
 			ErrNotProposed, name, list(lagging))
 	}
 	if name == t.r.name {
-		// Were it cut off with its own removal in its log alone, it would neither campaign nor vote for a shorter log.
+		// A leader does not remove itself. If it were partitioned while only its own log had the removal, it would
+		// neither stand for election nor vote for a shorter log.
 		t.r.abstainsUntil.Store(new(time.Now().Add(abstainFor)))
 		return cmp.Or(t.r.raiseTerm(ctx, t.Number+1), t.await(ctx, func() bool { return false }))
 	}
@@ -96,11 +98,11 @@ func (t *Term) RemoveVoter(ctx context.Context, name string) error {
 	if err := t.await(ctx, func() bool { return !t.r.isMember(name) }); err != nil {
 		return err
 	}
-	return t.settle(ctx)
+	return t.makeAllDurable(ctx)
 }
 
-// settle returns once all that is in the log is durable.
-func (t *Term) settle(ctx context.Context) error {
+// makeAllDurable returns once every entry now in the log is durable.
+func (t *Term) makeAllDurable(ctx context.Context) error {
 	barrier, err := t.propose(ctx, nil, true)
 	if err != nil {
 		return err
@@ -108,6 +110,7 @@ func (t *Term) settle(ctx context.Context) error {
 	return t.MakeDurable(ctx, barrier.index)
 }
 
+// holds returns the highest index that a controller is known to hold.
 func (t *Term) holds(name string) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()

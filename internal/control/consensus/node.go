@@ -21,7 +21,8 @@ var errClosed = errors.New("the controller is shutting down")
 
 // Config is what a Node needs.
 type Config struct {
-	// Identity is a controller's. Its member list names the peers and the witnesses: give it durable member lists only.
+	// Identity must be a controller's. Its member list names the peers and the witnesses, so it must adopt only member
+	// lists that are durable.
 	Identity *identity.Identity
 	Dir      string
 	Server   *wire.Server
@@ -30,27 +31,27 @@ type Config struct {
 	Log *slog.Logger
 }
 
-// A Node is one controller's share in the log.
+// A Node is one controller's member of the Raft cluster.
 type Node struct {
-	*equipment
-	dial    dialer
-	machine *machine
+	*resources
+	dial       dialer
+	fsmAdapter *fsmAdapter
 
 	ctx   context.Context
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	orders chan order
+	overrides chan override
 
-	turn          turn                               // held to start or stop Raft, or to write the term without it
-	replica       atomic.Pointer[replica]            // nil while the node waits
+	lifecycle     ctxMutex                           // held to start or stop Raft, or to write the term while Raft is stopped
+	replica       atomic.Pointer[replica]            // nil while the node waits to be vouched for
 	configuration atomic.Pointer[raft.Configuration] // what the disk held when Raft last stopped
 	waiting       atomic.Pointer[string]
-	marked        atomic.Pointer[api.Mark] // the highest that a store has shown since this node booted
+	marked        atomic.Pointer[api.Mark] // the highest mark that a store has reported since this node booted
 }
 
-// equipment is what a Node lends to each run of Raft.
-type equipment struct {
+// resources are the parts of a Node that outlive each run of Raft.
+type resources struct {
 	name string
 	id   *identity.Identity
 	log  *slog.Logger
@@ -59,21 +60,22 @@ type equipment struct {
 	terms chan *Term
 
 	mu    sync.Mutex
-	links map[lane]*link
+	links map[linkKey]*link
 }
 
-// Every controller is linked to every other twice, so that votes and heartbeats never queue behind entries.
-type lane struct{ to, protocol string }
+// A linkKey names a link. There are two to each controller, one for each protocol, so that votes and heartbeats never
+// queue behind entries.
+type linkKey struct{ to, protocol string }
 
-// tuning is what tests change.
+// tuning holds the settings that tests replace.
 type tuning struct {
-	judge                     func(evidence) verdict
-	snapshotEvery, keptBehind uint64
+	decideBoot                  func(evidence) bootDecision
+	snapshotEvery, trailingLogs uint64
 }
 
-var standard = tuning{judge: judge, snapshotEvery: 4096, keptBehind: 2048}
+var standard = tuning{decideBoot: decideBoot, snapshotEvery: 4096, trailingLogs: 2048}
 
-// Open starts a controller's share in the log, and returns without waiting for its peers.
+// Open starts a Node, and returns without waiting for its peers.
 func Open(cfg Config) (*Node, error) {
 	if cfg.Identity.Authority() == nil {
 		return nil, fmt.Errorf("%s is not a controller: give --identity a controller's folder", cfg.Identity.Node().Name)
@@ -100,13 +102,13 @@ func Open(cfg Config) (*Node, error) {
 }
 
 func newNode(cfg Config, d *disk, dial dialer, tune tuning) (*Node, error) {
-	m, err := newMachine(cfg.FSM)
+	m, err := newFSMAdapter(cfg.FSM)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{dial: dial, machine: m, orders: make(chan order), turn: newTurn()}
-	n.equipment = &equipment{name: cfg.Identity.Node().Name, id: cfg.Identity, log: cfg.Log, disk: d, tuning: tune,
-		terms: make(chan *Term), links: map[lane]*link{}}
+	n := &Node{dial: dial, fsmAdapter: m, overrides: make(chan override), lifecycle: newCtxMutex()}
+	n.resources = &resources{name: cfg.Identity.Node().Name, id: cfg.Identity, log: cfg.Log, disk: d, tuning: tune,
+		terms: make(chan *Term), links: map[linkKey]*link{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.configuration.Store(d.configuration())
 	n.waiting.Store(new("asking the other controllers what this one may have forgotten"))
@@ -115,7 +117,7 @@ func newNode(cfg Config, d *disk, dial dialer, tune tuning) (*Node, error) {
 	return n, nil
 }
 
-// run is a controller's life: be vouched for, run Raft, and begin again if that cannot go on.
+// run waits to be vouched for, runs Raft, and starts again whenever Raft cannot continue.
 func (n *Node) run() {
 	defer close(n.terms)
 	for n.ctx.Err() == nil {
@@ -124,9 +126,9 @@ func (n *Node) run() {
 			continue
 		}
 		n.log.Info("vouched for", "by", v.by, "term", v.term, "floor", v.floor.String(), "has", n.disk.last().String())
-		var lost *contradiction
+		var lost *logConflict
 		for err = n.replicate(v); errors.As(err, &lost); err = n.replicate(v) {
-			n.log.Warn("the leader lacks an entry that was applied here, so the state is rebuilt", "index", lost.index)
+			n.log.Warn("the leader lacks an entry that was applied here, so the state is being rebuilt", "index", lost.index)
 			if lost.startOver {
 				if last := n.disk.last(); v.floor.below(last) {
 					v.floor = last
@@ -144,29 +146,29 @@ func (n *Node) run() {
 	}
 }
 
-// replicate runs Raft until it cannot go on, and says why.
-func (n *Node) replicate(v verdict) error {
-	if err := n.turn.take(n.ctx); err != nil {
+// replicate runs Raft until it cannot continue, and returns the reason.
+func (n *Node) replicate(v bootDecision) error {
+	if err := n.lifecycle.lock(n.ctx); err != nil {
 		return err
 	}
 	r, err := n.startReplica(v)
 	n.replica.Store(r)
-	n.turn.give()
+	n.lifecycle.unlock()
 	if err != nil {
 		return fmt.Errorf("starting Raft: %w", err)
 	}
 	err = r.watch()
 
-	_ = n.turn.take(context.Background())
-	defer n.turn.give()
+	_ = n.lifecycle.lock(context.Background())
+	defer n.lifecycle.unlock()
 	r.shutDown()
 	n.configuration.Store(n.disk.configuration())
 	n.replica.Store(nil)
 	return err
 }
 
-// Terms delivers a Term each time that this node comes to lead, once its FSM has applied all that was committed
-// before. Close closes the channel.
+// Terms delivers a Term each time this node becomes leader, once its FSM has applied every entry committed before.
+// Close closes the channel.
 func (n *Node) Terms() <-chan *Term { return n.terms }
 
 // Status is a Node's own view, which may be out of date.
@@ -175,7 +177,8 @@ type Status struct {
 	Leading bool
 	Term    uint64
 	Applied uint64
-	// Waiting says why the node takes no part, and NotDurable why a leader's decisions cannot be shown.
+	// Waiting says why the node is not taking part in Raft. NotDurable says why a leader's decisions are being held
+	// back.
 	Waiting, NotDurable string
 	Voters, Learners    []string
 }
@@ -197,7 +200,7 @@ func (n *Node) Status() Status {
 			s.NotDurable = t.notDurable()
 		}
 	}
-	if err := n.disk.trouble(); err != nil {
+	if err := n.disk.writeError(); err != nil {
 		s.Leader, s.Leading, s.Waiting = "", false, err.Error()
 	}
 	return s
@@ -220,28 +223,28 @@ func (n *Node) Close() error {
 func (n *Node) keepLinks() {
 	for n.ctx.Err() == nil {
 		changed := n.id.MemberListChanged()
-		wanted := map[lane]*api.Node{}
+		wanted := map[linkKey]*api.Node{}
 		for _, server := range n.id.MemberList().GetServers() {
 			switch {
 			case server.Role == api.Role_ROLE_CONTROLLER && server.Name != n.name:
-				wanted[lane{server.Name, wire.Raft}], wanted[lane{server.Name, wire.Guard}] = server, server
+				wanted[linkKey{server.Name, wire.Raft}], wanted[linkKey{server.Name, wire.Guard}] = server, server
 			case server.Role == api.Role_ROLE_STORE:
-				wanted[lane{server.Name, wire.Guard}] = server
+				wanted[linkKey{server.Name, wire.Guard}] = server
 			}
 		}
 		n.mu.Lock()
-		for lane, l := range n.links {
-			if to := wanted[lane]; to == nil || to.Address != l.to.Address {
+		for key, l := range n.links {
+			if to := wanted[key]; to == nil || to.Address != l.to.Address {
 				l.stop()
-				delete(n.links, lane)
+				delete(n.links, key)
 			}
 		}
-		for lane, to := range wanted {
-			if n.links[lane] == nil {
+		for key, to := range wanted {
+			if n.links[key] == nil {
 				ctx, stop := context.WithCancel(n.ctx)
 				l := &link{to: to, stop: stop}
-				n.links[lane] = l
-				n.tasks.Go(func() { l.keep(ctx, n.id, n.dial, lane.protocol) })
+				n.links[key] = l
+				n.tasks.Go(func() { l.keep(ctx, n.id, n.dial, key.protocol) })
 			}
 		}
 		n.mu.Unlock()
@@ -252,19 +255,19 @@ func (n *Node) keepLinks() {
 	}
 }
 
-func (e *equipment) link(to, protocol string) *link {
+func (e *resources) link(to, protocol string) *link {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.links[lane{to, protocol}]
+	return e.links[linkKey{to, protocol}]
 }
 
-func (e *equipment) sign(m *api.Mark) *api.Signed { return e.id.Authority().Sign(m) }
+func (e *resources) sign(m *api.Mark) *api.Signed { return e.id.Authority().Sign(m) }
 
 func (n *Node) serve(c conn, protocol string) {
 	serve(n.ctx, c, n.id, protocol == wire.Raft, func(ctx context.Context, call *api.GuardCall) (*api.GuardReply, error) {
 		if protocol == wire.Guard {
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, surveyTimeout)
+			ctx, cancel = context.WithTimeout(ctx, probeTimeout)
 			defer cancel()
 		}
 		if call.Probe {
@@ -293,12 +296,12 @@ func accept(ctx context.Context, listener net.Listener, serve func(conn)) {
 	}
 }
 
-// A turn is a lock that is held across writes to a disk, so whoever waits for it must be able to give up.
-type turn chan struct{}
+// A ctxMutex is a lock whose waiters can give up. It is for locks that are held across disk writes, which can hang.
+type ctxMutex chan struct{}
 
-func newTurn() turn { return make(turn, 1) }
+func newCtxMutex() ctxMutex { return make(ctxMutex, 1) }
 
-func (t turn) take(ctx context.Context) error {
+func (t ctxMutex) lock(ctx context.Context) error {
 	select {
 	case t <- struct{}{}:
 		return nil
@@ -307,4 +310,4 @@ func (t turn) take(ctx context.Context) error {
 	}
 }
 
-func (t turn) give() { <-t }
+func (t ctxMutex) unlock() { <-t }

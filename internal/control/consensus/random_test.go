@@ -88,14 +88,14 @@ func (r *record) noteTerm(term *Term, state []string) {
 	if len(state) == 0 || term.LostEntries {
 		return
 	}
-	// A committed word may be missing only if an amnesic term came after it.
+	// A committed word may be missing only if a term with LostEntries came after it.
 	for word, committedIn := range r.committed {
 		excused := committedIn >= term.Number || slices.Contains(state, word)
 		for number, t := range r.leaders {
 			excused = excused || t.LostEntries && number > committedIn
 		}
 		if !excused {
-			r.wrong("%s was lost before term %d, and no term was amnesic", word, term.Number)
+			r.wrong("%s was lost before term %d, and no term reported a loss", word, term.Number)
 		}
 	}
 }
@@ -109,8 +109,9 @@ func (r *record) check(shown, state []string, where string) {
 	}
 }
 
-// havoc does random damage for a while. One controller at a time may lose data, until it has caught up again.
-func havoc(w *world, random *rand.Rand) {
+// injectFaults causes random faults for a while. Only one controller at a time may lose data, until it has caught up
+// again.
+func injectFaults(w *world, random *rand.Rand) {
 	all := slices.Concat(w.controllers, w.stores)
 	pick := func(from []*box) *box { return from[random.IntN(len(from))] }
 	pasts := map[*box][]image{}
@@ -183,14 +184,14 @@ func mend(w *world) {
 // explore runs one seed. The seed fixes the faults; Raft's own timers stay random.
 func explore(t *testing.T, seed int, tune tuning, converge bool) (r *record) {
 	r = &record{places: map[string]int{}, committed: map[string]uint64{}, leaders: map[uint64]*Term{}}
-	tune.snapshotEvery, tune.keptBehind = 20, 10
+	tune.snapshotEvery, tune.trailingLogs = 20, 10
 	simulate(t, 3+seed%2*2, 2, tune, func(t *testing.T, w *world) {
 		ctx, stop := context.WithCancel(t.Context())
 		var clients sync.WaitGroup
 		for _, b := range w.controllers {
 			clients.Go(func() { r.client(ctx, b) })
 		}
-		havoc(w, rand.New(rand.NewPCG(uint64(seed), 0)))
+		injectFaults(w, rand.New(rand.NewPCG(uint64(seed), 0)))
 		mend(w)
 		time.Sleep(5 * time.Second)
 		stop()
@@ -228,7 +229,7 @@ func TestRandomFaultsLoseNothingThatWasShown(t *testing.T) {
 func TestRandomFaultsCatchAMissingGuard(t *testing.T) {
 	t.Parallel()
 	flawed := standard
-	flawed.judge = flaws["no guard"]
+	flawed.decideBoot = flaws["no guard"]
 	for seed := range 200 {
 		if r := explore(t, seed, flawed, false); len(r.wrongs) > 0 {
 			t.Logf("seed %d: %s", seed, r.wrongs[0])

@@ -15,24 +15,25 @@ import (
 )
 
 const (
-	// A follower campaigns after one to three heartbeatTimeouts of silence. Heartbeats do not wait for their replies,
-	// so a long round trip does not count as silence. journal/failover.md has the measurements.
+	// A follower stands for election after one to three heartbeatTimeouts of silence. The leader sends heartbeats
+	// without waiting for replies, so a long round trip does not look like silence. journal/failover.md has the
+	// measurements.
 	heartbeatTimeout = fleet.ElectionTimeout
 	electionTimeout  = fleet.ElectionTimeout
 	// A leader steps down once a majority has been silent for this long, plus heartbeatTimeout.
 	leaderPatience = time.Second
 
-	// A floor can be an entry that only a dead leader had. A node that is still below its floor after this long
-	// without a leader asks to be vouched for afresh.
-	strandedAfter = 4 * time.Second
-	watchEvery    = 100 * time.Millisecond
+	// The floor can be an entry that only a dead leader had, and then no candidate can reach it. A node that has been
+	// below its floor for catchUpTimeout with no leader stops Raft, and asks to be vouched for again.
+	catchUpTimeout = 4 * time.Second
+	watchEvery     = 100 * time.Millisecond
 
 	maxBatchEntries = 256
 )
 
-// A replica is one run of Raft. It is also that Raft's transport.
+// A replica is one run of Raft, from being vouched for until it stops. It also implements that Raft's raft.Transport.
 type replica struct {
-	*equipment
+	*resources
 	ctx  context.Context
 	end  context.CancelCauseFunc
 	raft *raft.Raft
@@ -42,23 +43,23 @@ type replica struct {
 	// The node may have voted in any term up to bootTerm, and acknowledged any entry up to floor.
 	bootTerm uint64
 	floor    position
-	caughtUp atomic.Bool
+	caughtUp atomic.Bool // the log has reached floor at some time during this run
 
-	abstainsUntil atomic.Pointer[time.Time]
+	abstainsUntil atomic.Pointer[time.Time] // until when it does not stand for election: see RemoveVoter
 
 	inbox     chan raft.RPC
-	appending turn
-	heard     sync.Map // by name: when that peer last backed this node
+	appending ctxMutex // held from checking a leader's entries until Raft has handled them
+	lastAck   sync.Map // by name: when that peer last acknowledged this node as leader or voted for it
 	term      atomic.Pointer[Term]
 	tasks     sync.WaitGroup
 }
 
-func (n *Node) startReplica(v verdict) (*replica, error) {
+func (n *Node) startReplica(v bootDecision) (*replica, error) {
 	if err := n.disk.raiseTerm(n.ctx, max(v.term, genesis.term)); err != nil {
 		return nil, err
 	}
-	r := &replica{equipment: n.equipment, bootTerm: n.disk.term.Load(), floor: v.floor, ready: make(chan struct{}),
-		inbox: make(chan raft.RPC, 1), appending: newTurn()}
+	r := &replica{resources: n.resources, bootTerm: n.disk.term.Load(), floor: v.floor, ready: make(chan struct{}),
+		inbox: make(chan raft.RPC, 1), appending: newCtxMutex()}
 	r.ctx, r.end = context.WithCancelCause(n.ctx)
 	store := raftDisk{n.disk, r}
 	var err error
@@ -68,10 +69,10 @@ func (n *Node) startReplica(v verdict) (*replica, error) {
 			Data: raft.EncodeConfiguration(founders)})
 	}
 	if err == nil {
-		err = n.machine.reset(r)
+		err = n.fsmAdapter.reset(r)
 	}
 	if err == nil {
-		r.raft, err = raft.NewRaft(r.config(), n.machine, store, store, store, r)
+		r.raft, err = raft.NewRaft(r.config(), n.fsmAdapter, store, store, store, r)
 	}
 	if err != nil {
 		r.end(err)
@@ -86,7 +87,7 @@ func (r *replica) config() *raft.Config {
 	c.LocalID, c.Logger = raft.ServerID(r.name), raftLogger(r.log)
 	c.HeartbeatTimeout, c.LeaderLeaseTimeout, c.ElectionTimeout = heartbeatTimeout, heartbeatTimeout, electionTimeout
 	c.MaxAppendEntries = maxBatchEntries
-	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = 5*time.Second, r.snapshotEvery, r.keptBehind
+	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = 5*time.Second, r.snapshotEvery, r.trailingLogs
 	c.ShutdownOnRemove, c.NoLegacyTelemetry = false, true
 	return c
 }
@@ -96,7 +97,7 @@ func (r *replica) watch() error {
 	tick := time.NewTicker(watchEvery)
 	defer tick.Stop()
 	var lastLed uint64
-	lastHope := time.Now()
+	lastProgress := time.Now()
 	for {
 		select {
 		case <-r.raft.LeaderCh():
@@ -105,11 +106,12 @@ func (r *replica) watch() error {
 			return context.Cause(r.ctx)
 		}
 		number := r.raft.CurrentTerm()
-		if t := r.term.Load(); t != nil && (!r.leads(t.Number) || r.disk.trouble() != nil) {
+		if t := r.term.Load(); t != nil && (!r.leads(t.Number) || r.disk.writeError() != nil) {
 			r.log.Info("no longer leading", "term", t.Number)
 			r.term.Store(nil)
 			t.end(ErrDeposed)
-			// Raft's loop may be stuck on the disk, and must not go on in a term that has been declared over.
+			// Raft's main loop may be stuck in a disk write. When it resumes, it must not go on leading in a term that
+			// has been reported as over.
 			r.tasks.Go(func() {
 				if r.leads(t.Number) {
 					_ = r.raiseTerm(r.ctx, t.Number+1)
@@ -121,8 +123,8 @@ func (r *replica) watch() error {
 			r.lead(number)
 		}
 		if !r.behind() || r.leader() != "" {
-			lastHope = time.Now()
-		} else if time.Since(lastHope) > strandedAfter {
+			lastProgress = time.Now()
+		} else if time.Since(lastProgress) > catchUpTimeout {
 			return fmt.Errorf("no leader has brought this controller up to %v", r.floor)
 		}
 	}
@@ -134,7 +136,7 @@ func (r *replica) shutDown() {
 	r.tasks.Wait()
 }
 
-// leads reports whether Raft leads in this very term.
+// leads reports whether this node is Raft's leader in exactly this term.
 func (r *replica) leads(term uint64) bool {
 	<-r.ready
 	return r.ctx.Err() == nil && r.raft.State() == raft.Leader && r.raft.CurrentTerm() == term
@@ -145,6 +147,7 @@ func (r *replica) leader() string {
 	return string(id)
 }
 
+// behind reports whether the log has yet to reach the floor.
 func (r *replica) behind() bool {
 	if !r.caughtUp.Load() && !r.disk.last().below(r.floor) {
 		r.caughtUp.Store(true)
@@ -167,7 +170,8 @@ func split(c raft.Configuration) (voters, learners []string) {
 	return voters, learners
 }
 
-// configurationOf gives Raft names for addresses. The member list has the real ones, so a controller can move.
+// configurationOf uses the controllers' names as their Raft addresses. The real addresses are in the member list, so a
+// controller can move without a change of configuration.
 func configurationOf(voters []string) (c raft.Configuration) {
 	for _, name := range voters {
 		c.Servers = append(c.Servers, raft.Server{ID: raft.ServerID(name), Address: raft.ServerAddress(name)})
@@ -175,7 +179,7 @@ func configurationOf(voters []string) (c raft.Configuration) {
 	return c
 }
 
-// raiseTerm uses a vote request that cannot win, because Raft has no other way to be told a term.
+// raiseTerm raises Raft's term by delivering a vote request that cannot win. The library offers no other way.
 func (r *replica) raiseTerm(ctx context.Context, term uint64) error {
 	if r.raft.CurrentTerm() >= term {
 		return nil

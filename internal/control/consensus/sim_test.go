@@ -38,7 +38,7 @@ type world struct {
 	boxes               map[string]*box
 }
 
-// A box is a machine. Its identity outlives its data.
+// A box is a simulated machine. It keeps its identity when its data is wiped.
 type box struct {
 	w    *world
 	name string
@@ -47,7 +47,7 @@ type box struct {
 	*life
 }
 
-// A life lasts from a start to a crash.
+// A life is one run of a box, from a start to a crash.
 type life struct {
 	power context.Context
 	end   func(powerCut bool)
@@ -330,7 +330,7 @@ func (w *world) statuses() (text string) {
 	return text
 }
 
-// order has a controller commit and secure a word in the background, and says in the end whether it could.
+// order has a controller commit a word and make it durable in the background, and says in the end whether it could.
 func (b *box) order(word string) <-chan bool {
 	term, _ := b.leading()
 	shown, ctx := make(chan bool, 1), b.w.within(ample)
@@ -388,7 +388,7 @@ func (w *world) mustAgree() []string {
 	return want
 }
 
-// cast names the leader first.
+// cast returns the controllers, with the leader first.
 func (w *world) cast() (a, b, c, d, e *box) {
 	a = w.mustLead()
 	rest := append(w.except(a), nil, nil, nil, nil)

@@ -127,7 +127,7 @@ func TestOnRealSocketsAndDisks(t *testing.T) {
 	a.start(t, terms)
 	await("a has caught up", func() bool { return a.fsm.has(large) && a.fsm.has("legible") })
 	if makeDurable("all three"); term.LostEntries {
-		t.Error("a restart among all its peers made the term amnesic")
+		t.Error("a restart among all its peers made the term report lost entries")
 	}
 
 	t.Log("a bare majority goes on after a power cut, with one empty disk, from a snapshot")

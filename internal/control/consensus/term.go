@@ -21,7 +21,7 @@ const (
 	maxProposals = 1024
 
 	confirmTimeout = 2 * time.Second
-	// Callers of Confirm who arrive within roundGap of the last round share the next.
+	// Rounds of Confirm start at least roundGap apart, and all callers in between share the next one.
 	roundGap = 2 * time.Millisecond
 )
 
@@ -34,28 +34,28 @@ var (
 	ErrNoMajority = errors.New("a majority of the controllers does not answer")
 )
 
-// A Term is one spell of leadership. It is safe for concurrent use.
+// A Term is one Raft term in which this node leads. It is safe for concurrent use.
 type Term struct {
 	Number uint64
-	// Start is the index up to which the FSM had applied when the term was delivered. What the term inherits may not be
-	// durable before Start is.
+	// Start is the index up to which the FSM had applied when the term was delivered. Entries from earlier terms are
+	// known to be durable only once Start is.
 	Start uint64
-	// LostEntries says that entries which were committed, but not durable, may have been lost. Every later term says so
-	// too, until one of them commits a command: so the first command should be the one that deals with it.
+	// LostEntries reports that entries which were committed, but not durable, may have been lost. Later terms report it
+	// too, until one of them commits a command. So a term's first command should be the one that handles the loss.
 	LostEntries bool
 
 	r        *replica
 	ctx      context.Context
 	end      context.CancelCauseFunc
 	slots    chan struct{}
-	changing turn // the members
+	changing ctxMutex // held during a change of membership
 
 	mu         sync.Mutex
 	lastSerial uint64
 	proposals  map[uint64]chan outcome
 	nextRound  *round
 	lastRound  time.Time
-	security
+	durability
 }
 
 type outcome struct {
@@ -68,11 +68,11 @@ type round struct {
 	err  error
 }
 
-// lead begins a term, and delivers it once its barrier is through.
+// lead begins a Term, and delivers it once its barrier has been applied.
 func (r *replica) lead(number uint64) {
-	t := &Term{Number: number, r: r, slots: make(chan struct{}, maxProposals), changing: newTurn(),
-		proposals: map[uint64]chan outcome{},
-		security:  security{held: map[string]uint64{}, marked: map[string]uint64{}, changed: make(chan struct{})}}
+	t := &Term{Number: number, r: r, slots: make(chan struct{}, maxProposals), changing: newCtxMutex(),
+		proposals:  map[uint64]chan outcome{},
+		durability: durability{held: map[string]uint64{}, marked: map[string]uint64{}, changed: make(chan struct{})}}
 	t.ctx, t.end = context.WithCancelCause(r.ctx)
 	r.term.Store(t)
 	r.tasks.Go(t.keepWitnesses)
@@ -82,7 +82,7 @@ func (r *replica) lead(number uint64) {
 			return
 		}
 		t.Start, t.LostEntries = barrier.index, era(number) > era(barrier.result.(uint64))
-		r.log.Info("leading", "term", number, "index", t.Start, "amnesic", t.LostEntries)
+		r.log.Info("leading", "term", number, "index", t.Start, "lost_entries", t.LostEntries)
 		select {
 		case r.terms <- t:
 		case <-t.ctx.Done():
@@ -90,7 +90,8 @@ func (r *replica) lead(number uint64) {
 	})
 }
 
-// Context is done once the node knows that it no longer leads. Another may lead before that: only Confirm tells.
+// Context is done once the node knows that it no longer leads. Another node may already lead before that, which only
+// Confirm can rule out.
 func (t *Term) Context() context.Context { return t.ctx }
 
 // Commit appends a command to the log, and returns what the FSM made of it. The command is applied as an entry of this
@@ -103,7 +104,8 @@ func (t *Term) Commit(ctx context.Context, command []byte) (result any, index ui
 	return o.result, o.index, err
 }
 
-// propose takes its outcome from the machine, because Raft's futures can be left unanswered when it shuts down.
+// propose appends an entry and waits until it is applied. The outcome comes from the fsmAdapter and not from Raft's
+// future, which may never complete if Raft shuts down.
 func (t *Term) propose(ctx context.Context, command []byte, barrier bool) (outcome, error) {
 	select {
 	case t.slots <- struct{}{}:
@@ -136,7 +138,7 @@ func (t *Term) noteApplied(serial uint64, o outcome) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.committed = o.index
-	t.reckon()
+	t.updateDurable()
 	if applied := t.proposals[serial]; applied != nil {
 		delete(t.proposals, serial)
 		<-t.slots
@@ -144,7 +146,7 @@ func (t *Term) noteApplied(serial uint64, o outcome) {
 	}
 }
 
-// stopped says why a wait is over, if it is.
+// stopped returns ErrDeposed if the term is over, and otherwise the context's error.
 func (t *Term) stopped(ctx context.Context) error {
 	if t.ctx.Err() != nil {
 		return ErrDeposed
@@ -177,8 +179,8 @@ func (t *Term) Confirm(ctx context.Context) error {
 	}
 }
 
-// poll asks the voters, now, whether they back this term, and counts those that do and have at least this member list.
-// Only the replies to these very requests count.
+// poll sends fresh heartbeats, and waits until a majority has acknowledged this term while holding at least this
+// version of the member list. Replies to earlier heartbeats do not count.
 func (t *Term) poll(memberList uint64) error {
 	ctx, cancel := context.WithTimeout(t.ctx, confirmTimeout)
 	defer cancel()
@@ -193,7 +195,7 @@ func (t *Term) poll(memberList uint64) error {
 		}
 		go func() {
 			for {
-				if ok, theirs := t.r.beat(ctx, name, t.Number); ok && theirs >= memberList {
+				if ok, theirs := t.r.sendHeartbeat(ctx, name, t.Number); ok && theirs >= memberList {
 					backed <- struct{}{}
 					return
 				}

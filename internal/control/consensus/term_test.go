@@ -48,7 +48,7 @@ func TestConfirmTakesOneRoundTripForEveryCaller(t *testing.T) {
 	})
 }
 
-// In each trap the leader's disk hangs, which keeps Raft from noticing that it has been deposed.
+// In each case the leader's disk hangs, which keeps Raft from noticing that it has been deposed.
 func TestADeposedLeaderIsNotConfirmed(t *testing.T) {
 	t.Parallel()
 	traps := map[string]func(w *world, a, learner *box){
@@ -307,7 +307,7 @@ func TestFullDisksCostOnlyTime(t *testing.T) {
 func TestTheLogStaysShortAndASnapshotBringsAControllerBack(t *testing.T) {
 	t.Parallel()
 	small := standard
-	small.snapshotEvery, small.keptBehind = 50, 20
+	small.snapshotEvery, small.trailingLogs = 50, 20
 	simulate(t, 3, 1, small, func(t *testing.T, w *world) {
 		a, b, _, _, _ := w.cast()
 		w.powerCut(b)

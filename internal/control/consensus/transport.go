@@ -18,7 +18,7 @@ import (
 
 const pipelineDepth = 16
 
-// A request is one of Raft's. Exactly one pointer is set.
+// A request is one Raft RPC. Exactly one pointer is set.
 type request struct {
 	Heartbeat, Append *raft.AppendEntriesRequest
 	PreVote           *raft.RequestPreVoteRequest
@@ -43,10 +43,11 @@ func decodeRequest(body []byte) (req request, err error) {
 	return req, err
 }
 
-// send is the gate through which every request of Raft's leaves.
-func (r *replica) send(ctx context.Context, to raft.ServerID, protocol string, req request) (*flight, error) {
-	// Raft's loop is stuck in the write, and its other goroutines would keep the followers from electing another.
-	if err := errors.Join(r.disk.trouble(), ctx.Err()); err != nil {
+// send starts a call. Every outgoing Raft request passes through it.
+func (r *replica) send(ctx context.Context, to raft.ServerID, protocol string, req request) (*pendingCall, error) {
+	// While the disk cannot be written, Raft's main loop is blocked. Its heartbeats must stop too, or the followers
+	// would never elect another leader.
+	if err := errors.Join(r.disk.writeError(), ctx.Err()); err != nil {
 		return nil, err
 	}
 	return r.link(string(to), protocol).start(ctx, &api.GuardCall{Raft: encode(req)})
@@ -82,13 +83,13 @@ func (r *replica) RequestVote(to raft.ServerID, _ raft.ServerAddress, req *raft.
 	}
 	err := r.ask(r.ctx, to, wire.Guard, request{Vote: req}, resp)
 	if err == nil && resp.Granted {
-		r.heard.Store(to, time.Now())
+		r.lastAck.Store(to, time.Now())
 	}
 	return err
 }
 
-// beat sends a heartbeat, and reports whether the peer backed the term when it arrived, and which member list it had.
-func (r *replica) beat(ctx context.Context, to string, term uint64) (backed bool, memberList uint64) {
+// sendHeartbeat reports whether the peer accepted a heartbeat of this term, and the version of its member list.
+func (r *replica) sendHeartbeat(ctx context.Context, to string, term uint64) (backed bool, memberList uint64) {
 	me := []byte(r.name)
 	header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: me, Addr: me}
 	req := request{Heartbeat: &raft.AppendEntriesRequest{RPCHeader: header, Term: term}}
@@ -101,14 +102,15 @@ func (r *replica) beat(ctx context.Context, to string, term uint64) (backed bool
 	if err != nil || decode(reply.Raft, &resp) != nil || !resp.Success {
 		return false, 0
 	}
-	r.heard.Store(raft.ServerID(to), time.Now())
+	r.lastAck.Store(raft.ServerID(to), time.Now())
 	return true, reply.MemberListVersion
 }
 
-// heartbeat answers from earlier replies. Raft would wait for each, and leave a far follower in silence meanwhile.
+// heartbeat sends a heartbeat in the background, and answers Raft from the peer's earlier replies. Raft sends the next
+// one only after an answer, so waiting would leave a distant follower in silence for a whole round trip.
 func (r *replica) heartbeat(to raft.ServerID, term uint64, resp *raft.AppendEntriesResponse) error {
-	go r.beat(r.ctx, string(to), term)
-	if at, ok := r.heard.Load(to); !ok || time.Since(at.(time.Time)) > leaderPatience {
+	go r.sendHeartbeat(r.ctx, string(to), term)
+	if at, ok := r.lastAck.Load(to); !ok || time.Since(at.(time.Time)) > leaderPatience {
 		return errors.New("no answer")
 	}
 	*resp = raft.AppendEntriesResponse{Term: term, Success: true}
@@ -121,7 +123,7 @@ func (r *replica) AppendEntries(to raft.ServerID, _ raft.ServerAddress, req *raf
 		return r.heartbeat(to, req.Term, resp)
 	}
 	*resp = raft.AppendEntriesResponse{}
-	if err := r.insist(to, req.Term, request{Append: req}, resp); err != nil {
+	if err := r.askUntilAnswered(to, req.Term, request{Append: req}, resp); err != nil {
 		return err
 	}
 	r.noteAppend(to, req, resp)
@@ -134,12 +136,12 @@ func (r *replica) InstallSnapshot(to raft.ServerID, _ raft.ServerAddress, req *r
 	if err != nil {
 		return err
 	}
-	return r.insist(to, req.Term, request{Snapshot: req, State: state}, resp)
+	return r.askUntilAnswered(to, req.Term, request{Snapshot: req, State: state}, resp)
 }
 
-// insist repeats a request for as long as it makes sense. Told of each failure, Raft would back off for up to ten
-// seconds, and a controller that had returned would wait that long to be caught up.
-func (r *replica) insist(to raft.ServerID, term uint64, req request, resp any) error {
+// askUntilAnswered retries a request for as long as this node leads and the peer is a member. If Raft saw each failure,
+// it would back off for up to ten seconds, and a returning controller would wait that long to catch up.
+func (r *replica) askUntilAnswered(to raft.ServerID, term uint64, req request, resp any) error {
 	for {
 		err := r.ask(r.ctx, to, wire.Raft, req, resp)
 		if err == nil {
@@ -149,7 +151,7 @@ func (r *replica) insist(to raft.ServerID, term uint64, req request, resp any) e
 			if !wait.Sleep(r.ctx, retryEvery) || !r.leads(term) || !r.isMember(string(to)) {
 				return err
 			}
-			// A snapshot is too large to be sent on the off chance.
+			// Probe before retrying, because the request may be a large snapshot.
 			reply, _ := r.link(string(to), wire.Guard).call(r.ctx, &api.GuardCall{Probe: true})
 			ready = reply.GetStanding().GetRunning() && !reply.GetStanding().GetStuck()
 		}
@@ -160,7 +162,7 @@ func (r *replica) isMember(name string) bool {
 	return slices.Contains(slices.Concat(r.members()), name)
 }
 
-// noteAppend tells the Term what a follower holds, which Raft keeps to itself.
+// noteAppend tells the Term a follower's match index, which the library does not expose.
 func (r *replica) noteAppend(from raft.ServerID, req *raft.AppendEntriesRequest, resp *raft.AppendEntriesResponse) {
 	if t := r.term.Load(); t != nil && t.Number == req.Term {
 		var index uint64 // after a refusal, nothing is certain
@@ -183,10 +185,10 @@ type pipeline struct {
 }
 
 type appendFuture struct {
-	flight *flight
-	start  time.Time
-	req    *raft.AppendEntriesRequest
-	resp   *raft.AppendEntriesResponse
+	pendingCall *pendingCall
+	start       time.Time
+	req         *raft.AppendEntriesRequest
+	resp        *raft.AppendEntriesResponse
 }
 
 func (f *appendFuture) Error() error                          { return nil }
@@ -202,11 +204,11 @@ func (r *replica) AppendEntriesPipeline(to raft.ServerID, _ raft.ServerAddress) 
 }
 
 func (p *pipeline) AppendEntries(req *raft.AppendEntriesRequest, resp *raft.AppendEntriesResponse) (raft.AppendFuture, error) {
-	flight, err := p.r.send(p.ctx, p.to, wire.Raft, request{Append: req})
+	pendingCall, err := p.r.send(p.ctx, p.to, wire.Raft, request{Append: req})
 	if err != nil {
 		return nil, err
 	}
-	f := &appendFuture{flight, time.Now(), req, resp}
+	f := &appendFuture{pendingCall, time.Now(), req, resp}
 	select {
 	case p.sent <- f:
 		return f, nil
@@ -224,7 +226,7 @@ func (p *pipeline) collect() {
 		case <-p.ctx.Done():
 			return
 		}
-		reply, err := f.flight.wait(p.ctx)
+		reply, err := f.pendingCall.wait(p.ctx)
 		if err != nil || decode(reply.Raft, f.resp) != nil {
 			return
 		}
@@ -242,7 +244,7 @@ func (p *pipeline) collect() {
 func (p *pipeline) Consumer() <-chan raft.AppendFuture { return p.answered }
 func (p *pipeline) Close() error                       { p.stop(); return nil }
 
-// TimeoutNow is neither sent nor understood: it skips the pre-vote, on which the fence relies.
+// TimeoutNow always fails. A leadership transfer skips the pre-vote, which fencing relies on: see receivePreVote.
 func (r *replica) TimeoutNow(to raft.ServerID, _ raft.ServerAddress, _ *raft.TimeoutNowRequest,
 	_ *raft.TimeoutNowResponse) error {
 	return fmt.Errorf("leadership cannot be handed to %s", to)

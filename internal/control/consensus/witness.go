@@ -21,58 +21,58 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// slotBytes is the room for one copy of what a witness keeps.
+// slotBytes is the space in the witness's file for each of the two copies of its state.
 const slotBytes = 32 << 10
 
-// A Witness keeps, for the controllers, the position of the last entry that was committed, and refuses it from a term
-// that has been fenced. It lives in a store, and needs nothing of it but a folder and a port.
+// A Witness records the position of the controllers' last committed entry, and refuses marks from terms that have been
+// fenced. It runs inside a store, and needs only a folder and a port.
 //
-// Marks are signed by controllers, so a stolen store can neither invent one nor stall the fleet with one. It can say
-// that it does not know, which makes a bare majority wait. Like a store whose disk has gone back in time, it can also
-// give an older mark than it acknowledged. That loses a decision only if no other store has the mark, a controller's
-// disk is old too, and the rest of the controllers that have the decision are down. A leader renews the marks twice a
-// second.
+// Controllers sign the marks, so a stolen store can neither invent one nor stall the fleet with one that is too high.
+// It can claim to have no mark, which makes a bare majority wait. It can also report an older mark than it
+// acknowledged, as can a store whose disk was rolled back. That loses a decision only if no other store has the mark, a
+// controller's disk is old too, and all other controllers with the decision are down. The leader renews the marks twice
+// a second.
 type Witness struct {
 	id   *identity.Identity
 	log  *slog.Logger
 	save func(*api.Testimony) error
 
-	turn turn
-	kept *api.Testimony
-	says testimony
+	mu    ctxMutex       // guards kept and state
+	kept  *api.Testimony // the signed mark and fence, as saved on disk
+	state testimony      // the same, parsed
 }
 
 // testimony is api.Testimony with its signatures checked.
 type testimony struct {
-	mark  *api.Mark // nil if the witness does not know
-	fence uint64
-	nonce []byte
+	mark  *api.Mark // nil if the witness is new or has lost its disk
+	fence uint64    // marks from earlier terms are refused
+	nonce []byte    // a witness with no mark accepts one only with this random value, which proves that the mark is recent
 }
 
-func examine(id *identity.Identity, t *api.Testimony) (testimony, error) {
+func verifyTestimony(id *identity.Identity, t *api.Testimony) (testimony, error) {
 	if t == nil {
 		return testimony{}, errors.New("no testimony")
 	}
-	says, fence := testimony{nonce: t.Nonce}, new(api.Mark)
+	state, fence := testimony{nonce: t.Nonce}, new(api.Mark)
 	if t.Fence != nil {
 		if err := id.Recall(t.Fence, fence); err != nil {
 			return testimony{}, err
 		}
 	}
 	if t.Mark != nil {
-		says.mark = new(api.Mark)
-		if err := id.Recall(t.Mark, says.mark); err != nil {
+		state.mark = new(api.Mark)
+		if err := id.Recall(t.Mark, state.mark); err != nil {
 			return testimony{}, err
 		}
-		if says.mark.Index == 0 {
+		if state.mark.Index == 0 {
 			return testimony{}, errors.New("a fence was passed off as a mark")
 		}
 	}
-	says.fence = max(fence.Term, says.mark.GetTerm())
-	return says, nil
+	state.fence = max(fence.Term, state.mark.GetTerm())
+	return state, nil
 }
 
-// OpenWitness reads what the witness keeps in a local folder. With nothing there, it does not know.
+// OpenWitness loads a witness's state from a local folder. If there is none, the witness starts with no mark.
 func OpenWitness(id *identity.Identity, dir string, log *slog.Logger) (*Witness, error) {
 	if log == nil {
 		log = slog.Default()
@@ -86,13 +86,13 @@ func OpenWitness(id *identity.Identity, dir string, log *slog.Logger) (*Witness,
 }
 
 func newWitness(id *identity.Identity, log *slog.Logger, kept *api.Testimony, save func(*api.Testimony) error) *Witness {
-	says, err := examine(id, kept)
+	state, err := verifyTestimony(id, kept)
 	if err != nil {
 		kept = new(api.Testimony)
 	}
-	says.nonce = make([]byte, fleet.NonceBytes)
-	rand.Read(says.nonce)
-	return &Witness{id: id, log: log, save: save, turn: newTurn(), kept: kept, says: says}
+	state.nonce = make([]byte, fleet.NonceBytes)
+	rand.Read(state.nonce)
+	return &Witness{id: id, log: log, save: save, mu: newCtxMutex(), kept: kept, state: state}
 }
 
 // Serve answers on a wire.Listener for wire.Guard until the context ends. The listener should admit controllers only.
@@ -103,34 +103,35 @@ func (w *Witness) Serve(ctx context.Context, listener net.Listener) {
 func (w *Witness) serve(ctx context.Context, c conn) { serve(ctx, c, w.id, false, w.answer) }
 
 func (w *Witness) answer(ctx context.Context, call *api.GuardCall) (*api.GuardReply, error) {
-	if err := w.turn.take(ctx); err != nil {
+	if err := w.mu.lock(ctx); err != nil {
 		return nil, err
 	}
-	defer w.turn.give()
+	defer w.mu.unlock()
 	if call.Mark != nil {
-		if err := w.keep(call.Mark, call.Nonce); err != nil {
+		if err := w.record(call.Mark, call.Nonce); err != nil {
 			return nil, err
 		}
 	}
 	t := &api.Testimony{Mark: w.kept.Mark, Fence: w.kept.Fence}
 	if t.Mark == nil {
-		t.Nonce = w.says.nonce
+		t.Nonce = w.state.nonce
 	}
 	return &api.GuardReply{Testimony: t}, nil
 }
 
-func (w *Witness) keep(signed *api.Signed, nonce []byte) error {
+// record applies a signed fence (a Mark with no index) or mark, and saves the result before it takes effect.
+func (w *Witness) record(signed *api.Signed, nonce []byte) error {
 	mark := new(api.Mark)
 	if err := w.id.Open(signed, mark); err != nil {
 		return err
 	}
-	kept, says := &api.Testimony{Mark: w.kept.Mark, Fence: w.kept.Fence}, w.says
-	if mark.Term > says.fence {
-		kept.Fence, says.fence = signed, mark.Term
+	kept, state := &api.Testimony{Mark: w.kept.Mark, Fence: w.kept.Fence}, w.state
+	if mark.Term > state.fence {
+		kept.Fence, state.fence = signed, mark.Term
 	}
-	believed := says.mark != nil || bytes.Equal(nonce, says.nonce)
-	if believed && mark.Index > 0 && mark.Term == says.fence && !markOf(mark).below(markOf(says.mark)) {
-		kept.Mark, says.mark = signed, mark
+	believed := state.mark != nil || bytes.Equal(nonce, state.nonce)
+	if believed && mark.Index > 0 && mark.Term == state.fence && !markOf(mark).below(markOf(state.mark)) {
+		kept.Mark, state.mark = signed, mark
 	}
 	if proto.Equal(kept, w.kept) {
 		return nil
@@ -138,15 +139,15 @@ func (w *Witness) keep(signed *api.Signed, nonce []byte) error {
 	if err := w.save(kept); err != nil {
 		return fmt.Errorf("writing the witness's mark: %w", err)
 	}
-	if w.says.mark == nil && says.mark != nil {
+	if w.state.mark == nil && state.mark != nil {
 		w.log.Info("a leader has marked this store, which can now vouch for controllers", "mark", markOf(mark).String())
 	}
-	w.kept, w.says = kept, says
+	w.kept, w.state = kept, state
 	return nil
 }
 
-// writeSlots overwrites two copies in turn, so that one is always whole. In place, a write needs no free space, and its
-// sync does not wait for the file system's journal while the store is busy with builds.
+// writeSlots overwrites the two copies one after the other, so that a crash leaves one of them intact. Writing in place
+// needs no free space, and the sync does not wait for the file system's journal, which a store's builds keep busy.
 func writeSlots(path string, t *api.Testimony) error {
 	body, err := proto.Marshal(t)
 	if err != nil {

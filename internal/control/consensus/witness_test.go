@@ -22,11 +22,11 @@ func TestWitness(t *testing.T) {
 		if mark != nil {
 			call.Mark = fleet.Sign(mark)
 		}
-		says := must(examine(id, must(w.answer(t.Context(), call)).Testimony))
-		if markOf(says.mark) != want || says.fence != fence {
-			t.Fatalf("%s: it has %v and a fence at %d", what, markOf(says.mark), says.fence)
+		state := must(verifyTestimony(id, must(w.answer(t.Context(), call)).Testimony))
+		if markOf(state.mark) != want || state.fence != fence {
+			t.Fatalf("%s: it has %v and a fence at %d", what, markOf(state.mark), state.fence)
 		}
-		return says
+		return state
 	}
 	stale := expect("new, it takes no mark unasked", &api.Mark{Term: 2, Index: 5}, nil, position{}, 2).nonce
 	w = must(OpenWitness(id, dir, quiet))
@@ -43,7 +43,7 @@ func TestWitness(t *testing.T) {
 		t.Error("it took another fleet's mark")
 	}
 	for _, lie := range []*api.Testimony{{Mark: forged}, {Fence: forged}, {Mark: fleet.Sign(&api.Mark{Term: 9})}} {
-		if _, err := examine(id, lie); err == nil {
+		if _, err := verifyTestimony(id, lie); err == nil {
 			t.Errorf("a controller believed %v", lie)
 		}
 	}
@@ -71,8 +71,8 @@ func FuzzTestimony(f *testing.F) {
 		sent := new(api.Testimony)
 		_ = proto.Unmarshal(data, sent)
 		for _, testimony := range []*api.Testimony{sent, parseSlots(data)} {
-			if says, err := examine(id, testimony); err == nil && says.mark != nil && markOf(says.mark) != (position{2, 5}) {
-				t.Errorf("believed %v", says.mark)
+			if state, err := verifyTestimony(id, testimony); err == nil && state.mark != nil && markOf(state.mark) != (position{2, 5}) {
+				t.Errorf("believed %v", state.mark)
 			}
 		}
 	})

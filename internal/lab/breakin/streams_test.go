@@ -98,10 +98,10 @@ func (f *target) pester(thief *identity.Identity, n *api.Node, build string) {
 		conn.SetDeadline(time.Now().Add(500 * time.Millisecond))
 		conns[purpose] = conn
 	}
-	notes := swarm.Note{Kind: swarm.Watch, Slot: 1, Subject: &swarm.Subject{Build: build, Base: build}}.Append(nil)
-	for kind := swarm.AskManifest; kind <= swarm.Pong; kind++ {
+	notes := swarm.Message{Kind: swarm.Watch, Slot: 1, Subject: &swarm.Subject{Build: build, Base: build}}.Append(nil)
+	for kind := swarm.RequestManifest; kind <= swarm.Pong; kind++ {
 		for _, word := range []uint32{0, swarm.MaxPieces/64 - 1} {
-			notes = swarm.Note{Kind: kind, Slot: 1, Span: swarm.Span{Word: word, Bits: 1<<63 | 3}}.Append(notes)
+			notes = swarm.Message{Kind: kind, Slot: 1, Span: swarm.Span{Word: word, Bits: 1<<63 | 3}}.Append(notes)
 		}
 	}
 	conns[0].Write(notes)

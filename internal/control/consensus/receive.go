@@ -12,22 +12,25 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// A contradiction is a leader's log that lacks an entry which this node has applied. Raft would overwrite the entry and
-// keep the state, so the replica is restarted from its snapshot instead, or from nothing if that is affected too.
-type contradiction struct {
+// A logConflict means that the leader's log lacks an entry that this node has applied. Raft would overwrite the entry
+// but keep the FSM's state. So the replica restarts from its snapshot instead, or from nothing (startOver) if the
+// snapshot includes the entry.
+type logConflict struct {
 	index     uint64
 	startOver bool
 }
 
-func (c *contradiction) Error() string { return fmt.Sprintf("going back to before entry %d", c.index) }
+func (c *logConflict) Error() string {
+	return fmt.Sprintf("the leader's log conflicts with applied entry %d", c.index)
+}
 
-// receive is the gate through which every request of a peer's reaches Raft.
+// receive checks a peer's request and passes it to Raft. Every incoming Raft request passes through it.
 func (r *replica) receive(ctx context.Context, body []byte) ([]byte, error) {
 	req, err := decodeRequest(body)
 	if err != nil {
 		return nil, err
 	}
-	if err := r.disk.trouble(); err != nil {
+	if err := r.disk.writeError(); err != nil {
 		return nil, err
 	}
 	var resp any
@@ -44,7 +47,7 @@ func (r *replica) receive(ctx context.Context, body []byte) ([]byte, error) {
 		err = errors.New("unknown request")
 	}
 	if err == nil {
-		err = context.Cause(r.ctx) // a replica that is stopping has abandoned its writes, and must promise nothing
+		err = context.Cause(r.ctx) // A stopping replica has abandoned its writes, so it must not acknowledge anything.
 	}
 	if err != nil {
 		return nil, err
@@ -82,8 +85,9 @@ func (r *replica) receiveHeartbeat(ctx context.Context, req *raft.AppendEntriesR
 	return &raft.AppendEntriesResponse{Term: term, Success: req.Term == term}, nil
 }
 
-// receivePreVote takes on the candidate's present term before encouraging it. So a vote is only ever cast in a term
-// once a majority has reached the one before, which is why a fence of one term outdates every forgotten vote.
+// receivePreVote adopts the candidate's current term before it grants a pre-vote. So a vote is cast in a term only
+// after a majority has reached the term before it. That is why raising a majority's term by one makes every forgotten
+// vote obsolete.
 func (r *replica) receivePreVote(ctx context.Context, req *raft.RequestPreVoteRequest) (any, error) {
 	theirs := position{req.LastLogTerm, req.LastLogIndex}
 	if theirs.below(r.floor) {
@@ -94,7 +98,8 @@ func (r *replica) receivePreVote(ctx context.Context, req *raft.RequestPreVoteRe
 		return nil, err
 	}
 	resp := answer.(*raft.RequestPreVoteResponse)
-	// Raft would refuse until its own timer ran out, and then campaign in vain against the longer log.
+	// Raft would refuse until its own election timer fired, and then stand for election in vain against the longer log.
+	// Grant the pre-vote at once instead.
 	if r.leaderIsSilent() && req.Term > resp.Term && r.disk.last().below(theirs) {
 		resp.Granted = true
 	}
@@ -112,17 +117,17 @@ func (r *replica) receiveVote(ctx context.Context, req *raft.RequestVoteRequest)
 	if req.Term <= r.bootTerm || (position{req.LastLogTerm, req.LastLogIndex}).below(r.floor) {
 		return &raft.RequestVoteResponse{Term: r.raft.CurrentTerm()}, nil
 	}
-	req.LeadershipTransfer = r.leaderIsSilent() // which only makes Raft overlook its leader
+	req.LeadershipTransfer = r.leaderIsSilent() // This only stops Raft from refusing because it still has a leader.
 	return r.deliver(ctx, req, nil)
 }
 
 func (r *replica) receiveEntries(ctx context.Context, req request) (resp any, err error) {
-	if err := r.appending.take(ctx); err != nil {
+	if err := r.appending.lock(ctx); err != nil {
 		return nil, err
 	}
-	defer r.appending.give()
-	// What is compared below must still hold when Raft acts on it. So this node first becomes the sender's follower,
-	// and the turn is kept until Raft is done, even if the sender hangs up.
+	defer r.appending.unlock()
+	// The comparison below must still hold when Raft acts on it. So this node first becomes the sender's follower, and
+	// holds the lock until Raft has finished, even if the sender disconnects.
 	ctx = r.ctx
 	beat := &raft.AppendEntriesRequest{}
 	if req.Append != nil {
@@ -149,7 +154,7 @@ func (r *replica) receiveEntries(ctx context.Context, req request) (resp any, er
 		return nil, err
 	case req.Append != nil && needed:
 		return r.deliver(ctx, req.Append, nil)
-	case req.Append != nil: // Raft would walk back one entry for each round trip
+	case req.Append != nil: // Refuse with a hint, or the leader would step back one entry per round trip.
 		return &raft.AppendEntriesResponse{Term: beat.Term, LastLog: log.applied, NoRetryBackoff: true}, nil
 	case needed:
 		return r.deliver(ctx, req.Snapshot, bytes.NewReader(req.State))
@@ -177,7 +182,7 @@ func (l localLog) differs(p position) bool {
 func (l localLog) fitEntries(req *raft.AppendEntriesRequest) (bool, error) {
 	check := func(p position) error {
 		if p.index <= l.applied && l.differs(p) {
-			return &contradiction{p.index, p.index <= l.snapshot.index}
+			return &logConflict{p.index, p.index <= l.snapshot.index}
 		}
 		return nil
 	}
@@ -192,7 +197,8 @@ func (l localLog) fitEntries(req *raft.AppendEntriesRequest) (bool, error) {
 	}
 	// Raft would commit up to the end of its own log, though only this much is known to match the leader's.
 	req.LeaderCommitIndex = min(req.LeaderCommitIndex, req.PrevLogEntry+uint64(len(req.Entries)))
-	// Raft would look in its log for what is only in the snapshot, and refuse for ever.
+	// Drop the entries that the snapshot covers. Raft would look for their predecessor in its log, and refuse them for
+	// ever.
 	if req.PrevLogEntry <= l.snapshot.index {
 		req.PrevLogEntry, req.PrevLogTerm = 0, 0
 		req.Entries = slices.DeleteFunc(req.Entries, func(e *raft.Log) bool { return e.Index <= l.snapshot.index })
@@ -207,7 +213,7 @@ func (l localLog) fitSnapshot(p position) (bool, error) {
 		return true, nil
 	}
 	if l.differs(p) {
-		return false, &contradiction{p.index, true}
+		return false, &logConflict{p.index, true}
 	}
 	return false, nil
 }

@@ -15,7 +15,7 @@ const MaxStateBytes = 1 << 30
 // stateFormat opens every snapshot.
 const stateFormat = 1
 
-// A tag rides on each entry that a Term proposes, in the entry's Extensions.
+// A tag identifies a proposal. It is stored in the entry's Extensions. A barrier is an entry with no command.
 type tag struct {
 	Term, Serial uint64
 	Barrier      bool
@@ -23,18 +23,18 @@ type tag struct {
 
 type stateHeader struct{ Format, LastCommandTerm uint64 }
 
-// A machine stands between Raft and the FSM. It hands results to the Term that proposed them, and remembers the term of
-// the last command. Raft calls it from one goroutine.
-type machine struct {
+// An fsmAdapter wraps the caller's FSM. It passes each result to the Term that proposed the command, and records the
+// term of the last command, from which Term.LostEntries is derived. Raft calls it from one goroutine.
+type fsmAdapter struct {
 	fsm             raft.FSM
-	blank           []byte
-	used            bool // the FSM may not be blank
+	blank           []byte // a snapshot of the empty state
+	used            bool   // the FSM may not be blank
 	replica         *replica
 	lastCommandTerm uint64
 }
 
-func newMachine(fsm raft.FSM) (*machine, error) {
-	m := &machine{fsm: fsm}
+func newFSMAdapter(fsm raft.FSM) (*fsmAdapter, error) {
+	m := &fsmAdapter{fsm: fsm}
 	snapshot, err := m.Snapshot()
 	if err == nil {
 		defer snapshot.Release()
@@ -48,8 +48,9 @@ func newMachine(fsm raft.FSM) (*machine, error) {
 	return m, nil
 }
 
-// reset makes ready for a run of Raft, which will apply its snapshot, if it has one, and then its log.
-func (m *machine) reset(r *replica) error {
+// reset prepares for a run of Raft. Raft restores its own snapshot if there is one; otherwise the FSM must be emptied
+// here.
+func (m *fsmAdapter) reset(r *replica) error {
 	m.replica = r
 	if m.used && r.disk.snapshot().index == 0 {
 		return m.Restore(io.NopCloser(bytes.NewReader(m.blank)))
@@ -57,9 +58,10 @@ func (m *machine) reset(r *replica) error {
 	return nil
 }
 
-func (m *machine) Apply(entry *raft.Log) any {
+func (m *fsmAdapter) Apply(entry *raft.Log) any {
 	var proposed tag
-	// A proposal can sit in Raft's queue while leadership is lost and won again. It was decided on a stale view.
+	// Skip an entry that was appended in another term than it was proposed in. A proposal can wait in Raft's queue
+	// while leadership is lost and won again, and is then based on stale state.
 	if _, err := binary.Decode(entry.Extensions, binary.BigEndian, &proposed); err != nil || proposed.Term != entry.Term {
 		return nil
 	}
@@ -74,15 +76,16 @@ func (m *machine) Apply(entry *raft.Log) any {
 	return nil
 }
 
-// StoreConfiguration makes Raft count a change of members as applied. It takes no snapshot until then.
-func (m *machine) StoreConfiguration(uint64, raft.Configuration) {}
+// StoreConfiguration exists so that Raft counts a configuration entry as applied. Otherwise it refuses to take a
+// snapshot after one.
+func (m *fsmAdapter) StoreConfiguration(uint64, raft.Configuration) {}
 
-func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
+func (m *fsmAdapter) Snapshot() (raft.FSMSnapshot, error) {
 	snapshot, err := m.fsm.Snapshot()
 	return headedSnapshot{snapshot, stateHeader{stateFormat, m.lastCommandTerm}}, err
 }
 
-func (m *machine) Restore(state io.ReadCloser) error {
+func (m *fsmAdapter) Restore(state io.ReadCloser) error {
 	var header stateHeader
 	if err := binary.Read(state, binary.BigEndian, &header); err != nil {
 		return fmt.Errorf("reading a snapshot: %w", err)

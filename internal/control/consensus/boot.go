@@ -12,25 +12,28 @@ import (
 )
 
 const (
-	// fenceGrace is how long a node waits for the last of its peers, rather than force an election.
+	// fenceGrace is how long a booting node waits for its last peers before it fences the others, which forces an
+	// election.
 	fenceGrace = time.Second
-	// witnessGrace is how long it waits for enough peers, rather than risk what is committed but not durable.
+	// witnessGrace is how long it waits for enough peers before it relies on the witnesses, which can lose entries that
+	// are committed but not durable.
 	witnessGrace = 3 * time.Second
 
-	// eraTerms is the length of an era. An election adds one to the term, so a leap to a later era passes every term
-	// that absent controllers can have reached.
+	// eraTerms is the length of an era. An election adds only one to the term, so a jump to a later era passes every
+	// term that absent controllers can have reached.
 	eraTerms = 1_000_000
 )
 
 func era(term uint64) uint64 { return term / eraTerms }
 
-// leap returns the start of an era that is at least half an era ahead.
-func leap(term uint64) uint64 { return (era(term+eraTerms/2) + 1) * eraTerms }
+// nextEra returns the first term of the first era that begins at least half an era after term.
+func nextEra(term uint64) uint64 { return (era(term+eraTerms/2) + 1) * eraTerms }
 
-// A position is that of a log entry. Positions are ordered as Raft orders candidates' logs.
+// A position identifies a log entry. Positions are ordered as Raft orders candidates' logs: by term, and then by index.
 type position struct{ term, index uint64 }
 
-// genesis is the first configuration, which every founder writes alike.
+// genesis is the position of the first entry: the initial configuration, which every founding controller writes
+// identically.
 var genesis = position{1, 1}
 
 func (p position) below(q position) bool {
@@ -42,17 +45,17 @@ func (p position) String() string { return fmt.Sprintf("entry %d of term %d", p.
 func lastOf(s *api.Standing) position { return position{s.GetLastTerm(), s.GetLastIndex()} }
 func markOf(m *api.Mark) position     { return position{m.GetTerm(), m.GetIndex()} }
 
-// evidence is what a booting controller has heard, all of it since it booted.
+// evidence is what a booting controller has learnt from the other servers. All of it was said after it booted.
 type evidence struct {
 	self        string
 	memberList  *api.MemberList
-	controllers map[string]*api.Standing // those that answered, and itself
-	stores      map[string]testimony     // those that answered
-	marked      *api.Mark                // the highest that any store has shown, even one that has since fallen silent
-	waited      time.Duration            // since it could first have reached a verdict, but for a grace
+	controllers map[string]*api.Standing // by name: the controllers that answered, and this one
+	stores      map[string]testimony     // by name: the stores that answered
+	marked      *api.Mark                // the highest mark that any store has reported, even one that is now silent
+	waited      time.Duration            // for how long a grace period has been the only reason to wait
 }
 
-// A voucher is on whose word a controller starts.
+// A voucher says who vouched for a controller.
 type voucher string
 
 const (
@@ -64,28 +67,34 @@ const (
 	byOperator  voucher = "an operator"
 )
 
-// A verdict says whether a controller may start, and if so, what it must take itself to have promised.
-type verdict struct {
+// A bootDecision says whether a controller may start Raft. If so, the controller must assume that it has voted in every
+// term up to term, and acknowledged every entry up to floor.
+type bootDecision struct {
 	by    voucher
 	floor position
 	term  uint64
-	// why is set if it must wait. If only a grace is in the way, so is inGrace.
-	why     string
+	// whyWait is set if the controller may not start yet. inGrace is set too if it is only waiting out a grace period.
+	whyWait string
 	inGrace bool
 }
 
-// judge bounds what this controller may have promised before it booted.
+// decideBoot finds an upper bound on what this controller may have promised before it booted. There are three ways.
 //
-// Whoever was given a promise has a term and a log at least as high. So if every peer answers, the highest answer is a
-// bound, and nobody need be disturbed. A majority without this node meets every majority with it, so it bounds all that
-// has been decided; and once it is fenced, by one term, no absent leader or candidate can complete a majority with a
-// forgotten promise. The witnesses bound only what has been durable, and say nothing of terms: hence the leap.
-func judge(e evidence) verdict {
+// Every peer answers. Whoever received a promise has a term and a log at least as high as it, so the highest answer is
+// a bound, and no election is needed.
+//
+// A majority answers, not counting this node. It overlaps every majority that included this node, so it has every
+// committed entry. Once it has been fenced by one term, no absent leader or candidate can complete a majority with a
+// forgotten promise.
+//
+// Every witness answers. The marks bound only the durable entries and say nothing about terms, so the term must jump to
+// a new era.
+func decideBoot(e evidence) bootDecision {
 	newest, term := e.newest()
 	mark := e.highestMark()
-	v := verdict{floor: lastOf(newest), term: term}
-	wait := func(format string, args ...any) verdict {
-		v.why = fmt.Sprintf(format, args...)
+	v := bootDecision{floor: lastOf(newest), term: term}
+	wait := func(format string, args ...any) bootDecision {
+		v.whyWait = fmt.Sprintf(format, args...)
 		return v
 	}
 	if v.floor.below(markOf(mark)) {
@@ -116,23 +125,23 @@ func judge(e evidence) verdict {
 	}
 	absent := e.absent(members)
 	alone := slices.Equal(voters, []string{e.self})
-	var able, ablePeers int // voters that can be fenced
-	var empty int           // voters with nothing on their disks
-	led, sound := false, true
+	var writable, writablePeers int // voters that can write, and so be fenced: with and without this node
+	var empty int                   // voters with nothing on their disks
+	hasLeader, peersCaughtUp := false, true
 	for name, s := range e.controllers {
 		if !s.Stuck && slices.Contains(voters, name) {
-			able++
+			writable++
 			if name != e.self {
-				ablePeers++
+				writablePeers++
 			}
 		}
 		if slices.Contains(voters, name) && !genesis.below(lastOf(s)) {
 			empty++
 		}
-		led = led || s.Led
-		sound = sound && (s.Sound || name == e.self)
+		hasLeader = hasLeader || s.Led
+		peersCaughtUp = peersCaughtUp && (s.Sound || name == e.self)
 	}
-	if lastOf(newest).below(v.floor) && !led {
+	if lastOf(newest).below(v.floor) && !hasLeader {
 		return wait("a store has marked %v, which no controller that answers has: start the one that has it, "+
 			"or restore a backup", v.floor)
 	}
@@ -146,14 +155,14 @@ func judge(e evidence) verdict {
 		v.by = byItself
 	case !alone && len(absent) == 0:
 		v.by = byEveryPeer
-	case ablePeers > len(voters)/2:
+	case writablePeers > len(voters)/2:
 		v.by, grace = byMostPeers, fenceGrace
-	case able <= len(voters)/2:
-		return wait("no majority: %d of %d controllers answer and can write", able, len(voters))
-	case led:
+	case writable <= len(voters)/2:
+		return wait("no majority: %d of %d controllers answer and can write", writable, len(voters))
+	case hasLeader:
 		return wait("the others go on without this controller, which must hear from %s", list(absent))
 	default:
-		if why := e.doubtWitnesses(stores); why != "" && alone {
+		if why := e.whyWitnessesCannotVouch(stores); why != "" && alone {
 			return wait("only the stores can vouch for this controller's disk, and %s", why)
 		} else if why != "" {
 			return wait("without %s only the stores can vouch for this controller's disk, and %s", list(absent), why)
@@ -166,8 +175,9 @@ func judge(e evidence) verdict {
 			grace = witnessGrace
 		}
 	}
-	// After a power cut several disks may be old. That is more than is promised, but a mark may still save the day.
-	if !sound && len(e.stores) < len(stores) {
+	// After a power cut several disks may be old at once. That is beyond the guarantee, but a store's mark may still
+	// prevent a loss, so give the stores time to answer.
+	if !peersCaughtUp && len(e.stores) < len(stores) {
 		grace = witnessGrace
 	}
 	if e.waited < grace {
@@ -177,8 +187,8 @@ func judge(e evidence) verdict {
 	return v
 }
 
-// doubtWitnesses says why the stores' marks may not cover all that has been durable, or nothing if they do.
-func (e evidence) doubtWitnesses(stores []string) string {
+// whyWitnessesCannotVouch explains why the stores' marks may not cover every durable entry. It returns "" if they do.
+func (e evidence) whyWitnessesCannotVouch(stores []string) string {
 	if len(stores) == 0 {
 		return "the fleet has none"
 	}
@@ -198,7 +208,7 @@ func (e evidence) doubtWitnesses(stores []string) string {
 	return ""
 }
 
-// newest returns the standing with the highest log, and the highest term.
+// newest returns the standing of the controller with the most up-to-date log, and the highest term of any.
 func (e evidence) newest() (newest *api.Standing, term uint64) {
 	newest = e.controllers[e.self]
 	for _, name := range slices.Sorted(maps.Keys(e.controllers)) {

@@ -14,7 +14,7 @@ var follower = localLog{snapshot: position{2, 10}, applied: 12, last: 14, termAt
 }}
 
 func describe(needed bool, err error) string {
-	if c, ok := err.(*contradiction); ok {
+	if c, ok := err.(*logConflict); ok {
 		return map[bool]string{false: "go back", true: "start over"}[c.startOver]
 	}
 	return map[bool]string{false: "no", true: "yes"}[needed]
