@@ -2,43 +2,45 @@ package swarmsim
 
 import "time"
 
-// A Clock runs events in order of time, and those of the same time in the order in which they were set.
+// A Clock is a discrete-event scheduler in virtual time. Events that are due at the same time run in the order in which
+// they were scheduled.
 type Clock struct {
 	now    time.Duration
-	set    uint64
+	seq    uint64  // the sequence number of the last event that this clock scheduled
 	events []event // a heap
 
-	split *split // if it has been split, or is a part of one that has
-	post
+	split *split // nil unless the clock has been split, or is a partition of one
+	inbox
 }
 
 type event struct {
 	at  time.Duration
-	set uint64
-	happening
+	seq uint64
+	action
 }
 
-// A happening is what an event does. The frequent ones are not closures, which would each be allocated.
-type happening interface{ happen() }
+// An action is what an event does. Frequent events implement it directly, to avoid allocating a closure for each.
+type action interface{ run() }
 
 type call func()
 
-func (do call) happen() { do() }
+func (do call) run() { do() }
 
-func (e *event) before(o *event) bool { return e.at < o.at || e.at == o.at && e.set < o.set }
+func (e *event) before(o *event) bool { return e.at < o.at || e.at == o.at && e.seq < o.seq }
 
 // Now is the time since the clock was made.
 func (c *Clock) Now() time.Duration { return c.now }
 
-// After sets an event.
+// After schedules a function.
 func (c *Clock) After(delay time.Duration, do func()) { c.after(delay, call(do)) }
 
-func (c *Clock) after(delay time.Duration, what happening) { c.push(c.newEvent(delay, what)) }
+func (c *Clock) after(delay time.Duration, what action) { c.push(c.newEvent(delay, what)) }
 
-// newEvent numbers the event so that no other clock's can have the same number.
-func (c *Clock) newEvent(delay time.Duration, what happening) event {
-	c.set += maxParts
-	return event{c.now + max(delay, 0), c.set, what}
+// newEvent gives the event a sequence number that is unique across partitions: each counts in steps of maxParts from
+// its own offset.
+func (c *Clock) newEvent(delay time.Duration, what action) event {
+	c.seq += maxParts
+	return event{c.now + max(delay, 0), c.seq, what}
 }
 
 func (c *Clock) push(e event) {
@@ -50,7 +52,7 @@ func (c *Clock) push(e event) {
 	c.events[i] = e
 }
 
-// RunUntil runs events until done says so, which it returns, or for at most limit.
+// RunUntil runs events until done returns true or limit has passed, and reports whether done did.
 func (c *Clock) RunUntil(limit time.Duration, done func() bool) bool {
 	end := c.now + limit
 	for !done() {
@@ -66,7 +68,7 @@ func (c *Clock) RunUntil(limit time.Duration, done func() bool) bool {
 		}
 		e := c.pop()
 		c.now = e.at
-		e.happen()
+		e.run()
 	}
 	return true
 }

@@ -6,7 +6,8 @@ import (
 	"time"
 )
 
-// encodeRate is the bytes a second of which a store makes deltas: eight cores, each as measured in journal/deltas.md.
+// encodeRate is how many bytes per second a store encodes as deltas: eight cores, each as measured in
+// journal/deltas.md.
 const encodeRate = 8 * 200e6
 
 // SetDiskRate changes how fast the machine's disk writes. Zero is no limit.

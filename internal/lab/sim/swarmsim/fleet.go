@@ -1,8 +1,8 @@
-// Package swarmsim runs package swarm's own deciding code over a model of a scenario's links, in virtual time. The same
-// calls give the same run.
+// Package swarmsim runs the real decision code of package swarm over a model of a scenario's network, in virtual time.
+// It is deterministic: the same calls give the same run.
 //
-// Links are queues that drain at their rate, and connections are a sketch of TCP. A disk is a queue of writes. Nothing
-// is charged for the CPU but a fixed moment for each piece and a store's encoding. Connections are made in no time.
+// A link is a queue that drains at its rate, a connection is a simplified TCP, and a disk is a queue of writes. The
+// only CPU costs are a fixed time for each piece and a store's delta encoding. Connecting takes no time.
 package swarmsim
 
 import (
@@ -15,8 +15,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
-// tendEvery is how often a machine calls the neighbours that it is not connected to.
-const tendEvery = 500 * time.Millisecond
+// redialEvery is how often a machine dials the neighbours that it is not connected to.
+const redialEvery = 500 * time.Millisecond
 
 // A Fleet is the hosts and stores of a scenario, and the network between them.
 type Fleet struct {

@@ -43,9 +43,9 @@ func (l *link) close() {
 	l.peer, l.owner.unlinked = nil, true
 }
 
-// A parcel is one message on a link. There are billions in a large run, so they are used again.
-type parcel struct {
-	next        *parcel
+// A payload is one write on a link. A large run has billions, so they are pooled.
+type payload struct {
+	next        *payload
 	to          *Machine
 	by          *link // the receiver's end
 	kind        contents
@@ -53,7 +53,7 @@ type parcel struct {
 	unsentBytes int
 
 	messages []swarm.Message
-	// Of an answer.
+	// These describe an answer to a request.
 	build                 *Build
 	base                  string
 	piece, bytes, written int
@@ -64,21 +64,21 @@ type contents uint8
 const (
 	messages contents = iota
 	answer
-	farewell
+	hangUp
 )
 
-var spareParcels = sync.Pool{New: func() any { return &parcel{} }}
+var payloadPool = sync.Pool{New: func() any { return &payload{} }}
 
-func (l *link) newParcel(kind contents) *parcel {
-	p := spareParcels.Get().(*parcel)
-	*p = parcel{to: l.to, by: l.other, kind: kind, messages: p.messages[:0]}
+func (l *link) newPayload(kind contents) *payload {
+	p := payloadPool.Get().(*payload)
+	*p = payload{to: l.to, by: l.other, kind: kind, messages: p.messages[:0]}
 	return p
 }
 
-// parcels is a queue.
-type parcels struct{ first, last *parcel }
+// parcels is a first-in, first-out list.
+type payloadQueue struct{ first, last *payload }
 
-func (q *parcels) push(p *parcel) {
+func (q *payloadQueue) push(p *payload) {
 	if p.next = nil; q.first == nil {
 		q.first = p
 	} else {
@@ -87,20 +87,20 @@ func (q *parcels) push(p *parcel) {
 	q.last = p
 }
 
-func (q *parcels) pop() *parcel {
+func (q *payloadQueue) pop() *payload {
 	p := q.first
 	q.first = p.next
 	return p
 }
 
 func (l *link) sendMessages(all []swarm.Message) {
-	p := l.newParcel(messages)
+	p := l.newPayload(messages)
 	p.messages = append(p.messages, all...)
 	l.control.send(len(all)*swarm.MessageBytes, p)
 }
 
 func (l *link) answer(u swarm.Upload) {
-	m, p := l.owner, l.newParcel(answer)
+	m, p := l.owner, l.newPayload(answer)
 	c, readyAt := m.copies[u.Build], time.Duration(0)
 	switch p.base, p.piece = u.Base, u.Piece; {
 	case c == nil || u.Piece != swarm.Manifest && !c.has(u.Piece):
@@ -121,35 +121,35 @@ func (l *link) answer(u swarm.Upload) {
 	}
 }
 
-// arrive is when the parcel's last byte has come in. An answer has yet to be written.
-func (p *parcel) arrive() {
+// arrive is called when the last byte has been received. An answer is delivered only once it has been written to disk.
+func (p *payload) arrive() {
 	if m := p.to; p.kind == answer {
 		m.clock.after(storeTime+m.Write(p.written), p)
 	} else {
-		p.happen()
+		p.run()
 	}
 }
 
-func (p *parcel) happen() {
+func (p *payload) run() {
 	switch m := p.to; {
 	case m.frozen:
-		m.do(p.unpack)
+		m.do(p.deliver)
 	case m.core != nil:
-		p.unpack()
+		p.deliver()
 		m.step()
 	}
 }
 
-// unpack tells the receiver's core.
-func (p *parcel) unpack() {
+// deliver passes the contents to the receiver's swarm.Node.
+func (p *payload) deliver() {
 	m, l := p.to, p.by
 	switch now := m.clock.now; {
 	case l.peer == nil:
-	case p.kind == farewell:
+	case p.kind == hangUp:
 		l.close()
 	case p.kind == messages:
-		for _, note := range p.messages {
-			if err := m.core.Receive(now, l.peer, note); err != nil {
+		for _, msg := range p.messages {
+			if err := m.core.Receive(now, l.peer, msg); err != nil {
 				panic("swarmsim: " + l.to.Node.Name + " broke the protocol: " + err.Error())
 			}
 		}
@@ -164,5 +164,5 @@ func (p *parcel) unpack() {
 		}
 		m.core.Answered(now, l.peer, p.outcome, p.bytes)
 	}
-	spareParcels.Put(p)
+	payloadPool.Put(p)
 }

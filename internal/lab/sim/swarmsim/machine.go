@@ -20,7 +20,7 @@ type Build struct {
 // Bytes is the build's plain size.
 func (b *Build) Bytes() int64 { return int64(b.Pieces) * int64(b.ChunkBytes) }
 
-// A Machine is a host or a store. It stands where package transfer does in the product.
+// A Machine is a simulated host or store. It drives a swarm.Node, as package transfer does in the product.
 type Machine struct {
 	Node *api.Node
 	// Lies makes every piece that it sends wrong.
@@ -37,16 +37,17 @@ type Machine struct {
 	core     *swarm.Node // nil while it is dead
 	links    []*link
 	alarmAt  swarm.Time
-	unlinked bool // some neighbour may be
+	unlinked bool // some neighbour may not be connected
 	frozen   bool
-	backlog  []func() // what came while it was frozen
+	backlog  []func() // the events that arrived while it was frozen
 }
 
 type copyOf struct {
 	*Build
 	have  []uint64 // a bit for each piece
 	lacks int
-	// deltasAgainst is the base of the deltas that it came as, and encodedAt is when a store had made others.
+	// deltasAgainst is the base of the deltas that this copy was received as. encodedAt is when a store will have
+	// encoded each of its own.
 	deltasAgainst string
 	encodedAt     map[encoding]time.Duration
 }
@@ -73,7 +74,7 @@ func (m *Machine) Start() {
 			if m.unlinked || m.alarmAt != swarm.Never {
 				m.do(m.callNeighbours)
 			}
-			m.clock.After(tendEvery, tend)
+			m.clock.After(redialEvery, tend)
 		}
 	}
 	m.clock.After(0, tend)
@@ -83,8 +84,8 @@ func (m *Machine) Start() {
 func (m *Machine) Kill() {
 	for _, l := range m.links {
 		l.peer = nil
-		l.data.unsent = parcels{}
-		l.control.send(1, l.newParcel(farewell))
+		l.data.unsent = payloadQueue{}
+		l.control.send(1, l.newPayload(hangUp))
 	}
 	m.core, m.links, m.frozen, m.backlog = nil, nil, false, nil
 }
@@ -146,7 +147,7 @@ func (m *Machine) WantStages(service string, stages []*api.Stage) {
 	})
 }
 
-// rebase tells the core afresh what an unfinished build can be decoded against.
+// rebase tells the swarm.Node again which base an unfinished build can be decoded against.
 func (m *Machine) rebase(id string) {
 	if m.copies[id] != nil && !m.Holds(id) {
 		m.open(m.fleet.builds[id])
@@ -193,7 +194,7 @@ func (m *Machine) Lacks(b *Build) int {
 	return b.Pieces
 }
 
-// do makes a change if the machine runs, and carries out what its core then decides.
+// do applies a change if the machine is running, and carries out what its swarm.Node then decides.
 func (m *Machine) do(change func()) {
 	if m.frozen {
 		m.backlog = append(m.backlog, change)
@@ -221,7 +222,7 @@ func (m *Machine) step() {
 
 type alarm Machine
 
-func (a *alarm) happen() {
+func (a *alarm) run() {
 	if m := (*Machine)(a); m.alarmAt <= m.clock.now {
 		m.do(func() { m.alarmAt = swarm.Never })
 	}

@@ -15,11 +15,11 @@ const (
 	hopDelay    = 30 * time.Microsecond
 	firstWindow = 10 * packetBytes
 	minRTO      = 200 * time.Millisecond
-	// burstBytes is the most that a socket puts on a link at once. A longer segment stands for a train of such bursts.
+	// burstBytes is the most that a socket puts on a link at once. A longer segment models a series of such bursts.
 	burstBytes = 128 << 10
-	// horizon is how far ahead a link commits itself.
+	// horizon is how far ahead a wire fixes departure times: see holdsBack.
 	horizon = 2 * time.Second
-	// A queue that is longer than this would drop packets. Here the sender slows down as if it had.
+	// A real queue longer than queueLimit would drop packets. Here the sender slows down as if it had.
 	queueLimit = 40 * time.Millisecond
 )
 
@@ -31,7 +31,7 @@ type wire struct {
 	loss   float64
 	cut    bool
 	freeAt time.Duration
-	held   []*segment // that wait beyond the horizon
+	held   []*segment // segments whose departure lies beyond the horizon
 	// carried counts bytes as a kernel would.
 	carried int64
 }
@@ -40,8 +40,8 @@ func newWire(clock *Clock, mbit float64, delay time.Duration) wire {
 	return wire{clock: clock, rate: mbit * 1e6 / 8, delay: delay}
 }
 
-// holdsBack keeps a segment whose turn is beyond the horizon, and sends it on when that nears. If its time were fixed
-// now, a crawling link that is mended would go on crawling through all that it had been given.
+// holdsBack defers a segment whose departure lies beyond the horizon, and reports whether it did. If departure times
+// were fixed at once, a slow link that was repaired would still send its whole queue at the old rate.
 func (w *wire) holdsBack(g *segment) bool {
 	if len(w.held) > 0 && w.held[0] == g {
 		w.held = w.held[1:]
@@ -59,7 +59,7 @@ func (w *wire) holdsBack(g *segment) bool {
 func (w *wire) admit() {
 	w.clock.After(w.freeAt-w.clock.now-horizon, func() {
 		next, more := w.held[0], len(w.held) > 1
-		if next.happen(); more {
+		if next.run(); more {
 			w.admit()
 		}
 	})
@@ -73,16 +73,16 @@ func (w *wire) carry(now time.Duration, bytes int) (wait, left time.Duration) {
 	return wait, left
 }
 
-// A stream is one direction of a TCP connection. It has slow start, also after a pause; a window that loss and full
-// queues hold down; and Linux's small queues, by which sockets take turns on their own machine's link.
+// A stream models one direction of a TCP connection. It has slow start (also after an idle period), a congestion window
+// that loss and long queues reduce, and Linux's TCP Small Queues, which make sockets share their machine's link fairly.
 type stream struct {
 	fleet *Fleet
 	clock *Clock
 	*route
-	unsent          parcels
+	unsent          payloadQueue
 	inFlight, local int
 	stalled         bool
-	// isControl says that it has only short messages. Those never fill a window, so nothing acknowledges them.
+	// isControl marks a stream of short messages. They never fill a window, so the model does not acknowledge them.
 	isControl bool
 	leftAt    time.Duration // when the last of them left its machine
 
@@ -95,7 +95,7 @@ type route struct {
 	hops      int
 	path      [5]*wire
 	roundTrip time.Duration
-	// lossWindow is the most that the path's loss lets a window be.
+	// lossWindow is the largest congestion window that the path's loss rate allows.
 	lossWindow int
 }
 
@@ -109,8 +109,8 @@ func newRoute(path []*wire) (r route) {
 	return r
 }
 
-// send has the parcel arrive with the last of so many bytes.
-func (s *stream) send(bytes int, p *parcel) {
+// send queues so many bytes, and delivers p when the last of them arrives.
+func (s *stream) send(bytes int, p *payload) {
 	if idle := s.clock.now - s.sentAt; s.inFlight == 0 && !s.isControl {
 		s.window = max(min(s.window, firstWindow), s.window>>min(30, idle/(minRTO+s.roundTrip)))
 	}
@@ -136,11 +136,12 @@ func (s *stream) pump() {
 		if !s.isControl {
 			s.inFlight, s.local, s.sentAt = s.inFlight+g.bytes, s.local+1, s.clock.now
 		}
-		g.happen()
+		g.run()
 	}
 }
 
-// isOpen says whether the path is whole. If not, the stream looks again after a while, as a retransmission would.
+// isOpen reports whether no wire on the path is cut. If one is, the stream tries again after a second, like a
+// retransmission.
 func (s *stream) isOpen() bool {
 	for _, w := range s.path[:s.hops] {
 		if s.fleet.everCut && w.cut && !s.stalled {
@@ -156,14 +157,14 @@ type segment struct {
 	*route
 	stream               *stream
 	bytes, hop           int
-	completes            parcels
+	completes            payloadQueue
 	isControl, congested bool
 	endsAt               time.Duration // when its last byte will have made the hops so far
 }
 
 var segments = sync.Pool{New: func() any { return &segment{} }}
 
-func (g *segment) happen() {
+func (g *segment) run() {
 	switch {
 	case g.hop < g.hops:
 		g.cross(g.path[g.hop])
@@ -191,7 +192,7 @@ func (g *segment) cross(w *wire) {
 	wait, left := w.carry(now, int(float64(g.bytes)*wireFactor)+headerBytes)
 	met := wait
 	if hop == 0 && s.fleet.SegmentBytes > burstBytes {
-		// Its own machine queues only a burst of each train.
+		// On the sender's own link, a socket queues only one burst at a time.
 		met = wait * burstBytes / time.Duration(s.fleet.SegmentBytes)
 	}
 	if g.congested = g.congested || met > queueLimit; g.isControl && hop == 0 {
@@ -199,9 +200,10 @@ func (g *segment) cross(w *wire) {
 		s.leftAt = now + left
 	}
 	g.hop++
-	next, delay := g.path[min(g.hop, g.hops-1)].clock, g.movesOn(w, wait, left)+w.delay
+	next, delay := g.path[min(g.hop, g.hops-1)].clock, g.timeOnWire(w, wait, left)+w.delay
 	w.clock.send(next, delay, g)
-	// The socket has room for more once the segment is on its second wire. A store's is on another clock.
+	// The socket may send more once the segment is on its second wire. If that wire is in another partition, as for a
+	// store, the release is scheduled in advance.
 	switch {
 	case hop > 1 || s.isControl:
 	case hop == 0 && next != s.clock:
@@ -216,8 +218,9 @@ func (s *stream) release() {
 	s.pump()
 }
 
-// movesOn is how long the segment stays on a wire. The front of a train goes on to the next while the rest follows.
-func (g *segment) movesOn(w *wire, wait, left time.Duration) time.Duration {
+// timeOnWire returns how long until the segment reaches the next wire. The first burst of a long segment moves on while
+// the rest is still being sent.
+func (g *segment) timeOnWire(w *wire, wait, left time.Duration) time.Duration {
 	ends := max(g.endsAt-w.clock.now, left)
 	if g.endsAt = w.clock.now + ends + w.delay; g.bytes <= burstBytes || g.hop == g.hops || g.isControl {
 		return ends

@@ -66,7 +66,7 @@ func (f trial) ship(service string, b *Build, to []*Machine) {
 	}
 }
 
-// await fails unless the machines have the build within so many floors from now.
+// await fails the test unless the machines have the build within so many times the floor.
 func (f trial) await(b *Build, floors float64, machines []*Machine) {
 	f.t.Helper()
 	start, lacking := f.Now(), slices.Clone(machines)

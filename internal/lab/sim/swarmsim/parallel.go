@@ -9,11 +9,12 @@ import (
 
 const (
 	maxParts = 1 << 20
-	// eventsPerWorker is how busy a round must have been for the next to be worth one more core.
+	// A round uses one worker for every eventsPerWorker events that the previous round ran.
 	eventsPerWorker = 200
 )
 
-// A split is a clock's parts. They run side by side, a round at a time, and see nothing of each other within a round.
+// A split is the set of a clock's partitions. They run in parallel, one round at a time, and do not affect each other
+// within a round.
 type split struct {
 	window, round time.Duration
 	byRack        bool
@@ -21,23 +22,26 @@ type split struct {
 	partOf        map[place]*Clock
 
 	rounds  int
-	endsAt  time.Duration // this round
+	endsAt  time.Duration // when the current round ends
 	lastRan int64         // how many events the last round had
 }
 
 type place struct{ region, within string }
 
-// A post holds the events that other clocks have set on this one: those of this round, and those of the last.
-type post struct {
+// An inbox holds the events that other partitions have scheduled on this one, for the current round and the previous
+// one.
+type inbox struct {
 	lock    sync.Mutex
-	letters [2][]event
+	pending [2][]event
 }
 
-// Split gives the clock a part for each region. The parts run side by side, and what one Sends to another arrives no
-// sooner than the end of the round. The clock's own events run between windows, and may touch anything.
+// Split partitions the clock by region, so that a large fleet can use several cores. An event that one partition Sends
+// to another runs no sooner than the end of the round. The clock's own events run between windows, and may touch
+// anything.
 //
-// With no lag a round is a window, so nothing is late if the regions are at least that far apart. With a lag, each rack
-// is a part too, and a round is that long. Then what leaves a rack is up to that much late, and never early.
+// If lag is zero, a round lasts one window, so no event is delayed if the latency between regions is at least that.
+// Otherwise each rack is a partition too, and a round lasts for lag. Traffic that leaves a rack may then be up to lag
+// late, but is never early.
 //
 // The order of events does not depend on the number of cores.
 func (c *Clock) Split(window, lag time.Duration) {
@@ -47,8 +51,7 @@ func (c *Clock) Split(window, lag time.Duration) {
 	}
 }
 
-// Of returns the clock on which things happen in a region, or within some rack or machine of it. Only the clock that
-// was split may call it.
+// Of returns the partition for a region, or for a rack or machine within it. Call it only on the clock that was split.
 func (c *Clock) Of(region, within string) *Clock {
 	s := c.split
 	if s == nil {
@@ -59,23 +62,23 @@ func (c *Clock) Of(region, within string) *Clock {
 	}
 	key := place{region, within}
 	if s.partOf[key] == nil {
-		s.partOf[key] = &Clock{now: c.now, set: uint64(len(s.parts) + 1), split: s}
+		s.partOf[key] = &Clock{now: c.now, seq: uint64(len(s.parts) + 1), split: s}
 		s.parts = append(s.parts, s.partOf[key])
 	}
 	return s.partOf[key]
 }
 
-// Send sets an event on another clock, or on this one.
+// Send schedules a function on another partition, or on this one.
 func (c *Clock) Send(to *Clock, delay time.Duration, do func()) { c.send(to, delay, call(do)) }
 
-func (c *Clock) send(to *Clock, delay time.Duration, what happening) {
+func (c *Clock) send(to *Clock, delay time.Duration, what action) {
 	if to == c {
 		c.after(delay, what)
 		return
 	}
 	e := c.newEvent(max(delay, c.split.endsAt-c.now), what)
 	to.lock.Lock()
-	box := &to.letters[c.split.rounds%2]
+	box := &to.pending[c.split.rounds%2]
 	*box = append(*box, e)
 	to.lock.Unlock()
 }
@@ -112,9 +115,9 @@ func (s *split) runRound(end time.Duration) {
 	s.lastRan = ran.Load()
 }
 
-// collect takes the letters of a round that is over. The order in which they came does not matter.
+// collect moves the events of a finished round from the inbox to the heap. Their order of arrival does not matter.
 func (c *Clock) collect(round int) {
-	if box := &c.letters[round%2]; len(*box) > 0 {
+	if box := &c.pending[round%2]; len(*box) > 0 {
 		for _, e := range *box {
 			c.push(e)
 		}
@@ -127,7 +130,7 @@ func (c *Clock) runTo(end time.Duration) (events int) {
 	for ; len(c.events) > 0 && c.events[0].at <= end; events++ {
 		e := c.pop()
 		c.now = max(c.now, e.at)
-		e.happen()
+		e.run()
 	}
 	c.now = end
 	return events
