@@ -2,58 +2,45 @@ package agent
 
 import (
 	"context"
-	"crypto/rand"
+	cryptorand "crypto/rand"
 	"fmt"
 	"log/slog"
-	"slices"
-	"strings"
+	"math/rand/v2"
+	"net"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/host/reconcile"
+	"github.com/fleetwave/fleetwave/internal/host/hostdriver"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// inboxSize only evens out bursts: senders wait when it is full.
+// inboxSize only evens out bursts: senders wait when the inbox is full.
 const inboxSize = 8
 
-// A Host is the agent's control code, and the three things that it works through. Run gives it real ones; a load
-// generator can run thousands to a process on stand-ins. Each costs two goroutines and one timer.
+// A Host runs a hostdriver.Agent on sockets, goroutines and the real clock. Package function Run gives it a real disk and
+// real supervisors. A load generator can run thousands in one process on stand-ins, at two goroutines and one timer each.
 type Host struct {
 	Identity *identity.Identity
 	Payload  Payload
 	Memory   Memory
-	// Supervisor connects to a service's supervisor. Tell must be given its state at once, after every order and at every change.
-	// Tell may wait, so Send must not call it; this function may, once.
-	Supervisor func(ctx context.Context, service string, tell func(*api.SupervisorState)) Supervisor
+	// Supervisor connects to a service's supervisor. It must call changed with the supervisor's state at once, after every
+	// order and at every change. That call may block, so Send must not make it. This function may make it, once.
+	Supervisor func(ctx context.Context, service string, changed func(*api.SupervisorState)) Supervisor
 	// Bind replaces an empty host in a service's listen address.
 	Bind    string
 	Log     *slog.Logger
 	Metrics *metrics.Registry // may be nil
 }
 
-// Payload is the builds on the host's disk, and the swarm that brings them. Only Verify and Untouched may block.
+// Payload is the builds on the host's disk, and the swarm that fetches them. Only Verify and Untouched may block.
 type Payload interface {
-	// Want replaces the builds to be fetched for a service.
-	Want(service string, stages []*api.Stage)
-	// Drop takes the host out of a service's swarm.
-	Drop(service string)
-	// Keep removes every build but these.
-	Keep(builds []string)
-	SetNeighbourhood(*api.Neighbourhood)
-	SetLimits(*api.Limits)
-	Holding(build string) reconcile.Holding
+	hostdriver.Builds
 	// Changed has a value when Holding may have something new to say.
 	Changed() <-chan struct{}
-	// Flow is nil if nothing is known.
-	Flow(build string) *api.Flow
 	Verify(ctx context.Context, build string) error
-	// Untouched reports whether nothing has been done to a build's files since a Verify that passed began.
+	// Untouched reports whether a build's files are unchanged since the start of a Verify that passed.
 	Untouched(build string) bool
 	Dir(build string) string
 }
@@ -66,35 +53,31 @@ type Memory interface {
 	Save(service string, memory *api.HostMemory) error
 }
 
-// A Supervisor runs one service's programs. Send does not block.
-type Supervisor interface {
-	Send(*api.SupervisorOrder)
-}
+// A Supervisor runs one service's programs.
+type Supervisor = hostdriver.Supervisor
 
-// control is a running Host. One goroutine owns all of it; the others post to its inbox.
-type control struct {
+// A loop is a running Host, and its hostdriver.Environment. One goroutine owns the driver, and the others post to its inbox.
+type loop struct {
 	Host
-	ctx   context.Context
-	inbox chan func()
-
-	services []*service // by name
-	kept     []string
-	link     link
-	search   search
-	reports  reports
+	ctx    context.Context
+	inbox  chan func()
+	driver *hostdriver.Agent
 }
 
 // Run follows the goals that the relays bring, until the context ends. It leaves the programs running.
 func (h Host) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &control{Host: h, ctx: ctx, inbox: make(chan func(), inboxSize)}
-	if err := c.recall(); err != nil {
-		return err
+	memories, err := h.Memory.Load()
+	if err != nil {
+		return fmt.Errorf("reading what this host was running: %w", err)
 	}
-	c.Payload.SetLimits(c.Identity.MemberList().GetLimits())
-	defer c.hangUp()
-	c.Metrics.AddRole(c.measure)
+	l := &loop{Host: h, ctx: ctx, inbox: make(chan func(), inboxSize)}
+	l.driver = hostdriver.New(hostdriver.Config{
+		Env: l, Identity: h.Identity, Builds: h.Payload, Log: h.Log,
+		Entropy: cryptorand.Reader, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}, memories)
+	h.Metrics.AddRole(l.measure)
 
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -102,148 +85,77 @@ func (h Host) Run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case event := <-c.inbox:
+		case event := <-l.inbox:
 			event()
-			for range len(c.inbox) {
-				(<-c.inbox)()
+			for range len(l.inbox) {
+				(<-l.inbox)()
 			}
-		case <-c.Payload.Changed():
-			for _, s := range c.services {
-				s.stir()
-			}
+		case <-h.Payload.Changed():
+			l.driver.BuildsChanged()
 		case <-timer.C:
 		}
-		wake := earliest(c.stepServices(), c.tendLink(), c.tendSearch(), c.report())
-		timer.Reset(min(wake-clock.Boot(), 2*fleet.ReportEvery))
+		timer.Reset(l.driver.Step() - clock.Boot())
 	}
 }
 
-// post has the control goroutine run the event. It reports false if the host has stopped.
-func (c *control) post(event func()) bool {
+// post has the loop's goroutine run an event, unless the host has stopped.
+func (l *loop) post(event func()) {
+	if l.ctx.Err() != nil {
+		return
+	}
 	select {
-	case c.inbox <- event:
-		return true
-	case <-c.ctx.Done():
-		return false
+	case l.inbox <- event:
+	case <-l.ctx.Done():
 	}
 }
 
-func (c *control) recall() error {
-	memories, err := c.Memory.Load()
-	if err != nil {
-		return fmt.Errorf("reading what this host was running: %w", err)
-	}
-	for _, memory := range memories {
-		goal, err := openGoal(memory.Goal, c.Identity.Recall)
-		if err != nil {
-			c.Log.Warn("ignoring a saved goal, and waiting for a relay to bring the present one", "error", err)
-			continue
-		}
-		c.addService(goal.Service, memory, goal)
-	}
-	return nil
+func (l *loop) Now() time.Duration { return clock.Boot() }
+
+func (l *loop) Save(service string, memory *api.HostMemory, done func(error)) {
+	go func() {
+		err := l.Memory.Save(service, memory)
+		l.post(func() { done(err) })
+	}()
 }
 
-func openGoal(signed *api.Signed, open func(*api.Signed, proto.Message) error) (*api.Goal, error) {
-	goal := new(api.Goal)
-	if err := open(signed, goal); err != nil {
-		return nil, fmt.Errorf("goal: %w", err)
-	}
-	return goal, fleet.CheckName("service", goal.Service)
+func (l *loop) Verify(build string, done func(ended time.Duration, err error)) {
+	go func() {
+		err := l.Payload.Verify(l.ctx, build)
+		ended := clock.Boot()
+		l.post(func() { done(ended, err) })
+	}()
 }
 
-// hear takes a relay's message. An error means that the relay is not to be trusted.
-func (c *control) hear(m *api.RelayToHost) error {
-	if m.MemberList != nil {
-		version := c.Identity.MemberList().GetVersion()
-		if err := c.Identity.AdoptMemberList(m.MemberList); err != nil {
-			c.Log.Warn("trouble with a member list", "error", err)
-		}
-		// The controllers may have brought it first.
-		c.Payload.SetLimits(c.Identity.MemberList().GetLimits())
-		if c.Identity.MemberList().GetVersion() != version {
-			c.link.memberListChanged()
-		}
-	}
-	for _, signed := range m.Goals {
-		// Each new connection brings every goal again.
-		if slices.ContainsFunc(c.services, func(s *service) bool { return s.has(signed) }) {
-			continue
-		}
-		goal, err := openGoal(signed, c.Identity.Open)
-		if err != nil {
-			return err
-		}
-		s := c.service(goal.Service)
-		if s == nil {
-			if !fleet.Member(goal, c.Identity.Node()) {
-				continue
-			}
-			s = c.addService(goal.Service, nil, nil)
-		}
-		if s.stir().Goal(signed, goal) {
-			s.goal = signed
-			s.log.Debug("new goal", "epoch", goal.Epoch)
-			if !fleet.Member(goal, c.Identity.Node()) {
-				s.wants = nil
-				c.Payload.Drop(s.name)
-			}
-		}
-	}
-	for _, n := range m.Neighbourhoods {
-		if c.service(n.Service) != nil {
-			c.Payload.SetNeighbourhood(n)
-		}
-	}
-	if m.Permit != nil {
-		grant := new(api.Grant)
-		if err := c.Identity.Open(m.Permit.Grant, grant); err != nil {
-			return fmt.Errorf("permit: %w", err)
-		}
-		for _, s := range c.services {
-			if s.machine.Granted(m.Permit, grant) {
-				s.stir()
-			}
-		}
-	}
-	if m.Challenge != nil {
-		if s := c.service(m.Challenge.Service); s != nil {
-			s.machine.ProofKey = c.Identity.ProofKey() // A rotation changes it.
-			s.stir().Challenge(m.Challenge)
-		} else {
-			c.send(&api.HostToRelay{Proof: &api.Proof{Nonce: m.Challenge.Nonce}})
-		}
-	}
-	return nil
+func (l *loop) Recheck(build string, done func(untouched bool)) {
+	go func() {
+		untouched := l.Payload.Untouched(build)
+		l.post(func() { done(untouched) })
+	}()
 }
 
-func (c *control) service(name string) *service {
-	if i, ok := c.position(name); ok {
-		return c.services[i]
-	}
-	return nil
+func (l *loop) ConnectSupervisor(service string, changed func(*api.SupervisorState)) Supervisor {
+	supervisor := l.Supervisor(l.ctx, service, func(state *api.SupervisorState) { l.post(func() { changed(state) }) })
+	return localSupervisor{Supervisor: supervisor, host: &l.Host, service: service}
 }
 
-func (c *control) position(name string) (int, bool) {
-	return slices.BinarySearchFunc(c.services, name, func(s *service, name string) int { return strings.Compare(s.name, name) })
+// A localSupervisor adds to each start what only this machine knows: the build's folder, the address and the environment.
+type localSupervisor struct {
+	Supervisor
+	host    *Host
+	service string
 }
 
-func newNonce() []byte {
-	nonce := make([]byte, fleet.NonceBytes)
-	rand.Read(nonce)
-	return nonce
-}
-
-// never is a moment on the boot clock that does not come.
-const never = time.Duration(1<<63 - 1)
-
-// earliest passes over zeros.
-func earliest(moments ...time.Duration) time.Duration {
-	first := never
-	for _, moment := range moments {
-		if moment != 0 {
-			first = min(first, moment)
+func (s localSupervisor) Send(order *api.SupervisorOrder) {
+	if start := order.GetStart(); start != nil {
+		me, build := s.host.Identity.Node(), start.Release.Build
+		start.Dir, start.Listen = s.host.Payload.Dir(build), start.Release.GetRun().GetListen()
+		if host, port, err := net.SplitHostPort(start.Listen); err == nil && host == "" {
+			start.Listen = net.JoinHostPort(s.host.Bind, port)
+		}
+		start.Env = map[string]string{
+			"FLEETWAVE_HOST": me.Name, "FLEETWAVE_REGION": me.Region, "FLEETWAVE_RACK": me.Rack,
+			"FLEETWAVE_SERVICE": s.service, "FLEETWAVE_BUILD": build,
 		}
 	}
-	return first
+	s.Supervisor.Send(order)
 }

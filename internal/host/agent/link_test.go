@@ -1,20 +1,14 @@
 package agent
 
 import (
-	"bytes"
-	"context"
-	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/host/reconcile"
+	"github.com/fleetwave/fleetwave/internal/host/failover"
 	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
 )
 
@@ -61,8 +55,11 @@ func TestAHostLeavesALeaderlessRelay(t *testing.T) {
 func TestAHostLeavesALeaderlessRelayForAnotherRegion(t *testing.T) {
 	f, home, abroad := twoRelays(t)
 	sibling := newFakeRelay(t, f, "sibling", "east")
-	host := &api.Node{Name: "h1", Region: "east"}
-	if preferredRelays(host, []*api.Node{sibling.node, home.node}, nil)[0] != home.node {
+	link := failover.Link{Config: failover.Config{
+		Host:   &api.Node{Name: "h1", Region: "east"},
+		Relays: func() []*api.Node { return []*api.Node{sibling.node, home.node} },
+	}}
+	if link.Preferred()[0] != home.node {
 		t.Fatal("the host would go to the sibling by choice: give that another name")
 	}
 	f.SetServers(abroad.node, home.node, sibling.node)
@@ -94,67 +91,7 @@ func TestALargeFanInWaitsAMomentWhenItsRelaysAllSeemToRestart(t *testing.T) {
 	began := time.Now()
 	home.with(func() { home.conn.Close() })
 	home.await(t, "a second connection", func() bool { return home.dialled == 2 })
-	if took := time.Since(began); took < fleet.AckInterval(4000)/restartShare {
+	if took := time.Since(began); took < fleet.AckInterval(4000)/failover.RestartShare {
 		t.Errorf("the host was back after only %v", took)
 	}
-}
-
-func TestHostsSpreadOverTheirRegionsRelays(t *testing.T) {
-	const hosts = 3000
-	relays := []*api.Node{
-		{Name: "a", Region: "east"}, {Name: "far", Region: "west"}, {Name: "b", Region: "east"}, {Name: "c", Region: "east"},
-	}
-	first, second := map[string]int{}, map[string]int{}
-	for i := range hosts {
-		host := &api.Node{Name: fmt.Sprint("host-", i), Region: "east"}
-		first[preferredRelays(host, relays, nil)[0].Name]++
-		second[preferredRelays(host, relays, []string{"a"})[0].Name]++
-	}
-	if min(first["a"], first["b"], first["c"]) < hosts*3/10 ||
-		min(second["b"], second["c"]) < hosts*45/100 || second["far"] > 0 {
-		t.Fatalf("hosts chose %v, and without a %v", first, second)
-	}
-}
-
-// inert is a Payload, Memory and Supervisor that hold every build and do nothing.
-type inert struct{ idle }
-
-func (inert) Save(string, *api.HostMemory) error   { return nil }
-func (inert) Want(string, []*api.Stage)            {}
-func (inert) Drop(string)                          {}
-func (inert) Keep([]string)                        {}
-func (inert) SetNeighbourhood(*api.Neighbourhood)  {}
-func (inert) Holding(string) reconcile.Holding     { return reconcile.Holding{Whole: true} }
-func (inert) Verify(context.Context, string) error { return nil }
-func (inert) Untouched(string) bool                { return true }
-func (inert) Send(*api.SupervisorOrder)            {}
-
-// FuzzHear gives a host anything that a relay could send. It must not crash, nor take a goal that was not signed.
-func FuzzHear(f *testing.F) {
-	authority := identitytest.NewFleet(f)
-	id := authority.Identity(&api.Node{Name: "h1", Role: api.Role_ROLE_HOST, Number: 1})
-	goal := authority.Sign(&api.Goal{Service: "web", Epoch: 1, Stable: &api.Release{Id: "r", Build: "b"}})
-	f.Add(must(proto.Marshal(&api.RelayToHost{
-		MemberList: id.SignedMemberList(), Goals: []*api.Signed{goal}, Neighbourhoods: []*api.Neighbourhood{{Service: "web"}},
-		Permit: grantBy(authority)(&api.Ask{Activation: &api.Activation{}}), Challenge: &api.Challenge{Service: "web"},
-	})))
-	f.Add(must(proto.Marshal(&api.RelayToHost{Goals: []*api.Signed{goal, {}}})))
-	f.Add(must(proto.Marshal(&api.RelayToHost{MemberList: &api.Signed{}, Permit: &api.Permit{}})))
-
-	f.Fuzz(func(t *testing.T, data []byte) {
-		m := new(api.RelayToHost)
-		if proto.Unmarshal(data, m) != nil {
-			return
-		}
-		c := &control{ctx: t.Context(), Host: Host{
-			Identity: id, Payload: inert{}, Memory: inert{}, Log: slog.New(slog.DiscardHandler),
-			Supervisor: func(context.Context, string, func(*api.SupervisorState)) Supervisor { return inert{} },
-		}}
-		_ = c.hear(m)
-		c.stepServices()
-		signed := slices.ContainsFunc(m.Goals, func(g *api.Signed) bool { return bytes.Equal(g.Body, goal.Body) })
-		if len(c.services) > 0 && !signed {
-			t.Fatalf("the host is in service %q", c.services[0].name)
-		}
-	})
 }

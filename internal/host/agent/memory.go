@@ -103,7 +103,7 @@ func (d *diskMemory) Save(service string, memory *api.HostMemory) error {
 	files := memoryFiles
 	// If a crash has left the second file torn or behind, only the first has what was acted on. It must be touched last.
 	if first, err := readMemory(filepath.Join(dir, files[0])); err == nil {
-		if second, err := readMemory(filepath.Join(dir, files[1])); err != nil || !equal(first, second) {
+		if second, err := readMemory(filepath.Join(dir, files[1])); err != nil || !proto.Equal(first, second) {
 			files[0], files[1] = files[1], files[0]
 		}
 	}

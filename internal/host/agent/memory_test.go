@@ -55,7 +55,7 @@ func TestMemoryGrowsAndShrinks(t *testing.T) {
 	d := &diskMemory{dir: t.TempDir(), log: slog.New(slog.DiscardHandler)}
 	for i, padding := range []int{0, 3 * memoryRoomBytes, 10} {
 		check(d.Save("web", numbered(uint64(i), padding)))
-		if got := must(d.Load()); !equal(got[0], numbered(uint64(i), padding)) {
+		if got := must(d.Load()); !proto.Equal(got[0], numbered(uint64(i), padding)) {
 			t.Fatalf("save %d came back changed", i)
 		}
 	}
@@ -66,7 +66,7 @@ func FuzzParseMemory(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if memory, err := parseMemory(data); err == nil {
 			again, err := parseMemory(must(encodeMemory(memory)))
-			if proto.Size(memory) > 0 && (err != nil || !equal(again, memory)) {
+			if proto.Size(memory) > 0 && (err != nil || !proto.Equal(again, memory)) {
 				t.Fatalf("%v came back as %v, %v", memory, again, err)
 			}
 		}

@@ -1,0 +1,87 @@
+package hostdriver
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+const (
+	// While a build is arriving, a host reports this many times as often.
+	progressReports = 2
+	// maxFlows, for each service, is within what a relay accepts.
+	maxFlows = 8
+)
+
+// reports records what the relay was last told.
+type reports struct {
+	number uint64
+	last   []*api.ServiceReport
+	sentAt time.Duration // zero on a new connection
+	// mayRepeat says that the relay accepts a bare "same again" in place of a report that has not changed.
+	mayRepeat bool
+}
+
+// report tells the relay at once of anything that a decision may wait for, and otherwise keeps the last report fresh.
+// It returns when the next is due.
+func (a *Agent) report() (wake time.Duration) {
+	if a.link.current == nil {
+		return 0
+	}
+	services, gap := a.serviceReports(), a.link.ReportGap()
+	fetching := slices.ContainsFunc(a.services, func(s *service) bool { return s.fetching })
+	if fetching {
+		gap /= progressReports
+	}
+
+	r, now := &a.reports, a.Env.Now()
+	switch {
+	case r.sentAt != 0 && now < r.sentAt+gap && slices.EqualFunc(services, r.last, sameNews):
+	case r.mayRepeat && r.sentAt != 0 && !fetching && slices.Equal(services, r.last):
+		r.sentAt = now
+		a.send(&api.HostToRelay{Repeat: true})
+	default:
+		r.number++
+		r.last, r.sentAt = services, now
+		report := &api.Report{Number: r.number}
+		for _, service := range services {
+			report.Services = append(report.Services, a.withFlows(service))
+		}
+		a.send(&api.HostToRelay{Report: report})
+	}
+	return r.sentAt + gap
+}
+
+func (a *Agent) serviceReports() (all []*api.ServiceReport) {
+	for _, s := range a.services {
+		if s.report != nil {
+			all = append(all, s.report)
+		}
+	}
+	return all
+}
+
+// withFlows adds the progress of a service's downloads. It works on a copy, since the report may have been sent before.
+func (a *Agent) withFlows(report *api.ServiceReport) *api.ServiceReport {
+	var flows []*api.Flow
+	wants := a.service(report.Service).wants
+	for _, want := range wants[:min(len(wants), maxFlows)] {
+		if flow := a.Builds.Flow(want.Build); flow != nil {
+			flows = append(flows, flow)
+		}
+	}
+	if len(flows) > 0 {
+		report = proto.CloneOf(report)
+		report.Flows = flows
+	}
+	return report
+}
+
+// sameNews ignores the epoch. No decision waits for it, and otherwise every host would answer every goal at once.
+func sameNews(a, b *api.ServiceReport) bool {
+	return a == b || a.Service == b.Service && a.Trouble == b.Trouble &&
+		slices.EqualFunc(a.Facts, b.Facts, func(a, b *api.Fact) bool { return a.Kind == b.Kind && a.Subject == b.Subject })
+}

@@ -1,0 +1,177 @@
+package hostdriver
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/reconcile"
+)
+
+// maxStepGap is the longest that a machine goes without a step. It is a safety net: a machine says when it needs one.
+const maxStepGap = 30 * time.Second
+
+// A service carries out the decisions of one reconcile.Machine.
+type service struct {
+	name       string
+	machine    *reconcile.Machine
+	supervisor Supervisor
+	log        *slog.Logger
+	// goal is the last one that a relay brought.
+	goal *api.Signed
+
+	// The rest is the outcome of the last step.
+	wakeAt time.Duration
+	need   reconcile.Need
+	report *api.ServiceReport
+	// wants are the builds to fetch, and fetching says that one of them is not yet whole.
+	wants    []*api.Stage
+	fetching bool
+	// keeps are the builds that must stay on the disk. The list is complete only if keepsKnown is set.
+	keeps      []string
+	keepsKnown bool
+}
+
+// touch returns the machine, so that it can be given an event, and makes its next step due.
+func (s *service) touch() *reconcile.Machine {
+	s.wakeAt = 0
+	return s.machine
+}
+
+func (s *service) has(goal *api.Signed) bool {
+	return s.goal != nil && bytes.Equal(s.goal.Body, goal.GetBody())
+}
+
+func (a *Agent) service(name string) *service {
+	if i, ok := a.position(name); ok {
+		return a.services[i]
+	}
+	return nil
+}
+
+func (a *Agent) position(name string) (int, bool) {
+	return slices.BinarySearchFunc(a.services, name, func(s *service, name string) int { return strings.Compare(s.name, name) })
+}
+
+func (a *Agent) addService(name string, memory *api.HostMemory, goal *api.Goal) *service {
+	s := &service{name: name, log: a.Log.With("service", name)}
+	s.machine = reconcile.New(a.Env.Now(), reconcile.Config{
+		Host: a.Identity.Node(), ProofKey: a.Identity.ProofKey(), Nonce: a.newNonce, Holding: a.Builds.Holding,
+	}, memory, goal)
+	s.supervisor = a.Env.ConnectSupervisor(name, func(state *api.SupervisorState) { s.touch().Supervisor(state) })
+	i, _ := a.position(name)
+	a.services = slices.Insert(a.services, i, s)
+	return s
+}
+
+func (a *Agent) newNonce() []byte {
+	nonce := make([]byte, fleet.NonceBytes)
+	_, _ = a.Entropy.Read(nonce) // Neither crypto/rand nor the simulator's source can fail.
+	return nonce
+}
+
+// stepServices steps only the machines that are due, since most events concern one service or none.
+func (a *Agent) stepServices() (wake time.Duration) {
+	now, stepped := a.Env.Now(), false
+	for _, s := range a.services {
+		if now >= s.wakeAt {
+			a.stepService(s)
+			stepped = true
+		}
+		wake = earliest(wake, s.wakeAt)
+	}
+	if stepped {
+		a.removeUnusedBuilds()
+	}
+	return wake
+}
+
+func (a *Agent) stepService(s *service) {
+	s.machine.Among(a.link.FanIn())
+	s.machine.Searched(a.search.Done())
+	now := a.Env.Now()
+	actions, wake := s.machine.Step(now)
+	for _, action := range actions {
+		a.carryOut(s, action)
+	}
+	s.wakeAt = earliest(wake, now+maxStepGap)
+	s.need = s.machine.Need()
+
+	same := func(a, b *api.Stage) bool { return a == b || proto.Equal(a, b) }
+	if wants := s.machine.Wants(); !slices.EqualFunc(wants, s.wants, same) {
+		s.wants = wants
+		a.Builds.Want(s.name, wants)
+	}
+	s.fetching = slices.ContainsFunc(s.wants, func(w *api.Stage) bool { return !a.Builds.Holding(w.Build).Whole })
+	s.keeps, s.keepsKnown = s.machine.Keeps()
+	report := s.machine.Report()
+	if trouble := report.GetTrouble(); trouble != "" && trouble != s.report.GetTrouble() {
+		s.log.Warn(trouble)
+	}
+	s.report = report
+}
+
+// removeUnusedBuilds does nothing until every service knows which builds it needs.
+func (a *Agent) removeUnusedBuilds() {
+	var keep []string
+	for _, s := range a.services {
+		if !s.keepsKnown {
+			return
+		}
+		keep = append(keep, s.keeps...)
+	}
+	if !slices.Equal(keep, a.kept) {
+		a.kept = keep
+		a.Builds.Keep(keep)
+	}
+}
+
+func (a *Agent) carryOut(s *service, action reconcile.Action) {
+	level := slog.LevelDebug
+	switch {
+	case action.Save != nil:
+		a.Env.Save(s.name, action.Save, func(err error) { s.touch().Saved(a.Env.Now(), err) })
+	case action.Verify != "":
+		a.verify(s, action.Verify)
+	case action.Recheck != "":
+		a.recheck(s, action.Recheck)
+	case action.Order != nil:
+		if action.Order.Order != nil { // An order with nothing in it is only a ping.
+			level = slog.LevelInfo
+		}
+		s.supervisor.Send(action.Order)
+	case action.Ask != nil:
+		a.ask(action.Ask)
+	case action.Proof != nil:
+		if action.Proof.Mac == nil {
+			level = slog.LevelInfo
+		}
+		a.send(&api.HostToRelay{Proof: action.Proof})
+	}
+	s.log.Log(context.Background(), level, action.Why)
+}
+
+func (a *Agent) verify(s *service, build string) {
+	a.Env.Verify(build, func(ended time.Duration, err error) {
+		if err != nil {
+			s.log.Warn("a build failed verification", "error", err)
+		}
+		s.touch().Verified(ended, build, err)
+	})
+}
+
+func (a *Agent) recheck(s *service, build string) {
+	a.Env.Recheck(build, func(untouched bool) {
+		if !untouched {
+			s.log.Warn("a build's files have changed since they were read: reading them again", "build", fleet.Short(build))
+		}
+		s.touch().Rechecked(build, untouched)
+	})
+}
