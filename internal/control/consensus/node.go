@@ -34,8 +34,8 @@ type Config struct {
 // A Node is one controller's member of the Raft cluster.
 type Node struct {
 	*resources
-	dial       dialer
-	fsmAdapter *fsmAdapter
+	dial dialer
+	fsm  *fsmAdapter
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -106,7 +106,7 @@ func newNode(cfg Config, d *disk, dial dialer, tune tuning) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{dial: dial, fsmAdapter: m, overrides: make(chan override), lifecycle: newCtxMutex()}
+	n := &Node{dial: dial, fsm: m, overrides: make(chan override), lifecycle: newCtxMutex()}
 	n.resources = &resources{name: cfg.Identity.Node().Name, id: cfg.Identity, log: cfg.Log, disk: d, tuning: tune,
 		terms: make(chan *Term), links: map[linkKey]*link{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())

@@ -69,10 +69,10 @@ func (n *Node) startReplica(v bootDecision) (*replica, error) {
 			Data: raft.EncodeConfiguration(founders)})
 	}
 	if err == nil {
-		err = n.fsmAdapter.reset(r)
+		err = n.fsm.reset(r)
 	}
 	if err == nil {
-		r.raft, err = raft.NewRaft(r.config(), n.fsmAdapter, store, store, store, r)
+		r.raft, err = raft.NewRaft(r.config(), n.fsm, store, store, store, r)
 	}
 	if err != nil {
 		r.end(err)

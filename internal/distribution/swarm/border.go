@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// barred is the value of border.turn for a node that must not import.
+	// mayNotImport is the value of border.turn for a node that must not import.
 	mayNotImport = 0xff
 	// Each piece by which a host is ahead of its rack's average counts aheadWeight times in its backlog.
 	aheadWeight = 4
 	// Until they have 1/startupShare of a build, gateways fetch alongside their region's store and do not wait for it.
 	// Their many connections get through TCP slow start sooner, and the store need not send them what they import.
 	startupShare = 4
-	// Requests to a rack that is more than laggard behind ours are delayed by holdOffFactor times the excess.
+	// Requests to a rack that is more than toleratedLag behind ours are delayed by holdOffFactor times the excess.
 	toleratedLag  = 100 * time.Millisecond
 	holdOffFactor = 3
 )
@@ -82,17 +82,27 @@ func (n *Node) border(d *download, beyond tier) *border {
 		case mine&role == 0 || outranked || len(owners) != stripes:
 			b.turn[stripe], b.rank[stripe] = mayNotImport, stripes
 		default:
-			b.turn[stripe] = stores
-			var counted uint64
-			for ; owners[(stripe+int(b.rank[stripe]))%stripes] != n.self.Name; b.rank[stripe]++ {
-				if i := slices.Index(present, owners[(stripe+int(b.rank[stripe]))%stripes]); i >= 0 && counted>>i&1 == 0 {
-					counted |= 1 << i
-					b.turn[stripe]++
-				}
-			}
+			rank, ahead := placeInLine(n.self.Name, stripe, owners, present)
+			b.rank[stripe], b.turn[stripe] = rank, stores+ahead
 		}
 	}
 	return b
+}
+
+// placeInLine finds self in a stripe's line, which starts at that stripe's owner and continues with the owners of the
+// following stripes. It returns self's index, and how many distinct nodes ahead of it are present. self must be an owner.
+func placeInLine(self string, stripe int, owners, present []string) (rank, ahead uint8) {
+	var counted uint64
+	for ; ; rank++ {
+		owner := owners[(stripe+int(rank))%stripes]
+		if owner == self {
+			return rank, ahead
+		}
+		if i := slices.Index(present, owner); i >= 0 && counted>>i&1 == 0 {
+			counted |= 1 << i
+			ahead++
+		}
+	}
 }
 
 // leftToOtherGatewayGroups returns a mask, valid for every word of a pieceSet, of the pieces that other gateway groups
@@ -104,8 +114,7 @@ func (d *download) leftToOtherGatewayGroups(from *Peer) uint64 {
 	return 0
 }
 
-// updateProgress recomputes the rack's average progress and announces it. It also recomputes the borders' backlogs,
-// which are only adjusted approximately between reviews.
+// updateProgress recomputes the rack's average progress, and announces it to watchers outside the rack.
 func (n *Node) updateProgress(now Time, d *download) {
 	// Leave out hosts that are far behind, such as one that has just joined, so that the rack does not wait for them.
 	held, tooFarBehind := d.pieces-d.lacks, 2*n.est.maxBacklog(d, sameRegion)
@@ -124,7 +133,11 @@ func (n *Node) updateProgress(now Time, d *download) {
 			}
 		}
 	}
+}
 
+// updateBacklogs recomputes the borders' backlogs, which are only adjusted approximately between reviews.
+func (d *download) updateBacklogs() {
+	held := d.pieces - d.lacks
 	// A host that is ahead of its rack holds pieces that the others lack, and has only its own link to send them
 	// through. Weighting its lead makes it pause importing until they catch up.
 	rack, region := &d.borders[sameRegion], &d.borders[otherRegion]
@@ -143,9 +156,10 @@ func (n *Node) updateProgress(now Time, d *download) {
 			}
 		}
 		inRack := inside[sameRack] | d.requested.word(uint32(w))
+		inRegion := inRack | inside[sameRegion]
 		rack.backlog += bits.OnesCount64(missing & inRack)
-		region.backlog += bits.OnesCount64(missing & (inRack | inside[sameRegion]))
-		d.onlyOnDistrusted += bits.OnesCount64(missing & (distrusted[sameRack] | distrusted[sameRegion]) &^ (inRack | inside[sameRegion]))
+		region.backlog += bits.OnesCount64(missing & inRegion)
+		d.onlyOnDistrusted += bits.OnesCount64(missing & (distrusted[sameRack] | distrusted[sameRegion]) &^ inRegion)
 	}
 }
 

@@ -21,7 +21,7 @@ type download struct {
 	*build
 	service   *service
 	urgent    bool
-	slot      uint32
+	slot      uint32  // stands for this build in messages
 	lastWatch Message // the latest Watch message that was sent to the peers
 
 	sources   []*source // one for each peer, nearest first
@@ -65,6 +65,7 @@ type source struct {
 	exhausted bool     // pick found nothing to request from it; cleared by news or a review
 }
 
+// A claim is a Claim message from a peer, and when it arrived.
 type claim struct {
 	Span
 	at Time
@@ -96,7 +97,7 @@ func (n *Node) replan(now Time) {
 	}
 	for _, d := range before {
 		if !slices.Contains(n.downloads, d) {
-			d.download = nil
+			d.build.download = nil
 			d.broadcast(now, Message{Kind: Unwatch, Slot: d.slot})
 			n.forgetIfIdle(d.build)
 		}
@@ -251,6 +252,7 @@ func (n *Node) review(now Time) {
 		d.refresh()
 		d.invalidateTurns()
 		n.updateProgress(now, d)
+		d.updateBacklogs()
 		for _, s := range d.sources {
 			n.updateInterest(now, d, s)
 		}

@@ -37,8 +37,8 @@ const (
 type Authority struct {
 	key    ed25519.PrivateKey
 	secret []byte
-	roots  rootChain  // ending in its own
-	former *Authority // the one before, or nil
+	roots  rootChain  // the fleet's roots, up to and including this authority's own
+	former *Authority // the authority before the last rotation, or nil
 }
 
 // NewAuthority founds a fleet, in memory.
@@ -168,8 +168,8 @@ func (a *Authority) Sign(m proto.Message) *api.Signed {
 	return signed
 }
 
-// SignWebhook returns the webhook-signature header of the Standard Webhooks convention. The text that it signs starts
-// with the id, which is neither a message's type nor the start of a certificate.
+// SignWebhook returns the webhook-signature header of the Standard Webhooks convention. The signed text starts with the
+// id, so it cannot be mistaken for a signed message or a certificate.
 func (a *Authority) SignWebhook(id string, unixSeconds int64, body []byte) string {
 	text := append(fmt.Appendf(nil, "%s.%d.", id, unixSeconds), body...)
 	return "v1a," + base64.StdEncoding.EncodeToString(ed25519.Sign(a.key, text))
@@ -203,13 +203,13 @@ func (id *Identity) open(s *api.Signed, into proto.Message, oldest uint32) (gene
 	return 0, fmt.Errorf("%s: %w", proto.MessageName(into).Name(), ErrForged)
 }
 
-// signedText starts with the type's name, so that a signature on one kind of message is none on another, nor on a
-// certificate.
+// signedText returns the bytes that are signed. They start with the message's type name, so that a signature cannot be
+// reused for another type of message or for a certificate.
 func signedText(m proto.Message, body []byte) []byte {
 	return append([]byte(proto.MessageName(m)+"\x00"), body...)
 }
 
-// must is for encoding values that this package has just made.
+// must panics on an error. It is only for encoding values that this package has just made, which cannot fail.
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic("identity: " + err.Error())

@@ -27,15 +27,15 @@ type Identity struct {
 	key ed25519.PrivateKey
 
 	roots      atomic.Pointer[rootChain]
-	learnt     chan struct{}
-	authority  atomic.Pointer[Authority]
+	learnt     chan struct{}             // signalled when roots grows
+	authority  atomic.Pointer[Authority] // nil unless this is a controller
 	holder     atomic.Pointer[holder]
 	memberList atomic.Pointer[memberList]
 
 	saving sync.Mutex // orders the changes to holder and member list, and their files
 
 	mu      sync.Mutex
-	watches map[*watch]struct{}
+	watches map[*revocationWatch]struct{} // the calls of AfterRevoked that have neither fired nor been stopped
 }
 
 // A holder is the part of an identity that a renewal replaces: the certificate and what comes with it.
@@ -97,7 +97,8 @@ func (id *Identity) AdoptCredentials(c *api.Credentials) error {
 	}
 	h := &holder{node: node, expires: cert.NotAfter, proofKey: c.ProofKey}
 	h.chain = &tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: id.key, Leaf: cert}
-	// A node that enrols knows the root only by its fingerprint, and one that has been away may not know the newest.
+	// Servers send the roots with their certificate. A node that enrols knows the root only by its fingerprint, and one
+	// that has been away may not know the newest.
 	if node.Role == api.Role_ROLE_CONTROLLER ||
 		len(roots) > 1 && (node.Role == api.Role_ROLE_RELAY || node.Role == api.Role_ROLE_STORE) {
 		h.chain.Certificate = append(h.chain.Certificate, roots.newestFirst()...)
@@ -144,7 +145,8 @@ func inDate(cert *x509.Certificate) error {
 	return nil
 }
 
-// issuedBy needs no path building: roots sign every certificate themselves.
+// issuedBy checks that one of the roots signed the certificate, and returns its holder. There are no intermediate
+// certificates, so no path has to be built.
 func issuedBy(roots rootChain, cert *x509.Certificate) (*api.Node, error) {
 	i := roots.issuerOf(cert)
 	if i < 0 || cert.CheckSignatureFrom(roots[i]) != nil {

@@ -10,9 +10,10 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// ErrRevoked means that the member list lists a peer's key.
+// ErrRevoked means that a peer's key is among the member list's revoked keys.
 var ErrRevoked = errors.New("revoked")
 
+// A memberList is a verified member list. It is immutable, and replaced is closed when a newer one is adopted.
 type memberList struct {
 	*api.MemberList
 	signed   *api.Signed
@@ -20,7 +21,7 @@ type memberList struct {
 	replaced chan struct{}
 }
 
-type watch struct {
+type revocationWatch struct {
 	peer    *api.Node
 	revoked func()
 }
@@ -45,13 +46,13 @@ func (id *Identity) Servers(role api.Role) []*api.Node {
 	return nodes
 }
 
-// Revoked reports whether the member list lists a public key.
+// Revoked reports whether the member list revokes a public key.
 func (id *Identity) Revoked(key []byte) bool { return id.memberList.Load().revoked[string(key)] }
 
 // AdoptMemberList verifies a member list and, if it is the newest so far, keeps it and hangs up on the peers that it revokes.
 // It takes effect even if it cannot be saved, because a full disk must not keep a stolen key alive.
 func (id *Identity) AdoptMemberList(signed *api.Signed) error {
-	if signed != nil && proto.Equal(signed, id.SignedMemberList()) { // as on every new connection
+	if signed != nil && proto.Equal(signed, id.SignedMemberList()) { // Every new connection repeats the list, so skip verifying it again.
 		return nil
 	}
 	next := &memberList{MemberList: &api.MemberList{}, signed: signed, revoked: map[string]bool{}, replaced: make(chan struct{})}
@@ -60,7 +61,7 @@ func (id *Identity) AdoptMemberList(signed *api.Signed) error {
 		return err
 	}
 	if generation != next.Keys.GetGeneration() {
-		return fmt.Errorf("the member list is of generation %d, and %w as that", next.Keys.GetGeneration(), ErrForged)
+		return fmt.Errorf("the member list claims key generation %d, but is %w with those keys", next.Keys.GetGeneration(), ErrForged)
 	}
 	for _, key := range next.RevokedKeys {
 		next.revoked[string(key)] = true
@@ -77,7 +78,7 @@ func (id *Identity) AdoptMemberList(signed *api.Signed) error {
 		return err
 	}
 	id.memberList.Store(next)
-	id.authority.Store(authority) // after the member list, which must reach a relay before anything that this signs
+	id.authority.Store(authority) // Do this second: relays need the new list before anything that the new key signs.
 	close(last.replaced)
 
 	id.mu.Lock()
@@ -108,9 +109,9 @@ func (id *Identity) AfterRevoked(peer *api.Node, f func()) (stop func()) {
 		return func() {}
 	}
 	if id.watches == nil {
-		id.watches = map[*watch]struct{}{}
+		id.watches = map[*revocationWatch]struct{}{}
 	}
-	w := &watch{peer: peer, revoked: f}
+	w := &revocationWatch{peer: peer, revoked: f}
 	id.watches[w] = struct{}{}
 	return func() {
 		id.mu.Lock()

@@ -19,7 +19,8 @@ import (
 // ones by anybody, and a node that slept through a rotation catches up in its first handshake.
 type rootChain []*x509.Certificate
 
-// certificateWrapBytes is what an Ed25519 certificate has besides its signed part.
+// certificateWrapBytes is the size of an Ed25519 certificate apart from its signed part: the DER header, the algorithm
+// and the signature.
 const certificateWrapBytes = 4 + 7 + 3 + ed25519.SignatureSize
 
 var (
@@ -32,7 +33,7 @@ var (
 func (l rootChain) generation() uint32        { return uint32(len(l) - 1) }
 func (l rootChain) newest() *x509.Certificate { return l[len(l)-1] }
 
-// newestFirst is the order in which roots are sent and stored.
+// newestFirst returns the roots in DER, in the order in which they are sent and stored.
 func (l rootChain) newestFirst() (ders [][]byte) {
 	for _, root := range slices.Backward(l) {
 		ders = append(ders, root.Raw)
@@ -107,7 +108,7 @@ func (id *Identity) Learn(offered []*x509.Certificate) {
 		}
 		if longer := append(slices.Clip(*known), root); id.roots.CompareAndSwap(known, &longer) {
 			id.saving.Lock()
-			_ = id.saveRoots() // They are saved again with the certificate, and only that depends on them.
+			_ = id.saveRoots() // A failure is harmless: they are saved again before any certificate that needs them.
 			id.saving.Unlock()
 			wait.Nudge(id.learnt)
 		}
@@ -136,7 +137,7 @@ func (id *Identity) Learnt() <-chan struct{} { return id.learnt }
 // Superseded reports whether the fleet has a newer root than the one that issued this node's certificate.
 func (id *Identity) Superseded() bool { return id.Node().Generation < id.Generation() }
 
-// FleetFingerprint is that of the fleet's first root, which no rotation changes.
+// FleetFingerprint returns the fingerprint of the fleet's first root, which no rotation changes.
 func (id *Identity) FleetFingerprint() []byte { return Fingerprint((*id.roots.Load())[0]) }
 
 func (id *Identity) oldestTrusted() uint32 { return id.MemberList().GetKeys().GetOldestTrusted() }

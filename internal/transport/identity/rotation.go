@@ -14,8 +14,8 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// packedBytes is one authority's seed and secret.
-const packedBytes = ed25519.SeedSize + secretBytes
+// packedAuthorityBytes is one authority's seed and secret.
+const packedAuthorityBytes = ed25519.SeedSize + secretBytes
 
 var envelopeInfo = []byte("fleetwave keys 1")
 
@@ -64,7 +64,7 @@ func (id *Identity) authorityUnder(keys *api.Keys) (*Authority, error) {
 	if i < 0 || held != nil && held.Generation() >= keys.Generation {
 		return held, nil
 	}
-	packed, err := openManifest(id.key, keys.Envelopes[i].Sealed)
+	packed, err := decrypt(id.key, keys.Envelopes[i].Sealed)
 	if err != nil {
 		return nil, fmt.Errorf("opening the fleet's new keys: %w", err)
 	}
@@ -75,14 +75,14 @@ func (a *Authority) pack() []byte { return slices.Concat(a.key.Seed(), a.secret)
 
 // unpack reads an authority and, if there is more, its former one.
 func unpack(packed []byte, roots rootChain) (_ *Authority, err error) {
-	if len(packed) < packedBytes {
+	if len(packed) < packedAuthorityBytes {
 		return nil, errors.New("the fleet's keys are cut short")
 	}
-	a := &Authority{key: ed25519.NewKeyFromSeed(packed[:ed25519.SeedSize]), secret: packed[ed25519.SeedSize:packedBytes]}
+	a := &Authority{key: ed25519.NewKeyFromSeed(packed[:ed25519.SeedSize]), secret: packed[ed25519.SeedSize:packedAuthorityBytes]}
 	for i, root := range roots {
 		if publicKey(root).Equal(a.key.Public()) {
-			if a.roots = roots[:i+1]; len(packed) > packedBytes {
-				a.former, err = unpack(packed[packedBytes:], roots)
+			if a.roots = roots[:i+1]; len(packed) > packedAuthorityBytes {
+				a.former, err = unpack(packed[packedAuthorityBytes:], roots)
 			}
 			return a, err
 		}
@@ -98,7 +98,7 @@ func encryptTo(to ed25519.PublicKey, text []byte) ([]byte, error) {
 	y.SetBit(y, 255, 0) // the sign of x
 	u := new(big.Int).ModInverse(new(big.Int).Sub(one, y), prime)
 	if u == nil {
-		return nil, errors.New("its key is not a usable one")
+		return nil, errors.New("its public key cannot be used for encryption")
 	}
 	u.Mul(u, y.Add(one, y)).Mod(u, prime)
 	key, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(reversed(u.FillBytes(make([]byte, 32))))
@@ -108,7 +108,7 @@ func encryptTo(to ed25519.PublicKey, text []byte) ([]byte, error) {
 	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES256GCM(), envelopeInfo, text)
 }
 
-func openManifest(own ed25519.PrivateKey, sealed []byte) ([]byte, error) {
+func decrypt(own ed25519.PrivateKey, sealed []byte) ([]byte, error) {
 	expanded := sha512.Sum512(own.Seed())
 	key, err := hpke.DHKEM(ecdh.X25519()).NewPrivateKey(expanded[:32])
 	if err != nil {

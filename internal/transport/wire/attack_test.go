@@ -370,7 +370,7 @@ func TestAnHonestAnonymousCallerGetsThroughAFullAdmissionQueue(t *testing.T) {
 	}
 	got := b.post(carelessClient(&tls.Certificate{}, true), apiconnect.MembershipEnrolProcedure, nil, "")
 	if got != "HTTP/2.0 from [], 0 bytes" {
-		t.Errorf("the honest stranger got %q", got)
+		t.Errorf("the honest anonymous caller got %q", got)
 	}
 	select {
 	case <-closed:

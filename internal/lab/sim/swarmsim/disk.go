@@ -22,7 +22,7 @@ func (m *Machine) Write(bytes int) time.Duration {
 	return left
 }
 
-// Keep removes the other builds from the disk.
+// Keep removes from the disk every build for which keep returns false.
 func (m *Machine) Keep(keep func(*Build) bool) {
 	m.do(func() {
 		for _, id := range slices.Sorted(maps.Keys(m.copies)) {

@@ -9,7 +9,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
 )
 
-// A Build has no bytes, only sizes.
+// A Build is a simulated build, which has sizes but no contents.
 type Build struct {
 	ID, Base           string
 	Pieces, ChunkBytes int
@@ -32,7 +32,7 @@ type Machine struct {
 	uplink        *duplex
 	disk, encoder wire
 	copies        map[string]*copyOf // its disk
-	bases         map[string]string  // against which each build is wanted
+	bases         map[string]string  // by build: the delta base with which it is wanted
 
 	core     *swarm.Node // nil while it is dead
 	links    []*link
@@ -42,6 +42,7 @@ type Machine struct {
 	backlog  []func() // the events that arrived while it was frozen
 }
 
+// A copyOf is a machine's copy of a build, which may be partial.
 type copyOf struct {
 	*Build
 	have  []uint64 // a bit for each piece
@@ -61,23 +62,23 @@ func (m *Machine) copyOf(b *Build) *copyOf {
 	return m.copies[b.ID]
 }
 
-// Start runs the machine on whatever its disk holds. It has forgotten its places and its wants.
+// Start runs the machine with whatever its disk holds. Its neighbourhoods and wanted builds must be set again.
 func (m *Machine) Start() {
 	core := swarm.NewNode(m.Node)
 	m.core, m.alarmAt, m.unlinked = core, swarm.Never, true
 	for _, id := range slices.Sorted(maps.Keys(m.copies)) {
 		m.open(m.fleet.builds[id])
 	}
-	var tend func()
-	tend = func() {
+	var redial func()
+	redial = func() {
 		if m.core == core {
 			if m.unlinked || m.alarmAt != swarm.Never {
-				m.do(m.callNeighbours)
+				m.do(m.dialNeighbours)
 			}
-			m.clock.After(redialEvery, tend)
+			m.clock.After(redialEvery, redial)
 		}
 	}
-	m.clock.After(0, tend)
+	m.clock.After(0, redial)
 }
 
 // Kill ends the process. Its peers soon find their connections closed.
@@ -114,17 +115,17 @@ func (m *Machine) RackTraffic() int64 { return m.uplink.in.carried }
 // Traffic is the bytes that have crossed the machine's link.
 func (m *Machine) Traffic() (in, out int64) { return m.link.in.carried, m.link.out.carried }
 
-// SetNeighbourhood is as in package transfer.
+// SetNeighbourhood gives a host its place in a service's swarm.
 func (m *Machine) SetNeighbourhood(place *api.Neighbourhood) {
 	m.do(func() { m.core.SetNeighbourhood(m.clock.now, place); m.unlinked = true })
 }
 
-// SetLimits is as in package transfer, but uploads are not throttled.
+// SetLimits applies the operator's caps to requests. Unlike in package transfer, uploads are not throttled.
 func (m *Machine) SetLimits(limits *api.Limits) {
 	m.do(func() { m.core.SetLimits(m.clock.now, limits) })
 }
 
-// Want is as in package transfer.
+// Want publishes the builds, and makes them the ones to fetch for a service, most urgent first.
 func (m *Machine) Want(service string, builds ...*Build) {
 	var stages []*api.Stage
 	for _, b := range builds {
@@ -154,7 +155,7 @@ func (m *Machine) rebase(id string) {
 	}
 }
 
-// Flow is as in package transfer.
+// Flow says how much of a build is here, and where it came from.
 func (m *Machine) Flow(id string) *api.Flow {
 	flow := m.core.Flow(id)
 	if b := m.fleet.builds[id]; flow != nil {
@@ -228,7 +229,7 @@ func (a *alarm) run() {
 	}
 }
 
-func (m *Machine) callNeighbours() {
+func (m *Machine) dialNeighbours() {
 	f := m.fleet
 	m.core.SetStores(nodesOf(f.Stores))
 	m.unlinked = false
