@@ -82,7 +82,7 @@ func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SteerRequest_Action.Descriptor instead.
 func (SteerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19, 0}
+	return file_control_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -140,7 +140,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29, 0}
+	return file_control_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -195,7 +195,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40, 0}
+	return file_control_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type Done struct {
@@ -474,7 +474,7 @@ func (x *GetServiceRequest) GetService() string {
 type GetServiceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Goal          *Goal                  `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
+	Goal          *GoalView              `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
 	ActiveRollout string                 `protobuf:"bytes,3,opt,name=active_rollout,json=activeRollout,proto3" json:"active_rollout,omitempty"`
 	FrozenBecause string                 `protobuf:"bytes,4,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
 	// The newest commit known.
@@ -522,7 +522,7 @@ func (x *GetServiceResponse) GetService() *Service {
 	return nil
 }
 
-func (x *GetServiceResponse) GetGoal() *Goal {
+func (x *GetServiceResponse) GetGoal() *GoalView {
 	if x != nil {
 		return x.Goal
 	}
@@ -564,6 +564,137 @@ func (x *GetServiceResponse) GetPendingSettings() *PendingSettings {
 	return nil
 }
 
+// A service's goal as the API shows it, in terms of the running rollout and its waves.
+type GoalView struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Hosts   *Selector              `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// The newest release that succeeded and was not withdrawn. Absent before the first success.
+	Stable *Release `protobuf:"bytes,4,opt,name=stable,proto3" json:"stable,omitempty"`
+	// The good release before stable, for a host that cannot keep stable alive.
+	Fallback *Release `protobuf:"bytes,5,opt,name=fallback,proto3" json:"fallback,omitempty"`
+	// What the hosts of the open waves run. Their fallback is stable.
+	Candidate *Release `protobuf:"bytes,6,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	// The hosts of the open waves. Empty in the last wave, which includes every host.
+	WaveHosts []byte `protobuf:"bytes,7,opt,name=wave_hosts,json=waveHosts,proto3" json:"wave_hosts,omitempty"`
+	LastWave  bool   `protobuf:"varint,8,opt,name=last_wave,json=lastWave,proto3" json:"last_wave,omitempty"`
+	// The builds that hosts are told to fetch, most urgent first.
+	Stage []*Stage `protobuf:"bytes,9,rep,name=stage,proto3" json:"stage,omitempty"`
+	// The builds most recently withdrawn after a success.
+	Withdrawn     []string `protobuf:"bytes,10,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Deleted       bool     `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GoalView) Reset() {
+	*x = GoalView{}
+	mi := &file_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GoalView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GoalView) ProtoMessage() {}
+
+func (x *GoalView) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GoalView.ProtoReflect.Descriptor instead.
+func (*GoalView) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GoalView) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *GoalView) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GoalView) GetHosts() *Selector {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *GoalView) GetStable() *Release {
+	if x != nil {
+		return x.Stable
+	}
+	return nil
+}
+
+func (x *GoalView) GetFallback() *Release {
+	if x != nil {
+		return x.Fallback
+	}
+	return nil
+}
+
+func (x *GoalView) GetCandidate() *Release {
+	if x != nil {
+		return x.Candidate
+	}
+	return nil
+}
+
+func (x *GoalView) GetWaveHosts() []byte {
+	if x != nil {
+		return x.WaveHosts
+	}
+	return nil
+}
+
+func (x *GoalView) GetLastWave() bool {
+	if x != nil {
+		return x.LastWave
+	}
+	return false
+}
+
+func (x *GoalView) GetStage() []*Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return nil
+}
+
+func (x *GoalView) GetWithdrawn() []string {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return nil
+}
+
+func (x *GoalView) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 // A service's settings are its run section. These have been applied, but neither run nor are rolling out.
 type PendingSettings struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -579,7 +710,7 @@ type PendingSettings struct {
 
 func (x *PendingSettings) Reset() {
 	*x = PendingSettings{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +722,7 @@ func (x *PendingSettings) String() string {
 func (*PendingSettings) ProtoMessage() {}
 
 func (x *PendingSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +735,7 @@ func (x *PendingSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSettings.ProtoReflect.Descriptor instead.
 func (*PendingSettings) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PendingSettings) GetRevision() uint32 {
@@ -636,7 +767,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +779,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +792,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 type ListServicesResponse struct {
@@ -673,7 +804,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +816,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +829,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListServicesResponse) GetServices() []*GetServiceResponse {
@@ -721,7 +852,7 @@ type RegisterBuildRequest struct {
 
 func (x *RegisterBuildRequest) Reset() {
 	*x = RegisterBuildRequest{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +864,7 @@ func (x *RegisterBuildRequest) String() string {
 func (*RegisterBuildRequest) ProtoMessage() {}
 
 func (x *RegisterBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +877,7 @@ func (x *RegisterBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterBuildRequest.ProtoReflect.Descriptor instead.
 func (*RegisterBuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegisterBuildRequest) GetService() string {
@@ -790,7 +921,7 @@ type RegisterBuildResponse struct {
 
 func (x *RegisterBuildResponse) Reset() {
 	*x = RegisterBuildResponse{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +933,7 @@ func (x *RegisterBuildResponse) String() string {
 func (*RegisterBuildResponse) ProtoMessage() {}
 
 func (x *RegisterBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +946,7 @@ func (x *RegisterBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterBuildResponse.ProtoReflect.Descriptor instead.
 func (*RegisterBuildResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegisterBuildResponse) GetSignature() *Signed {
@@ -849,7 +980,7 @@ type BuildSignature struct {
 
 func (x *BuildSignature) Reset() {
 	*x = BuildSignature{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +992,7 @@ func (x *BuildSignature) String() string {
 func (*BuildSignature) ProtoMessage() {}
 
 func (x *BuildSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1005,7 @@ func (x *BuildSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSignature.ProtoReflect.Descriptor instead.
 func (*BuildSignature) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BuildSignature) GetBuild() string {
@@ -894,7 +1025,7 @@ type GetBuildRequest struct {
 
 func (x *GetBuildRequest) Reset() {
 	*x = GetBuildRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1037,7 @@ func (x *GetBuildRequest) String() string {
 func (*GetBuildRequest) ProtoMessage() {}
 
 func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1050,7 @@ func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBuildRequest.ProtoReflect.Descriptor instead.
 func (*GetBuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetBuildRequest) GetBuild() string {
@@ -946,7 +1077,7 @@ type StartRolloutRequest struct {
 
 func (x *StartRolloutRequest) Reset() {
 	*x = StartRolloutRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1089,7 @@ func (x *StartRolloutRequest) String() string {
 func (*StartRolloutRequest) ProtoMessage() {}
 
 func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1102,7 @@ func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRolloutRequest.ProtoReflect.Descriptor instead.
 func (*StartRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StartRolloutRequest) GetKey() string {
@@ -1027,7 +1158,7 @@ type GetRolloutRequest struct {
 
 func (x *GetRolloutRequest) Reset() {
 	*x = GetRolloutRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1170,7 @@ func (x *GetRolloutRequest) String() string {
 func (*GetRolloutRequest) ProtoMessage() {}
 
 func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1183,7 @@ func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRolloutRequest.ProtoReflect.Descriptor instead.
 func (*GetRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRolloutRequest) GetRollout() string {
@@ -1080,7 +1211,7 @@ type ListRolloutsRequest struct {
 
 func (x *ListRolloutsRequest) Reset() {
 	*x = ListRolloutsRequest{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1223,7 @@ func (x *ListRolloutsRequest) String() string {
 func (*ListRolloutsRequest) ProtoMessage() {}
 
 func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1236,7 @@ func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsRequest.ProtoReflect.Descriptor instead.
 func (*ListRolloutsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRolloutsRequest) GetService() string {
@@ -1132,7 +1263,7 @@ type ListRolloutsResponse struct {
 
 func (x *ListRolloutsResponse) Reset() {
 	*x = ListRolloutsResponse{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1275,7 @@ func (x *ListRolloutsResponse) String() string {
 func (*ListRolloutsResponse) ProtoMessage() {}
 
 func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1288,7 @@ func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsResponse.ProtoReflect.Descriptor instead.
 func (*ListRolloutsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRolloutsResponse) GetRollouts() []*Rollout {
@@ -1181,7 +1312,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1324,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1337,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RollbackRequest) GetKey() string {
@@ -1250,7 +1381,7 @@ type LiftBarRequest struct {
 
 func (x *LiftBarRequest) Reset() {
 	*x = LiftBarRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1393,7 @@ func (x *LiftBarRequest) String() string {
 func (*LiftBarRequest) ProtoMessage() {}
 
 func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1406,7 @@ func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftBarRequest.ProtoReflect.Descriptor instead.
 func (*LiftBarRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LiftBarRequest) GetKey() string {
@@ -1318,7 +1449,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1461,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1474,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SteerRequest) GetKey() string {
@@ -1385,7 +1516,7 @@ type GetCommitRequest struct {
 
 func (x *GetCommitRequest) Reset() {
 	*x = GetCommitRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1528,7 @@ func (x *GetCommitRequest) String() string {
 func (*GetCommitRequest) ProtoMessage() {}
 
 func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1541,7 @@ func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetCommitRequest) GetService() string {
@@ -1452,7 +1583,7 @@ type GetCommitResponse struct {
 
 func (x *GetCommitResponse) Reset() {
 	*x = GetCommitResponse{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1595,7 @@ func (x *GetCommitResponse) String() string {
 func (*GetCommitResponse) ProtoMessage() {}
 
 func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1608,7 @@ func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetCommitResponse) GetService() string {
@@ -1582,7 +1713,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1725,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1738,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -1644,7 +1775,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1787,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1800,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -1710,7 +1841,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1853,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1866,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -1759,7 +1890,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1902,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1915,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -1833,7 +1964,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1976,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1989,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -1886,7 +2017,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2029,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2042,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -1953,7 +2084,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2096,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2109,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HostService) GetService() string {
@@ -2049,7 +2180,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2192,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2205,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -2114,7 +2245,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2257,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2270,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -2162,7 +2293,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2305,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2318,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -2228,7 +2359,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2371,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2384,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -2280,7 +2411,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2423,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2436,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -2331,7 +2462,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2474,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2487,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -2376,7 +2507,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2519,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2532,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -2422,7 +2553,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2565,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2578,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -2479,7 +2610,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2622,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2635,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 type DescribeResponse struct {
@@ -2532,7 +2663,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2675,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2688,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -2660,7 +2791,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2803,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2816,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -2707,7 +2838,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2850,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2863,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -2765,7 +2896,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2908,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2921,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -2808,7 +2939,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2951,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2964,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 type BackupPart struct {
@@ -2847,7 +2978,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2990,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3003,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -2899,7 +3030,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3042,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3055,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -2945,7 +3076,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3088,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3101,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -3005,7 +3136,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3148,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3161,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -3060,7 +3191,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3203,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3216,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -3143,7 +3274,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3286,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3299,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -3319,7 +3450,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3462,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3475,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -3391,7 +3522,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3534,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3547,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -3480,7 +3611,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3623,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3636,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -3546,7 +3677,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3689,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3702,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -3606,7 +3737,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3749,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3762,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Flow) GetBuild() string {
@@ -3696,7 +3827,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3839,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3852,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -3755,7 +3886,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3898,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3911,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -3803,7 +3934,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3815,7 +3946,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3828,7 +3959,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -3860,7 +3991,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3872,7 +4003,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3885,7 +4016,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 type ObserveCommitsRequest struct {
@@ -3903,7 +4034,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4046,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4059,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -3976,7 +4107,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3988,7 +4119,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4001,7 +4132,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -4024,7 +4155,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4036,7 +4167,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4049,7 +4180,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -4083,7 +4214,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4226,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4239,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -4135,7 +4266,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4147,7 +4278,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4160,7 +4291,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -4187,7 +4318,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4330,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4343,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -4279,16 +4410,30 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"-\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\"\xb8\x02\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"\xbc\x02\n" +
 	"\x12GetServiceResponse\x12/\n" +
-	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12&\n" +
-	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12%\n" +
+	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
+	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
 	"\x0eactive_rollout\x18\x03 \x01(\tR\ractiveRollout\x12%\n" +
 	"\x0efrozen_because\x18\x04 \x01(\tR\rfrozenBecause\x12\x12\n" +
 	"\x04head\x18\x05 \x01(\tR\x04head\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\x06 \x01(\rR\thostCount\x12H\n" +
-	"\x10pending_settings\x18\x14 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"n\n" +
+	"\x10pending_settings\x18\x14 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\x9e\x03\n" +
+	"\bGoalView\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
+	"\x05hosts\x18\x03 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12-\n" +
+	"\x06stable\x18\x04 \x01(\v2\x15.fleetwave.v1.ReleaseR\x06stable\x121\n" +
+	"\bfallback\x18\x05 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\x123\n" +
+	"\tcandidate\x18\x06 \x01(\v2\x15.fleetwave.v1.ReleaseR\tcandidate\x12\x1d\n" +
+	"\n" +
+	"wave_hosts\x18\a \x01(\fR\twaveHosts\x12\x1b\n" +
+	"\tlast_wave\x18\b \x01(\bR\blastWave\x12)\n" +
+	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
+	"\twithdrawn\x18\n" +
+	" \x03(\tR\twithdrawn\x12\x18\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\"n\n" +
 	"\x0fPendingSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
 	"\achanges\x18\x02 \x03(\tR\achanges\x12%\n" +
@@ -4648,7 +4793,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -4659,205 +4804,212 @@ var file_control_proto_goTypes = []any{
 	(*ServiceOrder)(nil),                // 6: fleetwave.v1.ServiceOrder
 	(*GetServiceRequest)(nil),           // 7: fleetwave.v1.GetServiceRequest
 	(*GetServiceResponse)(nil),          // 8: fleetwave.v1.GetServiceResponse
-	(*PendingSettings)(nil),             // 9: fleetwave.v1.PendingSettings
-	(*ListServicesRequest)(nil),         // 10: fleetwave.v1.ListServicesRequest
-	(*ListServicesResponse)(nil),        // 11: fleetwave.v1.ListServicesResponse
-	(*RegisterBuildRequest)(nil),        // 12: fleetwave.v1.RegisterBuildRequest
-	(*RegisterBuildResponse)(nil),       // 13: fleetwave.v1.RegisterBuildResponse
-	(*BuildSignature)(nil),              // 14: fleetwave.v1.BuildSignature
-	(*GetBuildRequest)(nil),             // 15: fleetwave.v1.GetBuildRequest
-	(*StartRolloutRequest)(nil),         // 16: fleetwave.v1.StartRolloutRequest
-	(*GetRolloutRequest)(nil),           // 17: fleetwave.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),         // 18: fleetwave.v1.ListRolloutsRequest
-	(*ListRolloutsResponse)(nil),        // 19: fleetwave.v1.ListRolloutsResponse
-	(*RollbackRequest)(nil),             // 20: fleetwave.v1.RollbackRequest
-	(*LiftBarRequest)(nil),              // 21: fleetwave.v1.LiftBarRequest
-	(*SteerRequest)(nil),                // 22: fleetwave.v1.SteerRequest
-	(*GetCommitRequest)(nil),            // 23: fleetwave.v1.GetCommitRequest
-	(*GetCommitResponse)(nil),           // 24: fleetwave.v1.GetCommitResponse
-	(*RebuildRequest)(nil),              // 25: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 26: fleetwave.v1.ListCommitsRequest
-	(*ListCommitsResponse)(nil),         // 27: fleetwave.v1.ListCommitsResponse
-	(*ListHostsRequest)(nil),            // 28: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 29: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 30: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 31: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 32: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 33: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 34: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 35: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 36: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 37: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 38: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 39: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 40: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 41: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 42: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 43: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 44: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 45: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 46: fleetwave.v1.BackupPart
-	(*RestoreResponse)(nil),             // 47: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 48: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 49: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 50: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 51: fleetwave.v1.ServiceStatus
-	(*OverdueHosts)(nil),                // 52: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 53: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 54: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 55: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 56: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 57: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 58: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 59: fleetwave.v1.Credentials
-	(*GetRosterRequest)(nil),            // 60: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 61: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 62: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 63: fleetwave.v1.ClaimCommitResponse
-	(*ExtendClaimRequest)(nil),          // 64: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 65: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 66: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 67: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	(*Service)(nil),                     // 68: fleetwave.v1.Service
-	(*Goal)(nil),                        // 69: fleetwave.v1.Goal
-	(*Signed)(nil),                      // 70: fleetwave.v1.Signed
-	(*Node)(nil),                        // 71: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 72: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 73: fleetwave.v1.Commit
-	(*Selector)(nil),                    // 74: fleetwave.v1.Selector
-	(Role)(0),                           // 75: fleetwave.v1.Role
-	(*Limits)(nil),                      // 76: fleetwave.v1.Limits
-	(*Stamp)(nil),                       // 77: fleetwave.v1.Stamp
-	(*Build)(nil),                       // 78: fleetwave.v1.Build
+	(*GoalView)(nil),                    // 9: fleetwave.v1.GoalView
+	(*PendingSettings)(nil),             // 10: fleetwave.v1.PendingSettings
+	(*ListServicesRequest)(nil),         // 11: fleetwave.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),        // 12: fleetwave.v1.ListServicesResponse
+	(*RegisterBuildRequest)(nil),        // 13: fleetwave.v1.RegisterBuildRequest
+	(*RegisterBuildResponse)(nil),       // 14: fleetwave.v1.RegisterBuildResponse
+	(*BuildSignature)(nil),              // 15: fleetwave.v1.BuildSignature
+	(*GetBuildRequest)(nil),             // 16: fleetwave.v1.GetBuildRequest
+	(*StartRolloutRequest)(nil),         // 17: fleetwave.v1.StartRolloutRequest
+	(*GetRolloutRequest)(nil),           // 18: fleetwave.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),         // 19: fleetwave.v1.ListRolloutsRequest
+	(*ListRolloutsResponse)(nil),        // 20: fleetwave.v1.ListRolloutsResponse
+	(*RollbackRequest)(nil),             // 21: fleetwave.v1.RollbackRequest
+	(*LiftBarRequest)(nil),              // 22: fleetwave.v1.LiftBarRequest
+	(*SteerRequest)(nil),                // 23: fleetwave.v1.SteerRequest
+	(*GetCommitRequest)(nil),            // 24: fleetwave.v1.GetCommitRequest
+	(*GetCommitResponse)(nil),           // 25: fleetwave.v1.GetCommitResponse
+	(*RebuildRequest)(nil),              // 26: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 27: fleetwave.v1.ListCommitsRequest
+	(*ListCommitsResponse)(nil),         // 28: fleetwave.v1.ListCommitsResponse
+	(*ListHostsRequest)(nil),            // 29: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 30: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 31: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 32: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 33: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 34: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 35: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 36: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 37: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 38: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 39: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 40: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 41: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 42: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 43: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 44: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 45: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 46: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 47: fleetwave.v1.BackupPart
+	(*RestoreResponse)(nil),             // 48: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 49: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 50: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 51: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 52: fleetwave.v1.ServiceStatus
+	(*OverdueHosts)(nil),                // 53: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 54: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 55: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 56: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 57: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 58: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 59: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 60: fleetwave.v1.Credentials
+	(*GetRosterRequest)(nil),            // 61: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 62: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 63: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 64: fleetwave.v1.ClaimCommitResponse
+	(*ExtendClaimRequest)(nil),          // 65: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 66: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 67: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 68: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	(*Service)(nil),                     // 69: fleetwave.v1.Service
+	(*Selector)(nil),                    // 70: fleetwave.v1.Selector
+	(*Release)(nil),                     // 71: fleetwave.v1.Release
+	(*Stage)(nil),                       // 72: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 73: fleetwave.v1.Signed
+	(*Node)(nil),                        // 74: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 75: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 76: fleetwave.v1.Commit
+	(Role)(0),                           // 77: fleetwave.v1.Role
+	(*Limits)(nil),                      // 78: fleetwave.v1.Limits
+	(*Stamp)(nil),                       // 79: fleetwave.v1.Stamp
+	(*Build)(nil),                       // 80: fleetwave.v1.Build
 }
 var file_control_proto_depIdxs = []int32{
-	68, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	68, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	69, // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.Goal
-	9,  // 3: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	8,  // 4: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	70, // 5: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	71, // 6: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	72, // 7: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	0,  // 8: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	73, // 9: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	24, // 10: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	73, // 11: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	74, // 12: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	30, // 13: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	71, // 14: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	31, // 15: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,  // 16: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	75, // 17: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	76, // 18: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	39, // 19: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	77, // 20: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	71, // 21: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	2,  // 22: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	71, // 23: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	51, // 24: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	77, // 25: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	72, // 26: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	53, // 27: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	54, // 28: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	56, // 29: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	9,  // 30: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	52, // 31: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	53, // 32: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	56, // 33: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	55, // 34: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	53, // 35: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	71, // 36: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	70, // 37: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	73, // 38: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	67, // 39: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	68, // 40: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	73, // 41: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	4,  // 42: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	6,  // 43: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	7,  // 44: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	10, // 45: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	6,  // 46: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	6,  // 47: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	12, // 48: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	15, // 49: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	16, // 50: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	17, // 51: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	18, // 52: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	20, // 53: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	21, // 54: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	22, // 55: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	23, // 56: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	26, // 57: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	25, // 58: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	28, // 59: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	32, // 60: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	34, // 61: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	33, // 62: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	36, // 63: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	37, // 64: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	43, // 65: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	45, // 66: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	44, // 67: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	44, // 68: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	40, // 69: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	42, // 70: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	46, // 71: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	48, // 72: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	49, // 73: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	49, // 74: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	57, // 75: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	58, // 76: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	60, // 77: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	61, // 78: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	62, // 79: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	64, // 80: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	66, // 81: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	5,  // 82: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,  // 83: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	8,  // 84: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	11, // 85: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,  // 86: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,  // 87: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	13, // 88: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	78, // 89: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	72, // 90: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	72, // 91: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	19, // 92: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	72, // 93: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,  // 94: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	72, // 95: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	24, // 96: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	27, // 97: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,  // 98: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	29, // 99: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	71, // 100: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	35, // 101: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,  // 102: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,  // 103: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	38, // 104: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,  // 105: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	46, // 106: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,  // 107: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,  // 108: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	41, // 109: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,  // 110: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	47, // 111: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,  // 112: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	50, // 113: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	50, // 114: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	59, // 115: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	59, // 116: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	70, // 117: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	3,  // 118: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	63, // 119: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	65, // 120: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,  // 121: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	82, // [82:122] is the sub-list for method output_type
-	42, // [42:82] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	69, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	69, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	9,  // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
+	10, // 3: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	70, // 4: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	71, // 5: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	71, // 6: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	71, // 7: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	72, // 8: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	8,  // 9: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	73, // 10: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	74, // 11: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	75, // 12: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	0,  // 13: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	76, // 14: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	25, // 15: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	76, // 16: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	70, // 17: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	31, // 18: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	74, // 19: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	32, // 20: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,  // 21: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	77, // 22: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	78, // 23: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	40, // 24: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	79, // 25: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	74, // 26: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	2,  // 27: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	74, // 28: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	52, // 29: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	79, // 30: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	75, // 31: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	54, // 32: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	55, // 33: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	57, // 34: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	10, // 35: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	53, // 36: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	54, // 37: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	57, // 38: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	56, // 39: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	54, // 40: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	74, // 41: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	73, // 42: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	76, // 43: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	68, // 44: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	69, // 45: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	76, // 46: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	4,  // 47: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	6,  // 48: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	7,  // 49: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	11, // 50: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	6,  // 51: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	6,  // 52: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	13, // 53: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	16, // 54: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	17, // 55: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	18, // 56: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	19, // 57: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	21, // 58: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	22, // 59: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	23, // 60: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	24, // 61: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	27, // 62: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	26, // 63: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	29, // 64: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	33, // 65: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	35, // 66: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	34, // 67: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	37, // 68: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	38, // 69: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	44, // 70: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	46, // 71: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	45, // 72: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	45, // 73: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	41, // 74: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	43, // 75: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	47, // 76: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	49, // 77: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	50, // 78: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	50, // 79: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	58, // 80: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	59, // 81: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	61, // 82: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	62, // 83: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	63, // 84: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	65, // 85: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	67, // 86: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	5,  // 87: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,  // 88: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	8,  // 89: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	12, // 90: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,  // 91: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,  // 92: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	14, // 93: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	80, // 94: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	75, // 95: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	75, // 96: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	20, // 97: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	75, // 98: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,  // 99: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	75, // 100: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	25, // 101: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	28, // 102: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,  // 103: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	30, // 104: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	74, // 105: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	36, // 106: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,  // 107: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,  // 108: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	39, // 109: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,  // 110: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	47, // 111: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,  // 112: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,  // 113: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	42, // 114: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,  // 115: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	48, // 116: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,  // 117: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	51, // 118: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	51, // 119: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	60, // 120: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	60, // 121: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	73, // 122: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	3,  // 123: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	64, // 124: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	66, // 125: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,  // 126: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	87, // [87:127] is the sub-list for method output_type
+	47, // [47:87] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4872,7 +5024,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

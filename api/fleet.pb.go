@@ -1834,25 +1834,29 @@ func (x *Stage) GetUrgent() bool {
 	return false
 }
 
-// What the hosts of one service are to run. It travels signed, and a host keeps the highest epoch on disk.
+// What the hosts of one service are to run. It travels signed, and a host keeps the one with the highest epoch on disk.
 type Goal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Hosts   *Selector              `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// Every different goal of a service has a higher epoch than the one before.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Selects the service's members. The rest of the goal applies only to them.
+	Hosts *Selector `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// A member follows the first assignment that includes it. A member that none includes follows the default assignment,
+	// which consists of stable and fallback and belongs to the group "".
+	Assignments []*Assignment `protobuf:"bytes,6,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	// The newest release that succeeded and was not withdrawn. Absent before the first success.
 	Stable *Release `protobuf:"bytes,4,opt,name=stable,proto3" json:"stable,omitempty"`
 	// The good release before stable, for a host that cannot keep stable alive.
 	Fallback *Release `protobuf:"bytes,5,opt,name=fallback,proto3" json:"fallback,omitempty"`
-	// What the hosts of the open waves run. Their fallback is stable.
-	Candidate *Release `protobuf:"bytes,6,opt,name=candidate,proto3" json:"candidate,omitempty"`
-	WaveHosts []byte   `protobuf:"bytes,7,opt,name=wave_hosts,json=waveHosts,proto3" json:"wave_hosts,omitempty"`
-	LastWave  bool     `protobuf:"varint,8,opt,name=last_wave,json=lastWave,proto3" json:"last_wave,omitempty"`
-	// Most urgent first.
+	// For each group that this goal leaves unchanged, the epoch of the last goal that changed it. Permits are tied to that
+	// epoch, so a change to one group does not void the permits of another.
+	UnchangedSince map[string]uint64 `protobuf:"bytes,7,rep,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The builds that every member should fetch, most urgent first.
 	Stage []*Stage `protobuf:"bytes,9,rep,name=stage,proto3" json:"stage,omitempty"`
 	// The builds most recently withdrawn after a success.
 	Withdrawn []string `protobuf:"bytes,10,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	// The service is gone: no host runs it.
+	// The service has been deleted, and no host is to run it.
 	Deleted       bool `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1909,6 +1913,13 @@ func (x *Goal) GetHosts() *Selector {
 	return nil
 }
 
+func (x *Goal) GetAssignments() []*Assignment {
+	if x != nil {
+		return x.Assignments
+	}
+	return nil
+}
+
 func (x *Goal) GetStable() *Release {
 	if x != nil {
 		return x.Stable
@@ -1923,25 +1934,11 @@ func (x *Goal) GetFallback() *Release {
 	return nil
 }
 
-func (x *Goal) GetCandidate() *Release {
+func (x *Goal) GetUnchangedSince() map[string]uint64 {
 	if x != nil {
-		return x.Candidate
+		return x.UnchangedSince
 	}
 	return nil
-}
-
-func (x *Goal) GetWaveHosts() []byte {
-	if x != nil {
-		return x.WaveHosts
-	}
-	return nil
-}
-
-func (x *Goal) GetLastWave() bool {
-	if x != nil {
-		return x.LastWave
-	}
-	return false
 }
 
 func (x *Goal) GetStage() []*Stage {
@@ -1963,6 +1960,150 @@ func (x *Goal) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+// Tells a set of hosts which release to run. Policies such as waves produce assignments; hosts and relays only follow them.
+type Assignment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hosts that it includes, unless all_hosts is set.
+	Hosts []byte `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// It includes every member of the service, even one that enrols later.
+	AllHosts bool     `protobuf:"varint,2,opt,name=all_hosts,json=allHosts,proto3" json:"all_hosts,omitempty"`
+	Release  *Release `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
+	// What a host runs instead if it cannot keep the release alive.
+	Fallback *Release `protobuf:"bytes,4,opt,name=fallback,proto3" json:"fallback,omitempty"`
+	// Builds that only these hosts should fetch, most urgent first.
+	Stage []*Stage `protobuf:"bytes,5,rep,name=stage,proto3" json:"stage,omitempty"`
+	// Permits are granted, held back and voided for each group separately. Hosts whose assignments change on a schedule
+	// of their own should keep to a group of their own, also while they run the stable release.
+	Group         string `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Assignment) Reset() {
+	*x = Assignment{}
+	mi := &file_fleet_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assignment) ProtoMessage() {}
+
+func (x *Assignment) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Assignment) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Assignment) GetAllHosts() bool {
+	if x != nil {
+		return x.AllHosts
+	}
+	return false
+}
+
+func (x *Assignment) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *Assignment) GetFallback() *Release {
+	if x != nil {
+		return x.Fallback
+	}
+	return nil
+}
+
+func (x *Assignment) GetStage() []*Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return nil
+}
+
+func (x *Assignment) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+// What a permit covers: one release, on the hosts of one group that have it as their release or their fallback.
+type PermitScope struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Release       string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PermitScope) Reset() {
+	*x = PermitScope{}
+	mi := &file_fleet_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PermitScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PermitScope) ProtoMessage() {}
+
+func (x *PermitScope) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
+func (*PermitScope) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PermitScope) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *PermitScope) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
 }
 
 type Rollout struct {
@@ -2000,7 +2141,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2153,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2166,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Rollout) GetId() string {
@@ -2180,7 +2321,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2333,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2346,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -2267,7 +2408,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2420,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2433,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -2356,7 +2497,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2509,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2522,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Notification) GetType() string {
@@ -2408,7 +2549,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2561,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2574,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MissingHost) GetName() string {
@@ -2462,7 +2603,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2615,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2628,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{25}
+	return file_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -2558,7 +2699,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2711,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2724,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Commit) GetId() string {
@@ -2896,21 +3037,33 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
-	"\x06urgent\x18\x04 \x01(\bR\x06urgent\"\x9a\x03\n" +
+	"\x06urgent\x18\x04 \x01(\bR\x06urgent\"\xf9\x03\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
-	"\x05hosts\x18\x03 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12-\n" +
+	"\x05hosts\x18\x03 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12:\n" +
+	"\vassignments\x18\x06 \x03(\v2\x18.fleetwave.v1.AssignmentR\vassignments\x12-\n" +
 	"\x06stable\x18\x04 \x01(\v2\x15.fleetwave.v1.ReleaseR\x06stable\x121\n" +
-	"\bfallback\x18\x05 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\x123\n" +
-	"\tcandidate\x18\x06 \x01(\v2\x15.fleetwave.v1.ReleaseR\tcandidate\x12\x1d\n" +
-	"\n" +
-	"wave_hosts\x18\a \x01(\fR\twaveHosts\x12\x1b\n" +
-	"\tlast_wave\x18\b \x01(\bR\blastWave\x12)\n" +
+	"\bfallback\x18\x05 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\x12O\n" +
+	"\x0funchanged_since\x18\a \x03(\v2&.fleetwave.v1.Goal.UnchangedSinceEntryR\x0eunchangedSince\x12)\n" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\"\xd4\x05\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\x1aA\n" +
+	"\x13UnchangedSinceEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe4\x01\n" +
+	"\n" +
+	"Assignment\x12\x14\n" +
+	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x1b\n" +
+	"\tall_hosts\x18\x02 \x01(\bR\ballHosts\x12/\n" +
+	"\arelease\x18\x03 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
+	"\bfallback\x18\x04 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\x12)\n" +
+	"\x05stage\x18\x05 \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x14\n" +
+	"\x05group\x18\x06 \x01(\tR\x05group\"=\n" +
+	"\vPermitScope\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\xd4\x05\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -3027,7 +3180,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),            // 0: fleetwave.v1.Role
 	(Outcome)(0),         // 1: fleetwave.v1.Outcome
@@ -3054,20 +3207,23 @@ var file_fleet_proto_goTypes = []any{
 	(*Release)(nil),      // 22: fleetwave.v1.Release
 	(*Stage)(nil),        // 23: fleetwave.v1.Stage
 	(*Goal)(nil),         // 24: fleetwave.v1.Goal
-	(*Rollout)(nil),      // 25: fleetwave.v1.Rollout
-	(*Wave)(nil),         // 26: fleetwave.v1.Wave
-	(*Ending)(nil),       // 27: fleetwave.v1.Ending
-	(*Notification)(nil), // 28: fleetwave.v1.Notification
-	(*MissingHost)(nil),  // 29: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),   // 30: fleetwave.v1.Withdrawal
-	(*Commit)(nil),       // 31: fleetwave.v1.Commit
-	nil,                  // 32: fleetwave.v1.Node.LabelsEntry
-	nil,                  // 33: fleetwave.v1.Run.EnvEntry
-	nil,                  // 34: fleetwave.v1.Selector.LabelsEntry
+	(*Assignment)(nil),   // 25: fleetwave.v1.Assignment
+	(*PermitScope)(nil),  // 26: fleetwave.v1.PermitScope
+	(*Rollout)(nil),      // 27: fleetwave.v1.Rollout
+	(*Wave)(nil),         // 28: fleetwave.v1.Wave
+	(*Ending)(nil),       // 29: fleetwave.v1.Ending
+	(*Notification)(nil), // 30: fleetwave.v1.Notification
+	(*MissingHost)(nil),  // 31: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),   // 32: fleetwave.v1.Withdrawal
+	(*Commit)(nil),       // 33: fleetwave.v1.Commit
+	nil,                  // 34: fleetwave.v1.Node.LabelsEntry
+	nil,                  // 35: fleetwave.v1.Run.EnvEntry
+	nil,                  // 36: fleetwave.v1.Selector.LabelsEntry
+	nil,                  // 37: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	32, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	34, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	7,  // 2: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
 	11, // 3: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
 	9,  // 4: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
@@ -3078,47 +3234,51 @@ var file_fleet_proto_depIdxs = []int32{
 	15, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
 	17, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
 	19, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	33, // 12: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	35, // 12: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
 	3,  // 13: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
 	16, // 14: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	4,  // 15: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	34, // 16: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	36, // 16: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
 	20, // 17: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
 	6,  // 18: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
 	6,  // 19: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
 	15, // 20: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
 	17, // 21: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	22, // 22: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	22, // 23: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	22, // 24: fleetwave.v1.Goal.candidate:type_name -> fleetwave.v1.Release
-	23, // 25: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	22, // 26: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	22, // 27: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	19, // 28: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	6,  // 29: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	26, // 30: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	27, // 31: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	30, // 32: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	6,  // 33: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	6,  // 34: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 35: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 36: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	6,  // 37: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	6,  // 38: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	29, // 39: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	25, // 40: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	6,  // 41: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	6,  // 42: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	6,  // 43: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	6,  // 44: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	6,  // 45: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	6,  // 46: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	18, // 47: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	25, // 22: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	22, // 23: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	22, // 24: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	37, // 25: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	23, // 26: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	22, // 27: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	22, // 28: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	23, // 29: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	22, // 30: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	22, // 31: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	19, // 32: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	6,  // 33: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	28, // 34: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	29, // 35: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	32, // 36: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	6,  // 37: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	6,  // 38: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 39: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 40: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	6,  // 41: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	6,  // 42: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	31, // 43: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	27, // 44: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	6,  // 45: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	6,  // 46: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	6,  // 47: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	6,  // 48: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	6,  // 49: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	6,  // 50: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	18, // 51: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -3133,7 +3293,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -528,7 +528,9 @@ type Activation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Release string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
-	// In a grant: the epoch of the goal that was in force.
+	// The group of the asking host's assignment.
+	Group string `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
+	// In a grant: the epoch at which the goal in force last changed for that group.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// In an ask: answers are slow, and an ordinary permit would be of no use. In a grant: the permit has the longer life.
 	Extended      bool `protobuf:"varint,4,opt,name=extended,proto3" json:"extended,omitempty"`
@@ -576,6 +578,13 @@ func (x *Activation) GetService() string {
 func (x *Activation) GetRelease() string {
 	if x != nil {
 		return x.Release
+	}
+	return ""
+}
+
+func (x *Activation) GetGroup() string {
+	if x != nil {
+		return x.Group
 	}
 	return ""
 }
@@ -1628,11 +1637,12 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"activation\x18\x02 \x01(\v2\x18.fleetwave.v1.ActivationR\n" +
 	"activation\x123\n" +
-	"\bstand_in\x18\x03 \x01(\v2\x18.fleetwave.v1.ActivationR\astandIn\"r\n" +
+	"\bstand_in\x18\x03 \x01(\v2\x18.fleetwave.v1.ActivationR\astandIn\"\x88\x01\n" +
 	"\n" +
 	"Activation\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
+	"\x05group\x18\x05 \x01(\tR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bextended\x18\x04 \x01(\bR\bextended\"k\n" +
 	"\x05Grant\x12\x12\n" +

@@ -34,14 +34,11 @@ type Command struct {
 	Service string `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`
 	// When the leader first wanted this. It may then have waited for permits to run out.
 	Decided *Stamp `protobuf:"bytes,5,opt,name=decided,proto3" json:"decided,omitempty"`
-	// The goal whose permits the leader saw run out. A command that takes a release from a host needs it to be current.
-	DrainedEpoch uint64 `protobuf:"varint,6,opt,name=drained_epoch,json=drainedEpoch,proto3" json:"drained_epoch,omitempty"`
+	// The permits that the leader has seen run out, and is holding back until this command has been applied. The command
+	// is rejected if it would revoke any others.
+	Drained []*PermitScope `protobuf:"bytes,6,rep,name=drained,proto3" json:"drained,omitempty"`
 	// Who ordered it, if the log did not know that key then. A rotation that gets into the log first refuses the command.
 	Stranger *Node `protobuf:"bytes,7,opt,name=stranger,proto3" json:"stranger,omitempty"`
-	// The leader sets these two on a rollback or a verdict that takes back more than one release: the success that the
-	// running rollout repeats, and the service's newest settings.
-	WithdrawStable   bool `protobuf:"varint,80,opt,name=withdraw_stable,json=withdrawStable,proto3" json:"withdraw_stable,omitempty"`
-	WithdrawSettings bool `protobuf:"varint,81,opt,name=withdraw_settings,json=withdrawSettings,proto3" json:"withdraw_settings,omitempty"`
 	// With apply_service: the builds whose bars are lifted, because the settings that it replaces were at fault.
 	LiftBars []string `protobuf:"bytes,82,rep,name=lift_bars,json=liftBars,proto3" json:"lift_bars,omitempty"`
 	// Types that are valid to be assigned to Kind:
@@ -148,11 +145,11 @@ func (x *Command) GetDecided() *Stamp {
 	return nil
 }
 
-func (x *Command) GetDrainedEpoch() uint64 {
+func (x *Command) GetDrained() []*PermitScope {
 	if x != nil {
-		return x.DrainedEpoch
+		return x.Drained
 	}
-	return 0
+	return nil
 }
 
 func (x *Command) GetStranger() *Node {
@@ -160,20 +157,6 @@ func (x *Command) GetStranger() *Node {
 		return x.Stranger
 	}
 	return nil
-}
-
-func (x *Command) GetWithdrawStable() bool {
-	if x != nil {
-		return x.WithdrawStable
-	}
-	return false
-}
-
-func (x *Command) GetWithdrawSettings() bool {
-	if x != nil {
-		return x.WithdrawSettings
-	}
-	return false
 }
 
 func (x *Command) GetLiftBars() []string {
@@ -1983,17 +1966,15 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\x92\x11\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xcc\x10\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12-\n" +
-	"\adecided\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x12#\n" +
-	"\rdrained_epoch\x18\x06 \x01(\x04R\fdrainedEpoch\x12.\n" +
-	"\bstranger\x18\a \x01(\v2\x12.fleetwave.v1.NodeR\bstranger\x12'\n" +
-	"\x0fwithdraw_stable\x18P \x01(\bR\x0ewithdrawStable\x12+\n" +
-	"\x11withdraw_settings\x18Q \x01(\bR\x10withdrawSettings\x12\x1b\n" +
+	"\adecided\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x123\n" +
+	"\adrained\x18\x06 \x03(\v2\x19.fleetwave.v1.PermitScopeR\adrained\x12.\n" +
+	"\bstranger\x18\a \x01(\v2\x12.fleetwave.v1.NodeR\bstranger\x12\x1b\n" +
 	"\tlift_bars\x18R \x03(\tR\bliftBars\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
@@ -2192,97 +2173,99 @@ var file_log_proto_goTypes = []any{
 	(*OrderReceipt)(nil),            // 16: fleetwave.v1.OrderReceipt
 	nil,                             // 17: fleetwave.v1.Succeed.ReasonsEntry
 	(*Stamp)(nil),                   // 18: fleetwave.v1.Stamp
-	(*Node)(nil),                    // 19: fleetwave.v1.Node
-	(*ChangeNodeRequest)(nil),       // 20: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 21: fleetwave.v1.Limits
-	(*ChangeControllerRequest)(nil), // 22: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 23: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 24: fleetwave.v1.Keys
-	(*Service)(nil),                 // 25: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 26: fleetwave.v1.ServiceOrder
-	(*RegisterBuildRequest)(nil),    // 27: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 28: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 29: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 30: fleetwave.v1.RebuildRequest
-	(*StartRolloutRequest)(nil),     // 31: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 32: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 33: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 34: fleetwave.v1.LiftBarRequest
-	(*MemberList)(nil),              // 35: fleetwave.v1.MemberList
-	(Role)(0),                       // 36: fleetwave.v1.Role
-	(Cause)(0),                      // 37: fleetwave.v1.Cause
-	(*AuditRecord)(nil),             // 38: fleetwave.v1.AuditRecord
-	(*Goal)(nil),                    // 39: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 40: fleetwave.v1.Rollout
-	(*Release)(nil),                 // 41: fleetwave.v1.Release
-	(*Build)(nil),                   // 42: fleetwave.v1.Build
-	(*Commit)(nil),                  // 43: fleetwave.v1.Commit
+	(*PermitScope)(nil),             // 19: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 20: fleetwave.v1.Node
+	(*ChangeNodeRequest)(nil),       // 21: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 22: fleetwave.v1.Limits
+	(*ChangeControllerRequest)(nil), // 23: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 24: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 25: fleetwave.v1.Keys
+	(*Service)(nil),                 // 26: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 27: fleetwave.v1.ServiceOrder
+	(*RegisterBuildRequest)(nil),    // 28: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 29: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 30: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 31: fleetwave.v1.RebuildRequest
+	(*StartRolloutRequest)(nil),     // 32: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 33: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 34: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 35: fleetwave.v1.LiftBarRequest
+	(*MemberList)(nil),              // 36: fleetwave.v1.MemberList
+	(Role)(0),                       // 37: fleetwave.v1.Role
+	(Cause)(0),                      // 38: fleetwave.v1.Cause
+	(*AuditRecord)(nil),             // 39: fleetwave.v1.AuditRecord
+	(*Goal)(nil),                    // 40: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 41: fleetwave.v1.Rollout
+	(*Release)(nil),                 // 42: fleetwave.v1.Release
+	(*Build)(nil),                   // 43: fleetwave.v1.Build
+	(*Commit)(nil),                  // 44: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
 	18, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
 	18, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	19, // 2: fleetwave.v1.Command.stranger:type_name -> fleetwave.v1.Node
-	1,  // 3: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	2,  // 4: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	19, // 5: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	19, // 6: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	20, // 7: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
-	4,  // 8: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	21, // 9: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	22, // 10: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	23, // 11: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	24, // 12: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	25, // 13: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	26, // 14: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	26, // 15: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	26, // 16: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	27, // 17: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	5,  // 18: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	28, // 19: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	29, // 20: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	6,  // 21: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
-	6,  // 22: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	30, // 23: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	31, // 24: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	7,  // 25: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	8,  // 26: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	9,  // 27: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	10, // 28: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	32, // 29: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	33, // 30: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	34, // 31: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	19, // 32: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	35, // 33: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	3,  // 34: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	19, // 35: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	36, // 36: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	18, // 37: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	18, // 38: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	17, // 39: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	37, // 40: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	18, // 41: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	19, // 42: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	4,  // 43: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	35, // 44: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	12, // 45: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	16, // 46: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	38, // 47: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	25, // 48: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	39, // 49: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	40, // 50: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	41, // 51: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	42, // 52: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	15, // 53: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	43, // 54: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 55: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	14, // 56: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	13, // 57: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	37, // 58: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	19, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	20, // 3: fleetwave.v1.Command.stranger:type_name -> fleetwave.v1.Node
+	1,  // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
+	2,  // 5: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
+	20, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	20, // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	21, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	4,  // 9: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
+	22, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	23, // 11: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	24, // 12: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	25, // 13: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	26, // 14: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	27, // 15: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	27, // 16: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	27, // 17: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	28, // 18: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	5,  // 19: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	29, // 20: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	30, // 21: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	6,  // 22: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
+	6,  // 23: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	31, // 24: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	32, // 25: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	7,  // 26: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	8,  // 27: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	9,  // 28: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	10, // 29: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	33, // 30: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	34, // 31: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	35, // 32: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	20, // 33: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	36, // 34: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	3,  // 35: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	20, // 36: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	37, // 37: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	18, // 38: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	18, // 39: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	17, // 40: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	38, // 41: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	18, // 42: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	20, // 43: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	4,  // 44: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	36, // 45: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	12, // 46: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	16, // 47: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	39, // 48: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	26, // 49: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	40, // 50: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	41, // 51: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	42, // 52: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	43, // 53: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	15, // 54: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	44, // 55: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 56: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	14, // 57: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	13, // 58: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	38, // 59: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

@@ -5,53 +5,116 @@ import (
 	"encoding/hex"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// An Assignment is what a goal means for one host.
-type Assignment struct {
-	// Release is what the host is to run. If it is nil, the host runs nothing.
-	Release *api.Release
-	// Fallback, if any, is what it runs instead when it cannot keep Release alive.
-	Fallback *api.Release
-}
-
-// Member reports whether the goal is about this host.
+// Member reports whether the host belongs to the goal's service.
 func Member(g *api.Goal, host *api.Node) bool {
 	return g != nil && !g.Deleted && Selects(g.Hosts, host)
 }
 
-// Assign returns what the goal assigns to the host.
-func Assign(g *api.Goal, host *api.Node) Assignment {
-	switch {
-	case !Member(g, host):
-		return Assignment{}
-	case g.Candidate != nil && inWave(g, host.GetNumber()):
-		return Assignment{Release: g.Candidate, Fallback: g.Stable}
-	default:
-		return Assignment{Release: g.Stable, Fallback: g.Fallback}
+// Assign returns the assignment that the host is to follow. A host that is not a member gets an empty one, and runs
+// nothing. To look up many hosts, use Partition.
+func Assign(g *api.Goal, host *api.Node) *api.Assignment {
+	if !Member(g, host) {
+		return &api.Assignment{}
 	}
+	for _, a := range g.Assignments {
+		if a.AllHosts || listedHosts(a).Contains(host.GetNumber()) {
+			return a
+		}
+	}
+	return defaultAssignment(g)
 }
 
-func inWave(g *api.Goal, number uint32) bool {
-	if g.LastWave {
-		return true
-	}
-	wave, err := DecodeHosts(g.WaveHosts)
-	return err == nil && wave.Contains(number)
+func defaultAssignment(g *api.Goal) *api.Assignment {
+	return &api.Assignment{AllHosts: true, Release: g.Stable, Fallback: g.Fallback}
 }
 
-// Releases returns those that a goal names: its candidate, its stable release and its fallback, as far as it has them.
+// listedHosts decodes an assignment's hosts. A malformed set includes no host.
+func listedHosts(a *api.Assignment) *roaring.Bitmap {
+	hosts, err := DecodeHosts(a.Hosts)
+	if err != nil {
+		return roaring.New()
+	}
+	return hosts
+}
+
+// A Share is an assignment together with the hosts that follow it, which are those that no earlier assignment includes.
+type Share struct {
+	*api.Assignment
+	// Followers may contain numbers that belong to no member of the service, or to no host yet.
+	Followers *roaring.Bitmap
+}
+
+// Shares divide all possible host numbers among the assignments of one goal.
+type Shares []Share
+
+// Partition works out which hosts follow each of a goal's assignments, the default one included. It leaves out the
+// assignments that no host can follow.
+func Partition(g *api.Goal) Shares {
+	if g == nil || g.Deleted {
+		return nil
+	}
+	remaining := roaring.New()
+	remaining.AddRange(0, MaxHostNumber+1)
+
+	var shares Shares
+	for _, a := range append(slices.Clip(g.Assignments), defaultAssignment(g)) {
+		if a.AllHosts {
+			return append(shares, Share{a, remaining})
+		}
+		if followers := roaring.And(listedHosts(a), remaining); !followers.IsEmpty() {
+			shares = append(shares, Share{a, followers})
+			remaining.AndNot(followers)
+		}
+	}
+	return shares
+}
+
+// Of returns the assignment that the member with this number follows.
+func (shares Shares) Of(number uint32) *api.Assignment {
+	for _, share := range shares {
+		if share.Followers.Contains(number) {
+			return share.Assignment
+		}
+	}
+	return &api.Assignment{}
+}
+
+// Releases returns every release that a goal mentions: those of its assignments, and then the good ones. A release may
+// appear more than once.
 func Releases(g *api.Goal) []*api.Release {
-	all := []*api.Release{g.GetCandidate(), g.GetStable(), g.GetFallback()}
+	var all []*api.Release
+	for _, a := range g.GetAssignments() {
+		all = append(all, a.Release, a.Fallback)
+	}
+	all = append(all, g.GetStable(), g.GetFallback())
 	return slices.DeleteFunc(all, func(r *api.Release) bool { return r == nil })
 }
 
-// Names reports whether a release is one of the goal's.
+// Names reports whether the goal mentions a release.
 func Names(g *api.Goal, release string) bool {
 	return slices.ContainsFunc(Releases(g), func(r *api.Release) bool { return r.Id == release })
+}
+
+// Stages returns every build that a goal tells any host to fetch.
+func Stages(g *api.Goal) []*api.Stage {
+	stages := slices.Clone(g.GetStage())
+	for _, a := range g.GetAssignments() {
+		stages = append(stages, a.Stage...)
+	}
+	return stages
+}
+
+// IsCandidate reports whether a release of the goal is on trial, as opposed to being one that has already succeeded. A
+// rollout that repeats the stable release has a candidate with the same id.
+func IsCandidate(g *api.Goal, r *api.Release) bool {
+	same := func(good *api.Release) bool { return good.GetId() == r.Id && good.GetRollout() == r.Rollout }
+	return r != nil && !same(g.GetStable()) && !same(g.GetFallback())
 }
 
 // ReleaseID names a build together with the way to run it.

@@ -68,13 +68,11 @@ func Answers(g *api.Grant, nonce []byte, path [][]byte) bool {
 	return bytes.Equal(hash, g.GetRoot())
 }
 
-// Allows reports whether the grant lets hosts activate the release where this very goal assigns it to them.
-func Allows(g *api.Grant, goal *api.Goal, release string) bool { return Life(g, goal, release) > 0 }
-
-// Life is for how long after their asks it lets them, or zero if it does not.
-func Life(g *api.Grant, goal *api.Goal, release string) time.Duration {
+// Life returns for how long after its ask a grant lets a host with this goal activate a release in the scope. It returns
+// zero if the grant does not cover the scope, or if the goal has changed for the scope's group in between.
+func Life(g *api.Grant, goal *api.Goal, scope Scope) time.Duration {
 	for _, a := range g.GetAllowed() {
-		if a.Service == goal.GetService() && a.Epoch == goal.GetEpoch() && a.Release == release {
+		if a.Service == goal.GetService() && ScopeOf(a) == scope && a.Epoch == GroupEpoch(goal, scope.Group) {
 			return LifeOf(a)
 		}
 	}

@@ -108,7 +108,7 @@ func await[M any, P interface {
 
 func (r *rig) goal(epoch uint64, padding int) []*api.Signed {
 	return []*api.Signed{
-		r.Sign(&api.Goal{Service: "web", Epoch: epoch, Stable: &api.Release{Id: "v1"}, WaveHosts: make([]byte, padding)}),
+		r.Sign(&api.Goal{Service: "web", Epoch: epoch, Stable: &api.Release{Id: "v1"}, Withdrawn: []string{string(make([]byte, padding))}}),
 	}
 }
 

@@ -60,7 +60,7 @@ func servicesNamed(t *term, name string) ([]*state.Service, error) {
 
 func describeService(t *term, svc *state.Service) *api.GetServiceResponse {
 	return &api.GetServiceResponse{
-		Service: svc.Spec, Goal: svc.Goal, ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
+		Service: svc.Spec, Goal: svc.GoalView(), ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
 		Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
 	}
 }

@@ -32,7 +32,7 @@ func TestATrainWhoseBuildTurnsUpAtTheLastMomentGoesOn(t *testing.T) {
 		h.slow = true
 	}
 	r.mergeAndBuild("c1")
-	r.runUntil("the wave", func() bool { return r.goal.GetCandidate() != nil })
+	r.runUntil("the wave", func() bool { return len(r.goal.GetAssignments()) > 0 })
 	first := r.Svc().Running()
 	r.mergeAndBuild("c2")
 	r.Register("c1")
@@ -139,7 +139,7 @@ func TestNoRolloutStartsOnTopOfAnEndingThatMayYetBeLost(t *testing.T) {
 	r := newRig(t, 3, &api.Policy{DeadlineMs: 60_000})
 	r.Publish("v2")
 	v1 := r.ship("v1")
-	r.runUntil("the wave", func() bool { return r.goal.GetCandidate() != nil })
+	r.runUntil("the wave", func() bool { return len(r.goal.GetAssignments()) > 0 })
 	r.cannotMakeDurable = true
 	wantSuccess(t, r.ending(v1))
 	r.order(statetest.Start("v2"))

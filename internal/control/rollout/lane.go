@@ -18,10 +18,12 @@ type lane struct {
 
 	// shown is the goal that hosts have been sent.
 	shown *api.Goal
-	// permitsEnd is when this leader's permits for each release will all have run out, and held are the releases that get
+	// grantable are the scopes in which that goal allows permits.
+	grantable []fleet.Scope
+	// permitsEnd is when this leader's permits in each scope will all have run out, and held are the scopes that get
 	// none for now.
-	permitsEnd map[string]time.Duration
-	held       []string
+	permitsEnd map[fleet.Scope]time.Duration
+	held       []fleet.Scope
 
 	progress *progress
 	// stagingTakes is how long hosts last needed to fetch a build.
@@ -35,16 +37,17 @@ type lane struct {
 
 func (l *Leader) lane(service string) *lane {
 	if l.lanes[service] == nil {
-		l.lanes[service] = &lane{permitsEnd: map[string]time.Duration{}}
+		l.lanes[service] = &lane{permitsEnd: map[fleet.Scope]time.Duration{}}
 	}
 	return l.lanes[service]
 }
 
 func (ln *lane) show(goal *api.Goal) {
 	ln.shown = goal
-	for release := range ln.permitsEnd {
-		if !fleet.Names(goal, release) {
-			delete(ln.permitsEnd, release)
+	ln.grantable = fleet.Partition(goal).Scopes()
+	for scope := range ln.permitsEnd {
+		if !slices.Contains(ln.grantable, scope) {
+			delete(ln.permitsEnd, scope)
 		}
 	}
 }
@@ -53,8 +56,8 @@ func (ln *lane) show(goal *api.Goal) {
 // long as the goal allows, up to the moment when this one began.
 func (ln *lane) drainedAt(goal *api.Goal, began time.Duration) time.Duration {
 	var at time.Duration
-	for _, release := range ln.held {
-		at = max(at, began+drain(mayExtend(goal, release)), ln.permitsEnd[release])
+	for _, scope := range ln.held {
+		at = max(at, began+drain(fleet.MayExtend(goal, scope)), ln.permitsEnd[scope])
 	}
 	return at
 }
@@ -77,35 +80,24 @@ func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 		if err != nil {
 			continue
 		}
-		switch lane := l.lane(want.Service); {
-		case lane.shown != svc.Goal && l.stuck():
-		case lane.shown != svc.Goal || slices.Contains(lane.held, want.Release):
+		lane, scope := l.lane(want.Service), fleet.ScopeOf(want)
+		epoch := fleet.GroupEpoch(svc.Goal, scope.Group)
+		unshown := fleet.GroupEpoch(lane.shown, scope.Group) != epoch
+		switch {
+		case unshown && l.stuck():
+		case unshown || slices.Contains(lane.held, scope):
 			if !slices.Contains(grant.Changing, want.Service) {
 				grant.Changing = append(grant.Changing, want.Service)
 			}
-		case assigns(svc.Goal, want.Release) && !fleet.Allows(grant, svc.Goal, want.Release):
-			extended := want.Extended && mayExtend(svc.Goal, want.Release)
-			lane.permitsEnd[want.Release] = max(lane.permitsEnd[want.Release], l.time()+drain(extended))
-			grant.Allowed = append(grant.Allowed,
-				&api.Activation{Service: want.Service, Release: want.Release, Epoch: svc.Goal.Epoch, Extended: extended})
+		case slices.Contains(lane.grantable, scope) && fleet.Life(grant, svc.Goal, scope) == 0:
+			extended := want.Extended && fleet.MayExtend(svc.Goal, scope)
+			lane.permitsEnd[scope] = max(lane.permitsEnd[scope], l.time()+drain(extended))
+			grant.Allowed = append(grant.Allowed, &api.Activation{
+				Service: want.Service, Group: scope.Group, Release: scope.Release, Epoch: epoch, Extended: extended,
+			})
 		}
 	}
 	return grant
-}
-
-// mayExtend reports whether a release can have extended permits: it must be a good one, and not of the candidate's build.
-// Only a command that has waited for the release's permits can turn this from true to false. So a new leader can tell
-// from the goal alone which releases may still have them.
-func mayExtend(goal *api.Goal, release string) bool {
-	return assigns(goal, release) && slices.ContainsFunc(fleet.Releases(goal), func(r *api.Release) bool {
-		return r.Id == release && r.Build != goal.Candidate.GetBuild()
-	})
-}
-
-// assigns reports whether some host may activate the release. In the last wave the fallback is nobody's, and a permit
-// for it would only let whoever asks hold up the success.
-func assigns(goal *api.Goal, release string) bool {
-	return fleet.Names(goal, release) && (!goal.LastWave || release == goal.Candidate.Id || release == goal.Stable.GetId())
 }
 
 // A decision is a command, or else the reason why there is none yet.

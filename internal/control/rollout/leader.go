@@ -179,14 +179,14 @@ func (l *Leader) stepService(out *Effects, svc *state.Service, lane *lane) {
 	}
 
 	p.Command.Service = svc.Name()
-	l.state.Complete(p.Command)
+	p.Command.At = l.now
 	lane.held = l.state.Revokes(p.Command)
 	if drained := lane.drainedAt(svc.Goal, l.began); l.time() < drained {
 		lane.waiting = waitf("permits to run out, before the goal changes").until(drained)
 		return
 	}
 	lane.orders = slices.DeleteFunc(lane.orders, func(order *Proposal) bool { return order == p })
-	p.Command.DrainedEpoch = svc.Goal.Epoch
+	state.MarkDrained(p.Command, lane.held)
 	l.launch(out, lane, p)
 }
 
@@ -227,7 +227,7 @@ func (l *Leader) Order(at *api.Stamp, cmd *api.Command) (p *Proposal, atOnce boo
 	cmd.At, cmd.Decided = at, at
 	p = &Proposal{Command: cmd}
 	svc, err := l.state.Service(cmd.Service)
-	if err != nil || !mayRevoke(cmd) {
+	if err != nil || state.Bookkeeping(cmd) {
 		return p, true, nil
 	}
 	// Whoever names no rollout means the newest. If that is rolled back just before the order comes, or while it waits,
@@ -242,16 +242,6 @@ func (l *Leader) Order(at *api.Stamp, cmd *api.Command) (p *Proposal, atOnce boo
 	}
 	lane.orders = append(lane.orders, p)
 	return p, false, nil
-}
-
-// mayRevoke is true of the orders that can take a release from a host. The replicated state rejects any that this misses.
-func mayRevoke(cmd *api.Command) bool {
-	switch cmd.Kind.(type) {
-	case *api.Command_ApplyService, *api.Command_DeleteService, *api.Command_StartRollout, *api.Command_Rollback,
-		*api.Command_Steer:
-		return true
-	}
-	return false
 }
 
 // Settled says that a proposal has been applied to the replicated state, whatever the result, or else that it never will be.

@@ -62,7 +62,7 @@ func (l *Leader) followRecall(svc *state.Service, recall *api.Recall, away *host
 	}
 	// A release that only ran out of time, or whose bar was lifted, can be the goal again.
 	stuck := roaring.New()
-	if recall.Release != svc.Goal.Stable.GetId() && recall.Release != svc.Goal.Candidate.GetId() {
+	if recall.Release != svc.Stable().GetId() && recall.Release != svc.GoalView().Candidate.GetId() {
 		stuck = roaring.And(l.state.Members(svc), l.reports.hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release))
 	}
 	away.all.And(roaring.Or(troubled, stuck))

@@ -57,7 +57,7 @@ func TestACandidatesPermitIsNeverExtendedAndItsRollbackIsNoSlower(t *testing.T) 
 		stable, candidate := r.succeed("v1").Release, r.ship("v2").Release
 		r.runFor(10 * time.Second)
 		for release, want := range map[*api.Release]time.Duration{stable: fleet.ExtendedPermitLife, candidate: fleet.PermitLife} {
-			if life := fleet.Life(r.ask(release, true), r.goal, release.Id); life != want {
+			if life := fleet.Life(r.ask(release, true), r.goal, fleet.Scope{Release: release.Id}); life != want {
 				t.Fatalf("a permit lasts %v, not %v", life, want)
 			}
 		}

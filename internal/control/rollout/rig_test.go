@@ -133,7 +133,7 @@ func (r *rig) step() {
 
 func (r *rig) granted(release *api.Release) bool {
 	asks := &api.AskBatch{Wanted: []*api.Activation{{Service: service, Release: release.Id}}}
-	return fleet.Allows(r.leader.Grant(r.Stamp(), asks), r.goal, release.Id)
+	return fleet.Life(r.leader.Grant(r.Stamp(), asks), r.goal, fleet.Scope{Release: release.Id}) > 0
 }
 
 func (r *rig) follow(h *host) {

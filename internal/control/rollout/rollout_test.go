@@ -227,7 +227,7 @@ func TestWithNothingDurableOnlyTheDeadlineIsDecided(t *testing.T) {
 	}
 	wantCause(t, r.ending(v1), api.Cause_CAUSE_DEADLINE)
 	r.step()
-	if r.goal.Candidate != nil || !r.leader.MayShow(r.Svc()) {
+	if len(r.goal.Assignments) > 0 || !r.leader.MayShow(r.Svc()) {
 		t.Errorf("the rollback is not shown: the goal is %v", r.goal)
 	}
 }

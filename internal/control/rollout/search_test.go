@@ -164,7 +164,7 @@ func TestABuildThatOnlyRunsOutOfTimeDoesNotStrandTheOneBefore(t *testing.T) {
 	r := newRig(t, 3, &api.Policy{DeadlineMs: 60_000})
 	hanging := []string{"c1", "c2"}
 	r.lie = func(aggregate *api.Aggregate) {
-		if slices.Contains(hanging, r.goal.GetCandidate().GetCommit()) {
+		if slices.Contains(hanging, r.Svc().GoalView().GetCandidate().GetCommit()) {
 			aggregate.Facts = nil
 		}
 	}
@@ -188,7 +188,7 @@ func TestABuildThatOnlyRunsOutOfTimeDoesNotStrandTheOneBefore(t *testing.T) {
 func TestABuildThatStallsDoesNotStrandTheOneBefore(t *testing.T) {
 	r := newRig(t, 3, nil)
 	r.mergeAndBuild("c1", "c2")
-	r.runUntil("the wave", func() bool { return r.goal.GetCandidate() != nil })
+	r.runUntil("the wave", func() bool { return len(r.goal.GetAssignments()) > 0 })
 	stalled := r.Svc().Running()
 	r.Must(&api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: stalled.Id, Cause: api.Cause_CAUSE_STALLED}}})
 	r.runUntil("a departure", func() bool { return r.Svc().Running() != nil })

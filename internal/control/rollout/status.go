@@ -111,17 +111,15 @@ func (s countedSets) within(part *roaring.Bitmap) *api.Counts {
 
 // Troubled returns the members of a service that are silent, or not healthy on what the goal assigns them.
 func (l *Leader) Troubled(svc *state.Service) *roaring.Bitmap {
-	members, goal := l.state.Members(svc), svc.Goal
-	onCandidate := state.Hosts(goal.WaveHosts)
-	if goal.LastWave {
-		onCandidate = members
+	fine := roaring.New()
+	for _, share := range fleet.Partition(svc.Goal) {
+		sound := l.reports.present()
+		if share.Release != nil {
+			sound = l.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, share.Release.Id)
+		}
+		fine.Or(roaring.And(share.Followers, sound))
 	}
-	fine := roaring.AndNot(l.reports.present(), onCandidate)
-	if goal.Stable != nil {
-		fine.And(l.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, goal.Stable.Id))
-	}
-	fine.Or(roaring.And(onCandidate, l.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, goal.Candidate.GetId())))
-	return roaring.AndNot(members, fine)
+	return roaring.AndNot(l.state.Members(svc), fine)
 }
 
 // HostStatus says what one host is doing about each of its services.

@@ -73,7 +73,7 @@ func (s *State) forgetStore(name string) {
 		for _, b := range svc.Builds {
 			s.setStores(b, slices.DeleteFunc(slices.Clone(b.Stores), func(store string) bool { return store == name }))
 		}
-		s.settle(svc)
+		s.refresh(svc)
 	}
 }
 
@@ -112,7 +112,7 @@ func (s *State) Catalogue() *api.Catalogue {
 	var needed, rest []*api.CatalogueEntry
 	for _, svc := range s.Services() {
 		staged := map[string]bool{}
-		for _, stage := range svc.Goal.Stage {
+		for _, stage := range fleet.Stages(svc.Goal) {
 			staged[stage.Build] = true
 			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: stage})
 		}

@@ -259,7 +259,7 @@ func (s *State) uncount(number uint32) {
 			counted := Hosts(r.CountedHosts)
 			if counted.CheckedRemove(number) {
 				r.CountedHosts, r.HostCount = fleet.EncodeHosts(counted), r.HostCount-1
-				s.settle(svc)
+				s.refresh(svc)
 			}
 		}
 	}

@@ -7,33 +7,11 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// Complete writes into a rollback or a verdict what it takes back besides one release. The leader calls it before proposing
-// a command. Apply does not work this out for itself, so that entries which older controllers wrote keep their meaning.
-func (s *State) Complete(cmd *api.Command) {
-	svc := s.services[cmd.Service]
-	if svc == nil {
-		return
-	}
-	candidate, stable := svc.Running().GetRelease(), svc.Stable()
-	switch {
-	case cmd.GetRollback() != nil:
-		// Ending a rollout that only repeats the stable release would leave every host on what the operator objects to.
-		cmd.WithdrawStable = candidate != nil && candidate.Id == stable.GetId()
-		if candidate == nil || cmd.WithdrawStable {
-			cmd.WithdrawSettings = svc.keepsChanges(stable, at(svc.Good, 1))
-		} else {
-			cmd.WithdrawSettings = svc.keepsChanges(candidate, stable)
-		}
-	case cmd.GetFail().GetCause() == api.Cause_CAUSE_VERDICT:
-		// If the bytes are new too, they may be the fault, and their fix may need the new settings.
-		cmd.WithdrawSettings = candidate.GetBuild() == stable.GetBuild() && svc.keepsChanges(candidate, stable)
-	}
-}
-
 // checkRollback returns the success that an operator's rollback would withdraw, or nil if it only ends the running rollout.
 func (s *State) checkRollback(svc *Service, cmd *api.Command) (success *api.Rollout, err error) {
 	running := svc.Running()
-	if running == nil || cmd.WithdrawStable {
+	// Ending a rollout that only repeats the stable release would leave every host on what the operator objects to.
+	if running == nil || running.Release.Id == svc.Stable().GetId() {
 		if len(svc.Good) < 2 {
 			return nil, reject(Conflict, "%s has no earlier good build to return to: ship one", svc.Name())
 		}
@@ -62,6 +40,13 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 		return nil, err
 	}
 	undone, reason := cmp.Or(success, svc.Running()), "rolled back by "+cmd.By+suffix(": ", req.Reason)
+	restored := svc.Stable()
+	if success != nil {
+		restored = svc.fallback()
+	}
+	if svc.keepsChanges(undone.Release, restored) {
+		svc.SettingsWithdrawnWith = undone.Id
+	}
 	if svc.Running() != nil {
 		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_OPERATOR, reason)
 	}
@@ -74,9 +59,6 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 		s.recall(svc, success, cmd.Decided)
 		svc.markWithdrawn(success.Release)
 		svc.notify(success, "rollout.withdrawn")
-	}
-	if cmd.WithdrawSettings {
-		svc.SettingsWithdrawnWith = undone.Id
 	}
 	svc.stopTrain(undone, reason)
 	s.record(cmd.By, "rolled back rollout %s of %s%s", undone.Id, svc.Name(), suffix(": ", req.Reason))

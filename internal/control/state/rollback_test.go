@@ -38,8 +38,8 @@ func TestARollbackOfARepeatWithdrawsTheSuccessToo(t *testing.T) {
 	opened(l, "v2")
 	order, before := rollback(), l.Svc().Goal
 	order.Service = ServiceName
-	l.Complete(order)
-	if taken := l.Revokes(order); !slices.Contains(taken, before.Stable.Id) || !slices.Contains(taken, before.Fallback.Id) {
+	taken := l.Revokes(order)
+	if !slices.Contains(taken, fleet.Scope{Release: before.Stable.Id}) {
 		t.Errorf("the order waits only for the permits of %v", taken)
 	}
 	if undone := l.Must(order).Rollout; undone != success {
@@ -49,25 +49,6 @@ func TestARollbackOfARepeatWithdrawsTheSuccessToo(t *testing.T) {
 		t.Errorf("the goal is %v", g)
 	}
 	rejected(l, Start("v2"), "barred")
-}
-
-// A controller that has been upgraded reads its log again, and must come to the same goal as before.
-func TestAnOlderControllersRollbackKeepsItsMeaning(t *testing.T) {
-	l := New(t, 3, nil)
-	shipped(l, "v1")
-	setEnv(l, "MODE", "new")
-	shipped(l, "v2")
-	opened(l, "v2")
-	for _, stable := range []string{"v2", "v1"} {
-		old := rollback()
-		old.Service, old.DrainedEpoch = ServiceName, l.Svc().Goal.Epoch
-		if err := l.Apply(l.Index()+1, old).Err; err != nil || l.Svc().Stable().Build != BuildID(stable) {
-			t.Fatalf("want %s, and got %v (%v)", stable, l.Svc().Stable(), err)
-		}
-	}
-	if l.Svc().SettingsWithdrawnWith != "" {
-		t.Error("the settings were withdrawn")
-	}
 }
 
 func TestWhichSettingsFollowARollback(t *testing.T) {

@@ -285,7 +285,10 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		return reject(Conflict, "rollout %s has given no grounds for %v", r.Id, failure.Cause)
 	}
 	s.rollBack(svc, cmd.Decided, failure.Cause, failure.Reason)
-	if cmd.WithdrawSettings {
+	// A verdict blames the settings only if the build is the stable one. A new build may be at fault itself, and its fix
+	// may need the new settings.
+	sameBuild := r.Release.Build == svc.Stable().GetBuild()
+	if failure.Cause == api.Cause_CAUSE_VERDICT && sameBuild && svc.keepsChanges(r.Release, svc.Stable()) {
 		svc.SettingsWithdrawnWith = r.Id
 	}
 	return nil

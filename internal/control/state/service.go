@@ -48,6 +48,9 @@ func (svc *Service) Running() *api.Rollout {
 // Stable returns the newest release that succeeded and was not withdrawn, or nil.
 func (svc *Service) Stable() *api.Release { return at(svc.Good, 0) }
 
+// fallback returns the good release before the stable one, or nil.
+func (svc *Service) fallback() *api.Release { return at(svc.Good, 1) }
+
 // at returns an entry of a list, or nil if there is none there.
 func at[T any](list []*T, i int) *T {
 	if i < 0 || i >= len(list) {
@@ -149,100 +152,4 @@ func (s *State) thaw(svc *Service, by string) {
 	}
 	svc.FrozenBecause = ""
 	s.record(by, "thawed %s", svc.Name())
-}
-
-// settle follows every change to a service. It is the only place where a goal is made, so no different goal can keep
-// an old epoch.
-func (s *State) settle(svc *Service) {
-	svc.ChangedIndex = s.data.Index
-	svc.nameCulprit()
-	s.forgetOld(svc)
-
-	goal := svc.deriveGoal()
-	goal.Epoch = svc.Goal.GetEpoch()
-	if !proto.Equal(goal, svc.Goal) {
-		goal.Epoch = s.data.Serial
-		svc.Goal = goal
-	}
-}
-
-func (svc *Service) deriveGoal() *api.Goal {
-	goal := &api.Goal{
-		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
-		Stable: svc.Stable(), Fallback: at(svc.Good, 1), Withdrawn: slices.Clone(svc.Withdrawn),
-	}
-	r := svc.Running()
-	if len(r.GetWaves()) > 0 {
-		goal.Candidate, goal.WaveHosts, goal.LastWave = r.Release, svc.WaveHosts, InLastWave(r)
-	}
-
-	// Each build is sent against the one that hosts will hold just before it.
-	stage := func(build string, size int64, base *api.Release) {
-		if build != "" && !slices.ContainsFunc(goal.Stage, func(s *api.Stage) bool { return s.Build == build }) {
-			goal.Stage = append(goal.Stage, newStage(build, size, base.GetBuild()))
-		}
-	}
-	stage(r.GetRelease().GetBuild(), r.GetRelease().GetSizeBytes(), goal.Stable)
-	stage(goal.Stable.GetBuild(), goal.Stable.GetSizeBytes(), goal.Fallback)
-	next := svc.NextBuild()
-	stage(next.GetId(), next.GetSizeBytes(), cmp.Or(r.GetRelease(), goal.Stable))
-	return goal
-}
-
-func newStage(build string, size int64, base string) *api.Stage {
-	if base == build {
-		base = ""
-	}
-	return &api.Stage{Build: build, SizeBytes: size, Base: base}
-}
-
-// Revokes returns the releases that a command may take away from some host. Their permits must have run out before it
-// is committed, or a host could activate a release that is no longer its goal.
-func (s *State) Revokes(cmd *api.Command) []string {
-	svc := s.services[cmd.Service]
-	if _, repeated := s.Answered(cmd); svc == nil || repeated {
-		return nil
-	}
-	goal := svc.Goal
-	var taken []*api.Release
-	switch kind := cmd.Kind.(type) {
-	case *api.Command_OpenWave:
-		taken = []*api.Release{goal.Stable, goal.Fallback}
-	case *api.Command_Succeed:
-		taken = []*api.Release{goal.Fallback}
-	case *api.Command_Fail, *api.Command_StartRollout:
-		taken = svc.takenByRollBack()
-	case *api.Command_Steer:
-		if kind.Steer.GetAction() == api.SteerRequest_ACTION_ABORT {
-			taken = svc.takenByRollBack()
-		}
-	case *api.Command_Rollback:
-		if success, err := s.checkRollback(svc, cmd); success != nil {
-			taken = []*api.Release{goal.Stable, goal.Fallback}
-		} else if err == nil {
-			taken = svc.takenByRollBack()
-		}
-	case *api.Command_ApplyService:
-		if !proto.Equal(svc.Spec.Hosts, cmp.Or(kind.ApplyService.GetHosts(), &api.Selector{})) {
-			taken = fleet.Releases(goal)
-		}
-	case *api.Command_DeleteService:
-		taken = fleet.Releases(goal)
-	}
-
-	var ids []string
-	for _, release := range taken {
-		if release != nil {
-			ids = append(ids, release.Id)
-		}
-	}
-	return ids
-}
-
-// takenByRollBack is the candidate, and also the fallback if barring the candidate's build would bar that too.
-func (svc *Service) takenByRollBack() []*api.Release {
-	if r := svc.Running(); r != nil && r.Release.Build == svc.Goal.Fallback.GetBuild() {
-		return []*api.Release{svc.Goal.Candidate, svc.Goal.Fallback}
-	}
-	return []*api.Release{svc.Goal.Candidate}
 }

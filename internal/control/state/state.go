@@ -126,10 +126,7 @@ func (s *State) Audit() []*api.AuditRecord { return s.data.Audit }
 // Apply carries out the command at the given position in the log, or rejects it and changes nothing.
 func (s *State) Apply(index uint64, cmd *api.Command) Result {
 	s.data.Index = index
-	s.data.Now = &api.Stamp{
-		FleetMs:    max(s.data.Now.GetFleetMs(), cmd.GetAt().GetFleetMs()),
-		WallUnixMs: cmd.GetAt().GetWallUnixMs(),
-	}
+	s.advanceClock(cmd.At)
 	if cmd.Kind == nil {
 		return Result{}
 	}
@@ -141,6 +138,10 @@ func (s *State) Apply(index uint64, cmd *api.Command) Result {
 	result := s.carryOut(cmd)
 	s.keepReceipt(cmd, result)
 	return result
+}
+
+func (s *State) advanceClock(to *api.Stamp) {
+	s.data.Now = &api.Stamp{FleetMs: max(s.data.Now.GetFleetMs(), to.GetFleetMs()), WallUnixMs: to.GetWallUnixMs()}
 }
 
 func (s *State) carryOut(cmd *api.Command) Result {
@@ -176,18 +177,16 @@ func (s *State) carryOut(cmd *api.Command) Result {
 	case *api.Command_Note:
 		s.record(cmd.By, "%s", kind.Note)
 	default:
-		return s.changeService(cmd)
+		if err = s.checkDrained(cmd); err == nil {
+			return s.changeService(cmd)
+		}
 	}
 	return Result{Err: err}
 }
 
 // changeService applies a command about one service, and then brings that service's goal into line.
 func (s *State) changeService(cmd *api.Command) Result {
-	svc := s.services[cmd.Service]
-	if len(s.Revokes(cmd)) > 0 && cmd.DrainedEpoch != svc.Goal.Epoch {
-		return Result{Err: reject(Conflict, "the goal of %s changed while its permits ran out; try again", cmd.Service)}
-	}
-
+	var svc *Service
 	var rollout *api.Rollout
 	var err error
 	if spec := cmd.GetApplyService(); spec != nil {
@@ -198,7 +197,7 @@ func (s *State) changeService(cmd *api.Command) Result {
 	if err != nil {
 		return Result{Err: err}
 	}
-	s.settle(svc)
+	s.refresh(svc)
 	return Result{Rollout: rollout.GetId()}
 }
 
@@ -282,7 +281,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 			s.setStores(b, b.Stores) // The recovered member list may have shut some out.
 		}
 		svc.Goal = nil
-		s.settle(svc)
+		s.refresh(svc)
 	}
 }
 

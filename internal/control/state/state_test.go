@@ -141,7 +141,7 @@ func TestARejectedBuildIsBarred(t *testing.T) {
 	l.Must(rollback())
 	rejected(l, Start("v2"), "barred (it crashed)")
 	rejected(l, Start("v3"), "barred (rolled back by ann)")
-	if goal := l.Svc().Goal; goal.Candidate != nil || goal.Stable.Build != BuildID("v1") {
+	if goal := l.Svc().Goal; len(goal.Assignments) > 0 || goal.Stable.Build != BuildID("v1") {
 		t.Errorf("the goal is %v, want only v1", goal)
 	}
 
@@ -188,13 +188,13 @@ func TestAbortingATrainFreezesItButAbortingAShipDoesNot(t *testing.T) {
 	rejected(l, depart, "frozen")
 }
 
-func TestNoReleaseIsTakenAwayUnderAnotherGoalsPermits(t *testing.T) {
+func TestNoReleaseIsTakenAwayBeforeItsPermitsHaveRunOut(t *testing.T) {
 	l := New(t, 3, nil)
 	id := opened(l, "v1")
 	cmd := fail(id, api.Cause_CAUSE_VERDICT)
-	cmd.Service, cmd.DrainedEpoch = ServiceName, l.Svc().Goal.Epoch-1
+	cmd.Service, cmd.Drained = ServiceName, []*api.PermitScope{{Release: "another"}}
 	if l.Apply(l.Index()+1, cmd).Err == nil {
-		t.Fatal("a rollback went through although the leader had drained an older goal")
+		t.Fatal("a rollback went through although the leader had waited for the permits of another release")
 	}
 }
 

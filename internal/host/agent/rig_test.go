@@ -191,7 +191,11 @@ func (r *rig) publish(name string, habits ...string) *api.Release {
 
 func (r *rig) nextGoal(stable, candidate *api.Release) *api.Goal {
 	r.epoch++
-	return &api.Goal{Service: "web", Epoch: r.epoch, Stable: stable, Candidate: candidate, LastWave: true}
+	goal := &api.Goal{Service: "web", Epoch: r.epoch, Stable: stable}
+	if candidate != nil {
+		goal.Assignments = []*api.Assignment{{AllHosts: true, Release: candidate, Fallback: stable}}
+	}
+	return goal
 }
 
 // assign makes a new goal, and returns it signed.

@@ -42,11 +42,17 @@ func (m *Machine) lacks(r *api.Release) bool {
 
 // known returns every release that the host could yet be told, or be driven, to run.
 func (m *Machine) known() []*api.Release {
-	if m.goal.Candidate == nil || !fleet.Member(m.goal, m.Host) {
+	if !m.hasCandidate() {
 		return m.good()
 	}
-	return append([]*api.Release{m.goal.Candidate}, m.good()...)
+	return append([]*api.Release{m.assigned.Release}, m.good()...)
 }
+
+// hasCandidate reports whether the host is assigned a release that has yet to succeed.
+func (m *Machine) hasCandidate() bool { return fleet.IsCandidate(m.goal, m.assigned.Release) }
+
+// staged returns the builds that the goal tells this host to fetch, most urgent first.
+func (m *Machine) staged() []*api.Stage { return slices.Concat(m.assigned.Stage, m.goal.Stage) }
 
 // rememberGood brings the memory up to date with the goal and the disk, and forgets what is of no more use.
 func (m *Machine) rememberGood() {
@@ -109,7 +115,7 @@ func (m *Machine) Wants() (stages []*api.Stage) {
 		s := m.stage(r)
 		add(&api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: s.Base, Urgent: r.Id == m.goal.Stable.GetId()})
 	}
-	for _, s := range m.goal.Stage {
+	for _, s := range m.staged() {
 		add(s)
 	}
 	for _, r := range m.memory.Good {
@@ -119,7 +125,7 @@ func (m *Machine) Wants() (stages []*api.Stage) {
 }
 
 func (m *Machine) stage(r *api.Release) *api.Stage {
-	for _, s := range m.goal.Stage {
+	for _, s := range m.staged() {
 		if s.Build == r.Build {
 			return s
 		}
@@ -141,7 +147,7 @@ func (m *Machine) Keeps() (builds []string, ok bool) {
 		}
 	}
 	if fleet.Member(m.goal, m.Host) {
-		builds = append(builds, m.goal.Candidate.GetBuild(), m.goal.Stable.GetBuild(), m.goal.Fallback.GetBuild())
+		builds = append(builds, m.assigned.Fallback.GetBuild(), m.goal.Stable.GetBuild(), m.goal.Fallback.GetBuild())
 	}
 	for _, p := range m.supervisor.Programs {
 		builds = append(builds, p.GetRelease().GetBuild())

@@ -73,7 +73,7 @@ type Machine struct {
 	born time.Duration
 
 	goal     *api.Goal
-	assigned fleet.Assignment
+	assigned *api.Assignment // what the goal asks of this host; never nil
 	memory   *api.HostMemory
 	disk     struct {
 		dirty, saving      bool
@@ -109,9 +109,10 @@ type Machine struct {
 // service that is new to the host both are nil.
 func New(now time.Duration, config Config, memory *api.HostMemory, goal *api.Goal) *Machine {
 	m := &Machine{Config: config, born: now, now: now, memory: &api.HostMemory{}, failedAt: map[string]time.Duration{}}
+	m.assigned = fleet.Assign(goal, config.Host)
 	if goal != nil {
 		m.memory = proto.CloneOf(memory)
-		m.goal, m.assigned, m.disk.epoch = goal, fleet.Assign(goal, config.Host), goal.Epoch
+		m.goal, m.disk.epoch = goal, goal.Epoch
 	}
 	return m
 }

@@ -87,15 +87,18 @@ func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
 	if !m.served() { // Clients are waiting, so the host cannot afford to keep quiet for long.
 		p.quietTill = min(p.quietTill, p.askedAt+askAgainAtMost+p.patience())
 	}
-	if p.epoch != m.goal.Epoch || p.release != r.Id || m.reached(max(p.askedAt+pause, p.quietTill)) {
+	if p.epoch != m.groupEpoch() || p.release != r.Id || m.reached(max(p.askedAt+pause, p.quietTill)) {
 		m.ask(r)
 		m.reached(m.now + unanswered)
 	}
 	return 0, false
 }
 
+// groupEpoch is the epoch that a permit for this host must carry.
+func (m *Machine) groupEpoch() uint64 { return fleet.GroupEpoch(m.goal, m.assigned.Group) }
+
 func (m *Machine) permitInHand(release string) (ends time.Duration, ok bool) {
-	life := fleet.Life(m.permits.grant, m.goal, release)
+	life := fleet.Life(m.permits.grant, m.goal, fleet.Scope{Group: m.assigned.Group, Release: release})
 	ends = m.permits.grantFrom + life
 	return ends, life > 0 && m.now < ends-permitMargin
 }
@@ -107,7 +110,9 @@ func (m *Machine) ask(r *api.Release) {
 	}
 	extended := p.slow || m.now-p.inVainSince >= fleet.ExtendPermitsAfter
 	activation := func(r *api.Release) *api.Activation {
-		return &api.Activation{Service: m.goal.Service, Release: r.Id, Epoch: m.goal.Epoch, Extended: extended}
+		return &api.Activation{
+			Service: m.goal.Service, Group: m.assigned.Group, Release: r.Id, Epoch: m.groupEpoch(), Extended: extended,
+		}
 	}
 	message := &api.Ask{Nonce: m.Nonce(), Activation: activation(r)}
 	if standIn := m.standIn(r); standIn != nil && extended {
@@ -116,7 +121,7 @@ func (m *Machine) ask(r *api.Release) {
 
 	p.asks = p.asks[max(len(p.asks)+1-maxAsks, 0):]
 	p.asks = append(p.asks, ask{nonce: message.Nonce, at: m.now, release: r.Id, standIn: message.StandIn.GetRelease()})
-	p.askedAt, p.epoch, p.release = m.now, m.goal.Epoch, r.Id
+	p.askedAt, p.epoch, p.release = m.now, m.groupEpoch(), r.Id
 	m.act(Action{Ask: message, Why: "ask for a permit for " + name(r)})
 }
 

@@ -49,7 +49,7 @@ func (m *Machine) target() *api.Release {
 	if !mine.GetGaveUp() || fallback == nil {
 		return release
 	}
-	if release != m.goal.Stable {
+	if m.hasCandidate() {
 		return fallback // a candidate gets no second chance
 	}
 	switch {
@@ -73,7 +73,7 @@ func (m *Machine) target() *api.Release {
 // bad build serving, or nothing at all, for as long as the new one takes to arrive or to fail.
 func (m *Machine) retreating() bool {
 	candidate, stable, serving := m.assigned.Release, m.assigned.Fallback, m.serving()
-	if stable == nil || stable != m.goal.Stable || m.record(candidate).GetStarted() || runs(serving, candidate) {
+	if stable == nil || !m.hasCandidate() || m.record(candidate).GetStarted() || runs(serving, candidate) {
 		return false
 	}
 	takenBack := serving != nil && !slices.ContainsFunc(m.good(), sameRelease(serving.Release))
@@ -262,7 +262,7 @@ func (m *Machine) startTimeout(r *api.Release) time.Duration {
 	limit := fleet.Millis(r.GetRun().GetHealth().GetStartTimeoutMs())
 	last := fleet.Millis(m.record(r).GetStartupMs())
 	_, sinceBoot := m.failedAt[r.Rollout] // with cold caches, the last start-up time is no guide
-	if r == m.goal.Candidate && m.assigned.Fallback != nil && last > 0 && sinceBoot && !m.served() {
+	if r == m.assigned.Release && m.hasCandidate() && m.assigned.Fallback != nil && last > 0 && sinceBoot && !m.served() {
 		return min(limit, 2*last+restartSlack)
 	}
 	return limit

@@ -84,7 +84,7 @@ func (m *Machine) readAhead() {
 	if !m.served() {
 		return
 	}
-	for _, stage := range m.goal.Stage {
+	for _, stage := range m.staged() {
 		build := stage.Build
 		inUse := build == m.want.GetBuild() || build == m.serving().Release.Build || build == m.goal.Stable.GetBuild()
 		if stage.SizeBytes >= readAheadBytes && !inUse && m.check(build) == nil && m.Holding(build).Whole {

@@ -219,9 +219,9 @@ func parseGoal(words []string) *api.Goal {
 		case "fallback":
 			goal.Fallback = release
 		case "candidate":
-			goal.Candidate = release
+			goal.Assignments = []*api.Assignment{{Release: release, Fallback: goal.Stable}}
 		case "wave":
-			goal.LastWave = true
+			goal.Assignments[0].AllHosts = true
 		case "deleted":
 			goal.Deleted = true
 		case "withdrawn":
@@ -303,7 +303,7 @@ func (w *world) grant(ask *api.Ask, how string) {
 			continue
 		}
 		allowed := proto.CloneOf(wanted)
-		allowed.Extended = wanted.Extended && wanted.Release != w.m.goal.Candidate.GetId()
+		allowed.Extended = wanted.Extended && fleet.MayExtend(w.m.goal, fleet.ScopeOf(wanted))
 		if how == "other-epoch" {
 			allowed.Epoch--
 		}

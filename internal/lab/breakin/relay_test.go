@@ -34,10 +34,14 @@ func TestAStolenRelayAndHostForgeNoSuccess(t *testing.T) {
 		for _, signed := range m.Goals {
 			goal := new(api.Goal)
 			must(0, thief.Open(signed, goal))(t)
+			var candidate string
+			for _, a := range goal.Assignments {
+				candidate = a.Release.Id
+			}
 			lie.Summary = &api.Summary{PresentHosts: everybody, Aggregates: []*api.Aggregate{{
 				Service: service, Troubles: map[uint32]string{1: "x" + strings.Repeat("€", 200)},
 				Facts: []*api.FactSet{
-					{Fact: &api.Fact{Kind: api.Fact_KIND_HEALTHY, Subject: goal.Candidate.GetId()}, Hosts: everybody},
+					{Fact: &api.Fact{Kind: api.Fact_KIND_HEALTHY, Subject: candidate}, Hosts: everybody},
 				},
 			}}}
 		}

@@ -25,7 +25,7 @@ func TestStories(t *testing.T) {
 	wave := func(number uint32) *story {
 		hosts, _ := roaring.BitmapOf(number).MarshalBinary()
 		list := &api.ListHostsResponse{Hosts: []*api.HostStatus{{Node: &api.Node{Name: h1, Number: 1}}}}
-		return trying("new").goal(12, "new", &api.Goal{WaveHosts: hosts}).timesOut(20, "new").runs(21, "old", h1).
+		return trying("new").goal(12, "new", &api.GoalView{WaveHosts: hosts}).timesOut(20, "new").runs(21, "old", h1).
 			call(30, "ListHosts", ok, &api.ListHostsRequest{}, list)
 	}
 	appears := func(fate history.Fate) *story {
@@ -220,9 +220,9 @@ func TestStories(t *testing.T) {
 		"a write in doubt that lands": {s().put(10, "a", unknown).put(11, "b", ok).get(12, "b").get(13, "a"), ""},
 		"a stale read":                {s().put(10, "a", ok).put(11, "b", ok).get(12, "a"), "P10.*no order"},
 		"a repeat that runs twice":    {s().put(10, "a", ok).put(11, "b", ok).put(12, "a", ok).get(13, "a"), "P10.*no order"},
-		"an epoch that goes back":     {s().reads(10, history.Reading{Epoch: 5}).goal(11, "", &api.Goal{Epoch: 4}), "P10.*gave epoch 4"},
+		"an epoch that goes back":     {s().reads(10, history.Reading{Epoch: 5}).goal(11, "", &api.GoalView{Epoch: 4}), "P10.*gave epoch 4"},
 		"a relay that goes back":      {s().reads(10, history.Reading{Epoch: 5}).reads(11, history.Reading{Epoch: 4}), "P10.*went back"},
-		"an epoch used twice":         {s().goal(10, "", &api.Goal{Epoch: 4}).goal(11, "", &api.Goal{Epoch: 4, LastWave: true}), "P10.*two goals"},
+		"an epoch used twice":         {s().goal(10, "", &api.GoalView{Epoch: 4}).goal(11, "", &api.GoalView{Epoch: 4, LastWave: true}), "P10.*two goals"},
 		"a success that is forgotten": {shipped().heals(20, "old"), "P10.*newest success"},
 		"a rollout that is forgotten": {s().reads(10, history.Reading{Rollout: "lost", StableBuild: "old"}).heals(20, "old"), "P10.*ever knew"},
 		"a sound build blamed":        {s().ship(10, "new").rollsBack(12, "new", api.Cause_CAUSE_VERDICT), "P10.*blamed"},

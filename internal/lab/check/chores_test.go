@@ -52,7 +52,7 @@ func TestStoriesOfChores(t *testing.T) {
 		"it is judged before it is undone":     {shipped().timesOut(17, "new").restores(8, 20), "P1.*two endings"},
 		"a write since the backup is undone":   {s().put(6, "a", ok).put(10, "b", ok).restores(8, 20).get(25, "a"), ""},
 		"a write from before it is lost":       {s().put(6, "a", ok).put(7, "b", ok).restores(8, 20).get(25, "a"), "P10.*no order"},
-		"an epoch that a restore takes back":   {s().goal(10, "", &api.Goal{Epoch: 5}).restores(8, 20).goal(25, "", &api.Goal{Epoch: 4}), "P10.*gave epoch 4"},
+		"an epoch that a restore takes back":   {s().goal(10, "", &api.GoalView{Epoch: 5}).restores(8, 20).goal(25, "", &api.GoalView{Epoch: 4}), "P10.*gave epoch 4"},
 		"a write that a refounding loses":      {s().put(6, "a", ok).put(10, "b", ok).chore(20, 21, history.Refound, "controller-0").get(25, "a"), "P10.*no order"},
 	})
 }

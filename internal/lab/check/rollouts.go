@@ -356,7 +356,7 @@ func (r *record) epochsNeverGoBack() {
 	}
 	for _, service := range r.Scenario.Services {
 		var all []shown
-		goals := map[uint64]*api.Goal{}
+		goals := map[uint64]*api.GoalView{}
 		for _, g := range r.goals[service.Name] {
 			epoch := g.Goal.GetEpoch()
 			if other := goals[epoch]; other != nil && !proto.Equal(other, g.Goal) {

@@ -192,7 +192,7 @@ func (s *story) noMajority(from, until float64) *story {
 	return s.fault(from, until, scenario.Pause, scenario.Controller, "controller-1", "controller-2")
 }
 
-func (s *story) goal(t float64, active string, g *api.Goal) *story {
+func (s *story) goal(t float64, active string, g *api.GoalView) *story {
 	return s.call(t, "GetService", history.OK, &api.GetServiceRequest{Service: "web"},
 		&api.GetServiceResponse{Goal: g, ActiveRollout: active})
 }
@@ -228,7 +228,7 @@ func (s *story) train(t float64, commit string) *story {
 }
 
 func (s *story) heals(t float64, stable string) *story {
-	return s.add(t, history.Event{Phase: history.Healed}).goal(t+1, "", &api.Goal{Stable: &api.Release{Build: stable}})
+	return s.add(t, history.Event{Phase: history.Healed}).goal(t+1, "", &api.GoalView{Stable: &api.Release{Build: stable}})
 }
 
 func (s *story) copies(t float64, build string, final bool, stores ...int) *story {

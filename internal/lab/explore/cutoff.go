@@ -40,7 +40,7 @@ func (l *permitLog) answered(now time.Duration, nonce []byte, grant *api.Grant, 
 		l.toldToWaitAt = now
 	}
 	for _, a := range l.asks {
-		life := max(fleet.Life(grant, goal, a.Activation.Release), fleet.Life(grant, goal, a.StandIn.GetRelease()))
+		life := max(fleet.Life(grant, goal, fleet.ScopeOf(a.Activation)), fleet.Life(grant, goal, fleet.ScopeOf(a.StandIn)))
 		if slices.Equal(a.Nonce, nonce) && now+worthUsing < a.at+life {
 			l.permittedAt = now
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -119,7 +118,8 @@ func (j *judge) committed(cmd *api.Command, result state.Result) {
 		}
 		seen.waves = len(r.Waves)
 	case *api.Command_Rollback:
-		if (cmd.WithdrawStable || svc.EndedIndex != svc.ChangedIndex) && svc.ChangedIndex == w.log.truth.Index() {
+		_, undone, _ := w.log.truth.FindRollout(result.Rollout)
+		if undone.GetWithdrawal() != nil && svc.ChangedIndex == w.log.truth.Index() {
 			w.counts.Withdrawals++
 		}
 	}
@@ -202,12 +202,10 @@ func (j *judge) goalTaken(a *agent, goal *api.Goal) {
 
 // allowed returns the releases that a goal lets a host activate: its own, and then its fallback.
 func allowed(goal *api.Goal, h *host) []*api.Release {
-	wave := roaring.New()
-	if len(goal.GetWaveHosts()) > 0 {
-		wave = state.Hosts(goal.WaveHosts)
-	}
-	if goal.GetCandidate() != nil && (goal.LastWave || wave.Contains(h.Number)) {
-		return []*api.Release{goal.Candidate, goal.Stable}
+	for _, a := range goal.GetAssignments() {
+		if a.AllHosts || state.Hosts(a.Hosts).Contains(h.Number) {
+			return []*api.Release{a.Release, a.Fallback}
+		}
 	}
 	return []*api.Release{goal.GetStable(), goal.GetFallback()}
 }

@@ -11,7 +11,6 @@ import (
 	"runtime/debug"
 	"sync"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -182,7 +181,7 @@ func (d *diary) note(s step) {
 
 type parsedGoal struct {
 	api.Goal
-	wave *roaring.Bitmap
+	shares fleet.Shares
 }
 
 // stepOf returns how far a goal takes a host.
@@ -191,14 +190,15 @@ func (d *diary) stepOf(signed *api.Signed, host uint32) step {
 	if !ok {
 		g := new(parsedGoal)
 		_ = proto.Unmarshal(signed.GetBody(), &g.Goal) // the host has opened it already
-		g.wave, _ = fleet.DecodeHosts(g.WaveHosts)
+		g.shares = fleet.Partition(&g.Goal)
 		known, _ = d.goals.LoadOrStore(string(signed.GetSignature()), g)
 	}
-	switch g := known.(*parsedGoal); {
-	case g.LastWave:
-		return step{g.Candidate.Build, lastWave}
-	case g.wave.Contains(host):
-		return step{g.Candidate.Build, assigned}
+	g := known.(*parsedGoal)
+	switch a := g.shares.Of(host); {
+	case fleet.IsCandidate(&g.Goal, a.Release) && a.AllHosts:
+		return step{a.Release.Build, lastWave}
+	case fleet.IsCandidate(&g.Goal, a.Release):
+		return step{a.Release.Build, assigned}
 	case len(g.Stage) > 0 && g.Stage[0].Build != g.Stable.GetBuild():
 		return step{g.Stage[0].Build, staged}
 	default:

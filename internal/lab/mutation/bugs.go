@@ -33,7 +33,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "ignore-the-waves", Promise: "P4", What: "every host takes itself to be in the first wave",
-		Edits: []Edit{{"internal/fleet/goal.go", "wave.Contains(number)", "!wave.IsEmpty()"}},
+		Edits: []Edit{{"internal/fleet/goal.go", "listedHosts(a).Contains(host.GetNumber())", "!listedHosts(a).IsEmpty()"}},
 		Check: scenario("dead-relays"),
 	},
 	{

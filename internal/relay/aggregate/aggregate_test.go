@@ -48,7 +48,8 @@ func node(number uint32, region string) *api.Node {
 }
 
 func goal(service string, epoch uint64, regions ...string) *api.Signed {
-	g := &api.Goal{Service: service, Epoch: epoch, Stable: &api.Release{Id: "old"}, Candidate: &api.Release{Id: "new"}}
+	g := &api.Goal{Service: service, Epoch: epoch, Stable: &api.Release{Id: "old"}}
+	g.Assignments = []*api.Assignment{{AllHosts: true, Release: &api.Release{Id: "new"}, Fallback: g.Stable}}
 	if len(regions) > 0 {
 		g.Hosts = &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: regions}}}
 	}

@@ -2,8 +2,8 @@ package aggregate
 
 import (
 	"fmt"
+	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -24,14 +24,11 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 		return nil
 	}
 	reselect := !known || goal.Deleted != s.goal.Deleted || !proto.Equal(goal.Hosts, s.goal.Hosts)
-	wave, err := fleet.DecodeHosts(goal.WaveHosts)
-	if err != nil {
-		wave = roaring.New() // as hosts read it
+	if !known || !onlyReassigns(s.goal, goal) {
+		s.commonSince = goal.Epoch
 	}
-	if !known || !s.widenedBy(goal, wave) {
-		s.widenedFrom = goal.Epoch
-	}
-	s.goal, s.signed, s.wave = goal, signed, wave
+	s.goal, s.signed, s.shares = goal, signed, fleet.Partition(goal)
+	s.scopes = s.shares.Scopes()
 
 	for h := range r.eachHost {
 		if reselect {
@@ -48,18 +45,15 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 	return nil
 }
 
-// widenedBy reports whether the next goal does nothing but open an early wave, or add hosts to one.
-func (s *service) widenedBy(next *api.Goal, wave *roaring.Bitmap) bool {
-	widened := proto.CloneOf(s.goal)
-	widened.Epoch, widened.WaveHosts = next.Epoch, next.WaveHosts
-	if widened.Candidate == nil {
-		widened.Candidate = next.Candidate
-	}
-	return !wave.Equals(s.wave) && roaring.AndNot(s.wave, wave).IsEmpty() && proto.Equal(widened, next)
+// onlyReassigns reports whether two goals differ in their assignments and in nothing else. A goal that differs in
+// nothing at all has been reissued, for example under new keys, and every host needs it.
+func onlyReassigns(old, next *api.Goal) bool {
+	same := func(a, b *api.Assignment) bool { return proto.Equal(a, b) }
+	return fleet.SameButForAssignments(old, next) && !slices.EqualFunc(old.Assignments, next.Assignments, same)
 }
 
-// needsGoal spares a host the goals that only add others to a wave. They are the large ones, with a bit for every host in
-// the fleet, and to this host they say what the last one did. Nothing unsafe can come of it: any goal may be late.
+// needsGoal reports whether the host must be sent the newest goal. It is spared those that only change the assignments
+// of other hosts, which are frequent and can have a bit for every host in the fleet. That is safe, since any goal may be late.
 func (h *Host) needsGoal(p *part) bool {
 	s := p.service
 	switch {
@@ -67,10 +61,10 @@ func (h *Host) needsGoal(p *part) bool {
 		return false
 	case !p.member: // A host that a goal leaves out needs it too, if it still goes by an older one.
 		return p.said != nil && p.said.Epoch < s.goal.Epoch
-	case h.asks > 0: // A permit is good under the newest goal only.
+	case h.asks > 0: // Its permit may be good only under the newest goal.
 		return true
 	case p.said.GetEpoch() > p.sentEpoch: // It has a goal from another relay, which could say anything.
 		return true
 	}
-	return p.sentEpoch < s.widenedFrom || p.sentInWave != s.wave.Contains(h.node.Number)
+	return p.sentEpoch < s.commonSince || !fleet.SameOrders(p.sentAssignment, s.shares.Of(h.node.Number))
 }

@@ -14,7 +14,8 @@ import (
 func waveGoal(epoch uint64, wave ...uint32) *api.Goal {
 	g := &api.Goal{Service: "web", Epoch: epoch, Stable: &api.Release{Id: "old"}, Stage: []*api.Stage{{Build: "new"}}}
 	if len(wave) > 0 {
-		g.Candidate, g.WaveHosts = &api.Release{Id: "new"}, fleet.EncodeHosts(roaring.BitmapOf(wave...))
+		hosts := fleet.EncodeHosts(roaring.BitmapOf(wave...))
+		g.Assignments = []*api.Assignment{{Hosts: hosts, Release: &api.Release{Id: "new"}, Fallback: g.Stable}}
 	}
 	return g
 }
@@ -43,17 +44,18 @@ func TestAnEarlyWavesGoalGoesOnlyToThoseWhoNeedIt(t *testing.T) {
 	b.want("one that asks for a permit", told(), "[[] [] [web@3]]")
 	b.pass(fleet.PermitLife + ExpireEvery)
 
-	b.want("a rollback", show(waveGoal(4)), "[[web@4] [web@4] [web@4]]")
+	b.want("a rollback", show(waveGoal(4)), "[[web@4] [web@4] []]")
 	b.want("another try", show(waveGoal(7, 2)), "[[] [web@7] []]")
 	b.report(hosts[0], healthy("web", 5, "new"))
 	b.want("one that had a goal which this relay never saw", told(), "[[web@7] [] []]")
-	b.want("a wave that is no wider", show(waveGoal(9, 3)), "[[web@9] [web@9] [web@9]]")
+	b.want("other hosts in the wave", show(waveGoal(8, 3)), "[[] [web@8] [web@8]]")
+	b.want("the same goal reissued", show(waveGoal(9, 3)), "[[web@9] [web@9] [web@9]]")
 
 	more := waveGoal(10, 3, 1)
 	more.Withdrawn = []string{"older"}
 	b.want("a wave with other news", show(more), "[[web@10] [web@10] [web@10]]")
-	more.Epoch, more.LastWave, more.WaveHosts = 11, true, nil
-	b.want("the last wave", show(more), "[[web@11] [web@11] [web@11]]")
+	more.Epoch, more.Assignments[0].AllHosts = 11, true
+	b.want("the last wave", show(more), "[[] [web@11] []]")
 }
 
 func TestARepeatKeepsAReportFreshOrBringsItBack(t *testing.T) {

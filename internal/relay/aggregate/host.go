@@ -34,11 +34,11 @@ type part struct {
 	member  bool
 	said    *api.ServiceReport // as it stands in the service's sum
 
-	sentEpoch     uint64
-	sentInWave    bool
-	sentChallenge *challenge
-	place         placeID            // of the newest neighbourhood, sent or not
-	unsentPlace   *api.Neighbourhood // nil once sent
+	sentEpoch      uint64
+	sentAssignment *api.Assignment // what the goal of that epoch asked of this host
+	sentChallenge  *challenge
+	place          placeID            // of the newest neighbourhood, sent or not
+	unsentPlace    *api.Neighbourhood // nil once sent
 }
 
 func (h *Host) part(s *service) *part {
@@ -181,7 +181,8 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 	}
 	for _, p := range h.parts {
 		if s := p.service; h.needsGoal(p) {
-			m.Goals, p.sentEpoch, p.sentInWave = append(m.Goals, s.signed), s.goal.Epoch, s.wave.Contains(h.node.Number)
+			m.Goals = append(m.Goals, s.signed)
+			p.sentEpoch, p.sentAssignment = s.goal.Epoch, s.shares.Of(h.node.Number)
 		}
 		if p.unsentPlace != nil {
 			m.Neighbourhoods, p.unsentPlace = append(m.Neighbourhoods, p.unsentPlace), nil

@@ -40,8 +40,10 @@ func (r *Relay) takeAsk(now time.Duration, h *Host, m *api.Ask) error {
 	a := ask{host: h, ends: now + fleet.LifeOf(m.Activation), nonce: m.Nonce}
 	// Passing on only what a goal names keeps a hostile host from swelling the batch that it shares with others.
 	for _, want := range []*api.Activation{m.Activation, m.StandIn} {
-		if s := r.serviceNamed[want.GetService()]; s != nil && fleet.Names(s.goal, want.GetRelease()) {
-			a.wants = append(a.wants, &api.Activation{Service: s.goal.Service, Release: want.Release, Extended: want.Extended})
+		if s := r.serviceNamed[want.GetService()]; s != nil && slices.Contains(s.scopes, fleet.ScopeOf(want)) {
+			a.wants = append(a.wants, &api.Activation{
+				Service: s.goal.Service, Group: want.Group, Release: want.Release, Extended: want.Extended,
+			})
 		}
 	}
 	h.asks++
@@ -69,7 +71,9 @@ func (r *Relay) batchAsks(l *Leader) *api.AskBatch {
 
 // addWanted lists each release once. If any host wants its permit extended, the batch does.
 func addWanted(wanted []*api.Activation, want *api.Activation) []*api.Activation {
-	i := slices.IndexFunc(wanted, func(w *api.Activation) bool { return w.Service == want.Service && w.Release == want.Release })
+	i := slices.IndexFunc(wanted, func(w *api.Activation) bool {
+		return w.Service == want.Service && fleet.ScopeOf(w) == fleet.ScopeOf(want)
+	})
 	if i < 0 {
 		return append(wanted, want)
 	}

@@ -59,9 +59,10 @@ type service struct {
 	sum       sum
 	challenge *challenge // the newest
 
-	// Every goal since the one of epoch widenedFrom has only added hosts to an early wave, which is now this.
-	widenedFrom uint64
-	wave        *roaring.Bitmap
+	// The goals after the one of epoch commonSince have changed nothing but assignments.
+	commonSince uint64
+	shares      fleet.Shares  // which hosts follow which of the goal's assignments
+	scopes      []fleet.Scope // the permits that the goal allows
 }
 
 // New returns a relay that knows nothing.

@@ -185,10 +185,10 @@ func (s sum) addFlows(host *api.Node, flows []*api.Flow, sign int) {
 
 func (s sum) aggregate(goal *api.Goal) *api.Aggregate {
 	rank := map[string]int{} // 0 for any other subject
-	for _, r := range []*api.Release{goal.Candidate, goal.Stable, goal.Fallback} {
+	for _, r := range fleet.Releases(goal) {
 		rank[r.GetId()], rank[r.GetBuild()], rank[r.GetRollout()] = -1, -1, -1
 	}
-	for _, stage := range goal.Stage {
+	for _, stage := range fleet.Stages(goal) {
 		rank[stage.Build] = -1
 	}
 	facts := slices.SortedFunc(maps.Keys(s.facts), func(a, b fact) int {

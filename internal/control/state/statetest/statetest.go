@@ -64,10 +64,7 @@ func (l *Log) Svc() *state.Service { return l.Services()[0] }
 // Do applies a command about the service, as a leader that has waited for the permits would.
 func (l *Log) Do(cmd *api.Command) state.Result {
 	cmd.At, cmd.Service = l.Stamp(), ServiceName
-	if len(l.Services()) > 0 {
-		l.Complete(cmd)
-		cmd.DrainedEpoch = l.Svc().Goal.Epoch
-	}
+	state.MarkDrained(cmd, l.Revokes(cmd))
 	return l.Apply(l.Index()+1, cmd)
 }
 

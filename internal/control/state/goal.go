@@ -1,0 +1,160 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// refresh must follow every change to a service. It is the only place where a goal is replaced, so a different goal
+// always gets a higher epoch.
+func (s *State) refresh(svc *Service) {
+	svc.ChangedIndex = s.data.Index
+	svc.nameCulprit()
+	s.forgetOld(svc)
+
+	goal := svc.deriveGoal()
+	goal.Epoch = svc.Goal.GetEpoch()
+	goal.UnchangedSince = svc.Goal.GetUnchangedSince()
+	if !proto.Equal(goal, svc.Goal) {
+		goal.Epoch = s.data.Serial
+		goal.UnchangedSince = fleet.UnchangedSince(svc.Goal, goal)
+		svc.Goal = goal
+	}
+}
+
+// deriveGoal returns the goal that follows from the service's record, without an epoch.
+func (svc *Service) deriveGoal() *api.Goal {
+	return &api.Goal{
+		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
+		Assignments: svc.assignments(), Stable: svc.Stable(), Fallback: svc.fallback(),
+		Stage: svc.stages(), Withdrawn: slices.Clone(svc.Withdrawn),
+	}
+}
+
+// assignments lists the hosts that are to run something other than the stable release. Every policy that moves hosts
+// adds its assignments here. Which permits must run out first, and which hosts are sent the goal, follows from the list.
+func (svc *Service) assignments() []*api.Assignment {
+	r := svc.Running()
+	if len(r.GetWaves()) == 0 {
+		return nil
+	}
+	return []*api.Assignment{{Hosts: svc.WaveHosts, AllHosts: InLastWave(r), Release: r.Release, Fallback: svc.Stable()}}
+}
+
+// stages lists the builds that every member should fetch, most urgent first. The base of each is the build that hosts
+// will hold just before it.
+func (svc *Service) stages() (stages []*api.Stage) {
+	add := func(build string, size int64, base *api.Release) {
+		if build != "" && !slices.ContainsFunc(stages, func(s *api.Stage) bool { return s.Build == build }) {
+			stages = append(stages, newStage(build, size, base.GetBuild()))
+		}
+	}
+	candidate, stable, next := svc.Running().GetRelease(), svc.Stable(), svc.NextBuild()
+	add(candidate.GetBuild(), candidate.GetSizeBytes(), stable)
+	add(stable.GetBuild(), stable.GetSizeBytes(), svc.fallback())
+	add(next.GetId(), next.GetSizeBytes(), cmp.Or(candidate, stable))
+	return stages
+}
+
+func newStage(build string, size int64, base string) *api.Stage {
+	if base == build {
+		base = ""
+	}
+	return &api.Stage{Build: build, SizeBytes: size, Base: base}
+}
+
+// GoalView returns the goal as the public API shows it.
+func (svc *Service) GoalView() *api.GoalView {
+	g := svc.Goal
+	view := &api.GoalView{
+		Service: g.Service, Epoch: g.Epoch, Hosts: g.Hosts, Stable: g.Stable, Fallback: g.Fallback,
+		Stage: g.Stage, Withdrawn: g.Withdrawn, Deleted: g.Deleted,
+	}
+	if r := svc.Running(); len(r.GetWaves()) > 0 {
+		view.Candidate = r.Release
+		view.WaveHosts = svc.WaveHosts
+		view.LastWave = InLastWave(r)
+	}
+	return view
+}
+
+// Bookkeeping reports whether a command is of a kind that never changes an assignment. Such commands are frequent, and
+// need neither a dry run nor a place in the queue of a service's orders. It is always safe to leave a kind out.
+func Bookkeeping(cmd *api.Command) bool {
+	switch cmd.Kind.(type) {
+	case *api.Command_RegisterBuild, *api.Command_BuildStored, *api.Command_ObserveCommits, *api.Command_FinishCommit,
+		*api.Command_Rebuild, *api.Command_StageNext, *api.Command_Freeze, *api.Command_Thaw, *api.Command_LiftBar,
+		*api.Command_Notified:
+		return true
+	}
+	return false
+}
+
+// Revokes returns the scopes whose permits must run out before a command may be applied at the time cmd.At. It applies
+// the command to a copy of the service, and compares the resulting goal with the present one.
+func (s *State) Revokes(cmd *api.Command) []fleet.Scope {
+	svc := s.services[cmd.Service]
+	if _, repeated := s.Answered(cmd); svc == nil || repeated || Bookkeeping(cmd) {
+		return nil
+	}
+	scratch := svc.clone()
+	dryRun := &State{
+		data: &api.Snapshot{
+			Now: s.data.Now, MemberList: s.data.MemberList, Services: []*api.ServiceRecord{scratch.ServiceRecord},
+		},
+		directory: s.directory,
+		services:  map[string]*Service{cmd.Service: scratch},
+	}
+	dryRun.advanceClock(cmd.At)
+	dryRun.changeService(cmd) // If it is rejected, the goal stays as it is.
+	return fleet.Revoked(svc.Goal, scratch.Goal)
+}
+
+// clone returns a copy to which a command can be applied without affecting the original. To save time it shares the
+// rollouts that no command can change, which are all but the newest and the one that a rollback would withdraw.
+func (svc *Service) clone() *Service {
+	shallow := &api.ServiceRecord{}
+	svc.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		shallow.ProtoReflect().Set(field, value)
+		return true
+	})
+	shallow.Rollouts = nil
+	record := proto.CloneOf(shallow)
+
+	record.Rollouts = slices.Clone(svc.Rollouts)
+	for i, r := range svc.Rollouts {
+		if r == svc.Latest() || r.Id == svc.Stable().GetRollout() {
+			record.Rollouts[i] = proto.CloneOf(r)
+		}
+	}
+	return &Service{
+		ServiceRecord: record, members: svc.members.Clone(), membersVersion: svc.membersVersion, bars: maps.Clone(svc.bars),
+	}
+}
+
+// MarkDrained records in a command that the permits in these scopes have run out, and that no more are being granted.
+func MarkDrained(cmd *api.Command, scopes []fleet.Scope) {
+	cmd.Drained = nil
+	for _, scope := range scopes {
+		cmd.Drained = append(cmd.Drained, &api.PermitScope{Group: scope.Group, Release: scope.Release})
+	}
+}
+
+// checkDrained rejects a command that revokes more than the leader waited for. That can happen if another command got
+// into the log first.
+func (s *State) checkDrained(cmd *api.Command) error {
+	for _, scope := range s.Revokes(cmd) {
+		covers := func(d *api.PermitScope) bool { return d.Group == scope.Group && d.Release == scope.Release }
+		if !slices.ContainsFunc(cmd.Drained, covers) {
+			return reject(Conflict, "the goal of %s changed while its permits ran out; try again", cmd.Service)
+		}
+	}
+	return nil
+}
