@@ -1,5 +1,5 @@
 /*
- * The exception to permits (internal/host/reconcile/permit.go and search.go): a host that has nothing healthy, and can get no
+ * The exception to permits (internal/host/reconcile/cutoff.go and search.go): a host that has nothing healthy, and can get no
  * permit, starts its last good build.
  *
  * The host's program has just stopped. In each tick it asks once, and gets a permit, an answer that is of no use (empty,

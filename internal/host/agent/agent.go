@@ -1,9 +1,9 @@
-// Package agent is a host: it fetches and serves builds, follows each service's goal, and reports to a relay. What to
-// do is decided in package reconcile, and programs are run by package supervisor; here they are joined to the relay, the
-// swarm and the disk.
+// Package agent runs on every host. It fetches and serves builds, follows each service's goal, and reports to a relay.
+// Package reconcile decides what to do and package supervisor runs the programs. This package connects them to the
+// relay, the swarm and the disk.
 //
-// Under its data folder, builds/ is the cache and services/NAME/ has a service's memory, its supervisor's socket and its
-// programs' log.
+// In the agent's data folder, builds/ is the cache. services/NAME/ holds what the host remembers about a service, its
+// supervisor's socket and its programs' log.
 package agent
 
 import (

@@ -15,9 +15,10 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
-// A service's memory is kept twice, and each save overwrites and syncs first one file and then the other. A crash tears
-// at most one, and the other has all that was acted on. Writing in place, to files made with room to spare, is
-// what lets a host with a full disk still take a rollback; a new file and a rename would need space.
+// A service's memory is kept in two files. Each save overwrites and syncs one and then the other, so a crash can tear
+// only one, and the other has everything that the agent has acted on. The files are made with room to spare and written
+// in place, so that a host with a full disk can still save a rollback. Writing a new file and renaming it would need
+// free space.
 var memoryFiles = [...]string{"memory.a", "memory.b"}
 
 const (

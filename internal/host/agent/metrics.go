@@ -9,10 +9,10 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 )
 
-// measureTimeout is far longer than any turn of the loop.
+// measureTimeout is far longer than the control goroutine needs for any event.
 const measureTimeout = 3 * time.Second
 
-// measure asks the loop's goroutine, so a host on which that is stuck is reported as unhealthy.
+// measure gets the host's metrics from the control goroutine. If that is stuck, the host is reported as unhealthy.
 func (l *loop) measure(p *metrics.Scrape) {
 	answer, timeout := make(chan hostdriver.Health, 1), time.After(measureTimeout)
 	var health hostdriver.Health

@@ -13,24 +13,24 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// swarmPayload is the Payload of a real host: a cache, filled by the swarm.
+// swarmPayload is the Payload of a real host: a cache that the swarm fills.
 type swarmPayload struct {
 	*transfer.Node
 	cache *cache.Cache
 	log   *slog.Logger
 
 	changed  chan struct{}
-	keep     chan []string // holds the newest list, until it is acted on
-	counting sync.Map      // the builds that an earlier process left, while the cache hashes them
+	keep     chan []string // the newest list of builds to keep, until run has removed the others
+	scanning sync.Map      // the builds that an earlier process left, while the cache hashes them
 }
 
 func newSwarmPayload(node *transfer.Node, d *cache.Cache, log *slog.Logger) *swarmPayload {
 	p := &swarmPayload{Node: node, cache: d, log: log, changed: make(chan struct{}, 1), keep: make(chan []string, 1)}
 	for _, build := range d.List() {
-		p.counting.Store(build, true)
+		p.scanning.Store(build, true)
 		go func() {
 			d.Get(build)
-			p.counting.Delete(build)
+			p.scanning.Delete(build)
 			wait.Nudge(p.changed)
 		}()
 	}
@@ -72,8 +72,8 @@ func (p *swarmPayload) Keep(builds []string) {
 }
 
 func (p *swarmPayload) Holding(build string) reconcile.Holding {
-	if _, counting := p.counting.Load(build); counting {
-		return reconcile.Holding{Counting: true}
+	if _, scanning := p.scanning.Load(build); scanning {
+		return reconcile.Holding{Scanning: true}
 	}
 	if held, ok := p.cache.Get(build); ok && held.IsWhole() {
 		return reconcile.Holding{Whole: true}

@@ -232,7 +232,7 @@ func (r *rig) serve(name string) *api.Release {
 	return release
 }
 
-// starts counts how often the named program has begun to run, by its own word.
+// starts counts how often the named program has begun to run, according to its own output.
 func (r *rig) starts(name string) int {
 	return strings.Count(string(must(supervisor.ReadLog(filepath.Join(r.data, servicesDir, "web"), 1<<20))), name+" is starting")
 }

@@ -16,7 +16,7 @@ import (
 func TestAStopFirstProgramNeverRunsBesideAnother(t *testing.T) {
 	r := newRig(t)
 	shared := t.TempDir()
-	// Each program locks one file for as long as it or its child lives, and leaves word if the lock is taken. Where there
+	// Each program locks one file for as long as it or its child lives, and records it if the lock is taken. Where there
 	// are cgroups, the child also leaves the program's session and ignores the stop signal.
 	child := "sleep 300"
 	if _, err := contain.Cgroups(t.TempDir()); err == nil {

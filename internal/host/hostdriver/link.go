@@ -65,7 +65,7 @@ type linkConn struct {
 
 func (a *Agent) stepLink() (wake time.Duration) {
 	l, now := &a.link, a.Env.Now()
-	host := failover.Situation{Blocked: slices.ContainsFunc(a.services, func(s *service) bool { return s.machine.Stranded() })}
+	host := failover.Situation{Blocked: slices.ContainsFunc(a.services, func(s *service) bool { return s.machine.NeedsAnotherRelay() })}
 	if l.current != nil {
 		host.HeardAt = l.current.HeardAt()
 	}

@@ -94,7 +94,7 @@ func (a *Agent) stepServices() (wake time.Duration) {
 }
 
 func (a *Agent) stepService(s *service) {
-	s.machine.Among(a.link.FanIn())
+	s.machine.SetFanIn(a.link.FanIn())
 	s.machine.Searched(a.search.Done())
 	now := a.Env.Now()
 	actions, wake := s.machine.Step(now)

@@ -7,24 +7,25 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// advance takes the next step of the story: verify, get a permit, start, wait, switch. The supervisor drains.
+// advance moves the host one step towards the release that it should run: verify the build, get a permit, start the
+// program, wait until it is ready, and switch to it. The supervisor then drains the old program by itself.
 func (m *Machine) advance() {
 	m.choose()
-	m.clearAway()
+	m.stopUnwanted()
 	m.readAhead()
 	if m.want == nil {
 		m.shutDown()
 		return
 	}
 
-	p := m.coming(m.want)
+	p := m.liveProgram(m.want)
 	if p != nil {
 		m.noteStarted(m.want)
 	}
 	switch p.GetPhase() {
 	case api.Program_PHASE_UNSPECIFIED:
 		m.start()
-	case api.Program_PHASE_STARTING:
+	case api.Program_PHASE_STARTING: // The supervisor will addFact when it is ready.
 	case api.Program_PHASE_READY:
 		m.switchTo(p)
 	case api.Program_PHASE_SERVING:
@@ -32,43 +33,14 @@ func (m *Machine) advance() {
 	}
 }
 
-// choose settles which release the host is to be running.
-func (m *Machine) choose() {
-	target, wasStandingIn := m.target(), m.standingIn
-	m.want, m.excepted, m.standingIn = target, false, false
-	if target == nil || m.served() {
-		return
-	}
-	switch good := m.lastGood(); {
-	case good == nil:
-	case m.cutOff():
-		m.want, m.excepted = good, true
-		m.permit(target) // so as to learn when the controllers are back
-	case m.standIn(target) == nil:
-	case m.standInPermitted() && (m.starved() || m.coming(good) != nil), wasStandingIn && !m.record(good).GetGaveUp():
-		// Once chosen, it is seen through. Or permits that come and go would keep the host from ever serving.
-		m.want, m.standingIn = good, true
-	}
-}
-
-// standIn returns what a host with nothing healthy would start, with a permit, if it could get none for this release. That
-// is its last good build, if the goal names that as the host's fallback. It happens on a link that is too slow for a
-// candidate's permits.
-func (m *Machine) standIn(r *api.Release) *api.Release {
-	if fallback := m.assigned.Fallback; !m.served() && fallback != nil && fallback.Id != r.Id && fallback == m.lastGood() {
-		return fallback
-	}
-	return nil
-}
-
-// clearAway stops every program but the one that serves and the one that is to.
-func (m *Machine) clearAway() {
+// stopUnwanted stops every program except the serving one and the wanted one.
+func (m *Machine) stopUnwanted() {
 	for _, p := range m.supervisor.Programs {
 		switch {
 		case p.Phase == api.Program_PHASE_SERVING || p.Phase == api.Program_PHASE_DRAINING:
 		case faulty(p):
-			// The supervisor's list is the only evidence until the record is saved.
-			if m.judged(p) && !m.disk.saving {
+			// The supervisor forgets a program that is stopped, so its failure must be saved first.
+			if !m.uncounted(p) && !m.disk.saving {
 				m.stop(p, "it "+p.Why)
 			}
 		case !runs(p, m.want):
@@ -81,9 +53,10 @@ func (m *Machine) stop(p *api.Program, why string) {
 	m.order("stop "+name(p.Release)+": "+why, &api.SupervisorOrder{Order: &api.SupervisorOrder_Stop{Stop: p.Id}})
 }
 
+// shutDown stops the serving program, and then the supervisor.
 func (m *Machine) shutDown() {
 	switch p := m.serving(); {
-	case !m.settled():
+	case !m.goalIsDurable():
 	case p != nil:
 		m.stop(p, "the goal assigns nothing to this host")
 	case m.supervisorInUse && len(m.supervisor.Programs) == 0:
@@ -92,11 +65,12 @@ func (m *Machine) shutDown() {
 	}
 }
 
+// start does the next thing that starting the wanted release needs, and orders the start when nothing is left to wait for.
 func (m *Machine) start() {
 	r := m.want
 	if !m.Holding(r.Build).Whole || !m.reached(m.retryAt(r)) {
-		// No permit is needed yet, but a host with nothing running must find out whether it is cut off.
-		if !m.served() && !m.excepted && m.lastGood() != nil {
+		// No permit is needed yet. A host with nothing healthy asks anyway, to find out whether it is cut off.
+		if !m.served() && !m.withoutPermit && m.lastGood() != nil {
 			m.permit(r)
 		}
 		return
@@ -105,18 +79,23 @@ func (m *Machine) start() {
 		return
 	}
 
-	// The permit is asked for while the build is verified. A verification that goes stale waiting is repeated only when
-	// there is a permit, or a host that is cut off would read its disk for ever.
+	// The host asks for the permit while it verifies the build. A verification that expires during the wait is repeated
+	// only once there is a permit, because a host that is cut off would otherwise read its disk for ever.
 	ends, permitted := m.mayActivate(r)
-	c := m.check(r.Build)
+	c := m.verificationOf(r.Build)
 	if c == nil || c.err != nil || c.running || m.now > c.expires {
 		if c == nil || permitted {
 			m.verify(r.Build, "it is about to be started")
 		}
 		return
 	}
-	unjudged := m.program(func(p *api.Program) bool { return runs(p, r) && faulty(p) && !m.judged(p) })
-	if !permitted || !m.settled() || unjudged != nil || m.mustRecheck(r.Build) {
+	if !permitted || !m.goalIsDurable() {
+		return
+	}
+	if m.program(func(p *api.Program) bool { return runs(p, r) && m.uncounted(p) }) != nil {
+		return // Counting the last failure may make the host give up on the release.
+	}
+	if m.mustRecheck(r.Build) {
 		return
 	}
 
@@ -125,7 +104,7 @@ func (m *Machine) start() {
 		return
 	}
 
-	m.forgetCheck(c)
+	m.forgetVerification(c)
 	m.lastProgram = max(m.lastProgram+1, uint64(m.now))
 	m.order("start "+name(r)+": "+m.reason(), &api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
 		Program: m.lastProgram, Release: r, ByNs: int64(ends), StartTimeoutMs: m.startTimeout(r).Milliseconds(),
@@ -136,28 +115,30 @@ func (m *Machine) switchTo(p *api.Program) {
 	if !m.reached(time.Duration(p.ReadyNs) + m.probation(m.want)) {
 		return
 	}
-	if ends, permitted := m.mayActivate(m.want); permitted && m.settled() {
+	if ends, permitted := m.mayActivate(m.want); permitted && m.goalIsDurable() {
 		m.order("switch to "+name(m.want)+": it is ready, and "+m.reason(), &api.SupervisorOrder{
 			Order: &api.SupervisorOrder_Switch{Switch: &api.SwitchProgram{Program: p.Id, ByNs: int64(ends)}},
 		})
 	}
 }
 
-// mayActivate returns until when the wanted release may be activated.
+// mayActivate reports whether the release may be started or switched to now, and until when. It asks for a permit if it
+// needs one.
 func (m *Machine) mayActivate(r *api.Release) (ends time.Duration, ok bool) {
-	if m.excepted {
+	if m.withoutPermit {
 		return m.now + fleet.PermitLife, true
 	}
 	return m.permit(r)
 }
 
+// reason says, for the log, why the wanted release is being activated.
 func (m *Machine) reason() string {
 	switch {
-	case m.excepted:
+	case m.withoutPermit:
 		return "no permit can be had, nothing healthy is running, and it is the last good build"
 	case m.standingIn:
 		return "nothing healthy is running, and only the goal's fallback can get a permit"
-	case m.retreating():
+	case m.finishingRollback():
 		return "the host goes back to it before it tries the candidate"
 	case m.want != m.assigned.Release:
 		return "it is the goal's fallback"

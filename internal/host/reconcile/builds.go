@@ -17,17 +17,22 @@ func (m *Machine) good() (releases []*api.Release) {
 	if m.goal.Stable == nil || !fleet.Member(m.goal, m.Host) {
 		return nil
 	}
-	// Whatever was remembered as newer than the stable release has been taken back, listed as withdrawn or not.
+	// A release that was remembered as newer than the stable one has been rolled back, even if the goal does not list
+	// it as withdrawn.
 	remembered := m.memory.Good
 	remembered = remembered[1+slices.IndexFunc(remembered, sameRelease(m.goal.Stable)):]
 
 	releases = append(releases, m.goal.Stable)
 	for _, r := range append([]*api.Release{m.goal.Fallback}, remembered...) {
-		if r != nil && !slices.Contains(m.goal.Withdrawn, r.Build) && !slices.ContainsFunc(releases, sameRelease(r)) {
+		if r != nil && !slices.Contains(m.goal.Withdrawn, r.Build) && !includes(releases, r) {
 			releases = append(releases, r)
 		}
 	}
 	return releases
+}
+
+func includes(releases []*api.Release, r *api.Release) bool {
+	return slices.ContainsFunc(releases, sameRelease(r))
 }
 
 func sameRelease(r *api.Release) func(*api.Release) bool {
@@ -37,10 +42,10 @@ func sameRelease(r *api.Release) func(*api.Release) bool {
 // lacks reports whether the release's build is known not to be whole here.
 func (m *Machine) lacks(r *api.Release) bool {
 	held := m.Holding(r.Build)
-	return !held.Whole && !held.Counting
+	return !held.Whole && !held.Scanning
 }
 
-// known returns every release that the host could yet be told, or be driven, to run.
+// known returns every release that the host may yet run: its candidate and the good ones.
 func (m *Machine) known() []*api.Release {
 	if !m.hasCandidate() {
 		return m.good()
@@ -54,12 +59,12 @@ func (m *Machine) hasCandidate() bool { return fleet.IsCandidate(m.goal, m.assig
 // staged returns the builds that the goal tells this host to fetch, most urgent first.
 func (m *Machine) staged() []*api.Stage { return slices.Concat(m.assigned.Stage, m.goal.Stage) }
 
-// rememberGood brings the memory up to date with the goal and the disk, and forgets what is of no more use.
+// rememberGood updates the list of good builds that the host holds, and forgets the records of rollouts that are over.
 func (m *Machine) rememberGood() {
 	var held []*api.Release
 	for _, r := range m.good() {
-		// One that is remembered stays so while it is counted or repaired.
-		if len(held) < keptGood && (m.Holding(r.Build).Whole || slices.ContainsFunc(m.memory.Good, sameRelease(r))) {
+		// A build stays on the list while it is being checked or repaired.
+		if len(held) < keptGood && (m.Holding(r.Build).Whole || includes(m.memory.Good, r)) {
 			held = append(held, r)
 		}
 	}
@@ -78,17 +83,18 @@ func (m *Machine) rememberGood() {
 // lastGood is what a host that is cut off may start: the newest good build that it holds, unless it has given up on
 // that one and another has failed less.
 //
-// A host that has never had a permit has none. Its goal may be any that was ever signed, replayed by a relay.
+// A host that has never had a permit has no last good build, because a relay could have given it any goal that was ever
+// signed.
 func (m *Machine) lastGood() (best *api.Release) {
 	if !m.memory.HasStarted {
 		return nil
 	}
 	for _, r := range m.good() {
 		switch held := m.Holding(r.Build); {
-		case held.Counting:
+		case held.Scanning:
 			return best
 		case !held.Whole:
-		case !m.record(r).GetGaveUp():
+		case !m.gaveUp(r):
 			return r
 		case best == nil || m.record(r).Strikes < m.record(best).Strikes:
 			best = r
@@ -108,7 +114,7 @@ func (m *Machine) Wants() (stages []*api.Stage) {
 			stages = append(stages, s)
 		}
 	}
-	if m.assigned.Fallback != nil && m.record(m.assigned.Release).GetGaveUp() {
+	if m.assigned.Fallback != nil && m.gaveUp(m.assigned.Release) {
 		add(m.stage(m.assigned.Fallback))
 	}
 	if r := m.assigned.Release; r != nil {
@@ -134,7 +140,7 @@ func (m *Machine) stage(r *api.Release) *api.Stage {
 	return &api.Stage{Build: r.Build, SizeBytes: r.SizeBytes, Base: base.GetBuild()}
 }
 
-// Keeps returns the builds that must stay on disk, in order. If ok is false it is too early to say, and nothing may be
+// Keeps returns the builds that must stay on disk, in order. If ok is false it is too early to addFact, and nothing may be
 // removed.
 func (m *Machine) Keeps() (builds []string, ok bool) {
 	if m.goal == nil || m.supervisor == nil || m.disk.epoch != m.goal.Epoch {

@@ -8,10 +8,13 @@
 //  2. A program is started only after its build was verified, once for each start. See verify.go for how long before.
 //  3. A start or a switch carries the end of a permit for this very goal. The one exception is the last good build, on a
 //     host that has had a permit before, has nothing healthy, and can get no permit from any region.
-//  4. Every failure is counted. One counts against a release only if the program ran, and either nothing is wrong with the
-//     host or that excuse has been used up.
+//  4. Every failure is counted. It counts against the release only if the program ran, and either nothing is wrong with
+//     the host or the host has already been blamed maxExcuses times.
 //  5. A program of a stop-first release never runs beside another. The one that serves is stopped for its successor only
 //     when that could be started at once.
+//
+// Start reading at Machine.Step and advance. choose.go decides which release to run, record.go counts failures, permit.go
+// asks for permits, and cutoff.go decides when none can be had.
 package reconcile
 
 import (
@@ -44,9 +47,9 @@ type Config struct {
 // Holding is the state of one build on the host's disk.
 type Holding struct {
 	Whole bool
-	// Counting means that an earlier process left the build, and it is not yet known how much of it is sound.
-	Counting bool
-	// Trouble is why it is not arriving.
+	// Scanning means that an earlier agent left the build on disk, and its chunks are still being checked.
+	Scanning bool
+	// Trouble is why the build cannot be fetched, if it cannot.
 	Trouble error
 }
 
@@ -59,7 +62,8 @@ type Action struct {
 	Verify string
 	// Recheck names a build. Say with Rechecked whether its files are untouched since its last Verify began.
 	Recheck string
-	// Order is for the supervisor. Answer with Supervisor. A start lacks the host's particulars, which the driver fills in.
+	// Order is for the supervisor. Answer with Supervisor. The driver adds the folder, address and environment to a
+	// start.
 	Order *api.SupervisorOrder
 	// Ask and Proof are for the relay, and may be lost. The answer to an ask goes to Granted.
 	Ask   *api.Ask
@@ -70,45 +74,47 @@ type Action struct {
 // follow every event, though several events may share one.
 type Machine struct {
 	Config
-	born time.Duration
+	startedAt time.Duration
 
 	goal     *api.Goal
 	assigned *api.Assignment // what the goal asks of this host; never nil
-	memory   *api.HostMemory
+	memory   *api.HostMemory // what the host keeps on disk about the service
 	disk     struct {
-		dirty, saving      bool
-		epoch, savingEpoch uint64
-		err                error
-		retryAt            time.Duration
+		dirty       bool   // memory has changed since the last Save began
+		saving      bool   // a Save is under way
+		epoch       uint64 // of the goal that is durable
+		savingEpoch uint64 // of the goal in that Save
+		err         error
+		retryAt     time.Duration
 	}
 
-	supervisor      *api.SupervisorState // nil until it has spoken
+	supervisor      *api.SupervisorState // nil until the first state arrives
 	orders, awaited uint64               // the number of the last order, and of the last that changes anything
-	lastProgram     uint64
-	supervisorInUse bool
+	lastProgram     uint64               // the highest program id seen or given out
+	supervisorInUse bool                 // a supervisor process may be running, and has not been told to exit
 
-	checks    []*check
-	readTakes time.Duration // how long the last verification that passed took
+	verifications []*verification
+	verifyTakes   time.Duration // how long the last verification that passed took
 
-	permits    permits
-	failedAt   map[string]time.Duration // by rollout
-	hostError  hostError
-	lost       []*api.Program // ended along with their supervisor, and not yet in the record
-	detour     detour
-	challenges []challenge
+	permits           permits
+	failedAt          map[string]time.Duration // the last failure of each rollout's release, since the agent started
+	hostError         hostError
+	lost              []*api.Program // programs that died with their supervisor, and are not yet counted
+	temporaryFallback temporaryFallback
+	challenges        []challenge
 
 	// The outcome of the last step.
-	now, wake  time.Duration
-	actions    []Action
-	want       *api.Release
-	excepted   bool // want is the last good build, and needs no permit
-	standingIn bool // want is the goal's fallback, because no permit comes for the target
+	now, wake     time.Duration
+	actions       []Action
+	want          *api.Release // what the host should be running; nil for nothing
+	withoutPermit bool         // want is the last good build, and needs no permit
+	standingIn    bool         // want is the goal's fallback, because no permit comes for the target
 }
 
-// New returns the machine for a service. Memory is what was last saved and goal is the goal in it, opened; for a
-// service that is new to the host both are nil.
+// New returns the machine for a service. Memory is what was last saved, and goal is the goal in it, with its signature
+// checked. Both are nil if the service is new to the host.
 func New(now time.Duration, config Config, memory *api.HostMemory, goal *api.Goal) *Machine {
-	m := &Machine{Config: config, born: now, now: now, memory: &api.HostMemory{}, failedAt: map[string]time.Duration{}}
+	m := &Machine{Config: config, startedAt: now, now: now, memory: &api.HostMemory{}, failedAt: map[string]time.Duration{}}
 	m.assigned = fleet.Assign(goal, config.Host)
 	if goal != nil {
 		m.memory = proto.CloneOf(memory)
@@ -132,11 +138,12 @@ func (m *Machine) Supervisor(state *api.SupervisorState) {
 	if m.supervisor == nil && state.Version != 0 {
 		m.supervisorInUse = true
 	}
-	wanted := m.coming(m.want)
+	wanted := m.liveProgram(m.want)
 	m.supervisor = state
 	m.noteLoss(wanted)
 	for _, p := range state.Programs {
-		m.lastProgram, m.supervisorInUse = max(m.lastProgram, p.Id), true
+		m.lastProgram = max(m.lastProgram, p.Id)
+		m.supervisorInUse = true
 	}
 }
 
@@ -159,9 +166,8 @@ func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration)
 		return m.actions, 0
 	}
 	m.rememberGood()
-	// Until the supervisor has dealt with the last order, its state is not one to decide on.
-	if m.supervisor != nil && !m.supervisor.Unresponsive && m.supervisor.Done >= m.awaited && m.supervisor.Version <= supervisorVersion {
-		m.judge()
+	if m.supervisorIsCurrent() {
+		m.countFailures()
 		m.save()
 		m.advance()
 	}
@@ -169,17 +175,25 @@ func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration)
 	return m.actions, m.wake
 }
 
+// supervisorIsCurrent reports whether decisions can rest on the supervisor's state. It must answer, speak a protocol that
+// this agent knows, and have carried out every order that changes anything.
+func (m *Machine) supervisorIsCurrent() bool {
+	s := m.supervisor
+	return s != nil && !s.Unresponsive && s.Version <= supervisorVersion && s.Done >= m.awaited
+}
+
 func (m *Machine) save() {
 	if !m.disk.dirty || m.disk.saving || !m.reached(m.disk.retryAt) {
 		return
 	}
-	m.disk.dirty, m.disk.saving, m.disk.savingEpoch = false, true, m.goal.Epoch
+	m.disk.dirty, m.disk.saving = false, true
+	m.disk.savingEpoch = m.goal.Epoch
 	m.act(Action{Save: proto.CloneOf(m.memory), Why: "the goal or the record has changed"})
 }
 
-// settled reports whether what the machine is about to act on would survive a crash. The goal must. A record that the
-// disk refuses is done without, or a full disk would keep a crashed program down.
-func (m *Machine) settled() bool { return m.disk.epoch == m.goal.Epoch && !m.disk.saving }
+// goalIsDurable reports whether the machine may act on its goal: the goal is on disk, and no save is under way. A failed save
+// of the failure records does not stop it, because a full disk would then keep a crashed program down.
+func (m *Machine) goalIsDurable() bool { return m.disk.epoch == m.goal.Epoch && !m.disk.saving }
 
 func (m *Machine) act(a Action) { m.actions = append(m.actions, a) }
 
@@ -210,12 +224,16 @@ func (m *Machine) program(match func(*api.Program) bool) *api.Program {
 	return nil
 }
 
+func (m *Machine) programWithID(id uint64) *api.Program {
+	return m.program(func(p *api.Program) bool { return p.Id == id })
+}
+
 func (m *Machine) serving() *api.Program {
 	return m.program(func(p *api.Program) bool { return p.Phase == api.Program_PHASE_SERVING })
 }
 
-// coming returns the release's sound program, whether it is starting, ready or serving.
-func (m *Machine) coming(r *api.Release) *api.Program {
+// liveProgram returns the release's program if that is starting, ready or serving, and has not failed.
+func (m *Machine) liveProgram(r *api.Release) *api.Program {
 	return m.program(func(p *api.Program) bool { return runs(p, r) && !faulty(p) && p.Phase != api.Program_PHASE_DRAINING })
 }
 

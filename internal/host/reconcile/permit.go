@@ -9,33 +9,38 @@ import (
 )
 
 const (
-	// A host that has not asked for this long, because it had no need or was frozen, knows nothing of the controllers.
+	// A wait for a permit is forgotten if the host has not asked for this long. It needed none, or was frozen, so it
+	// does not know whether the controllers would have answered.
 	waitForgottenAfter = 2 * time.Second
 
+	// An ask is repeated after askAgainUnanswered if no answer has come, and after askAgainHeldBack if the answer permitted
+	// nothing. A host that is backing off may wait for askAgainAtMost.
 	askAgainUnanswered = 500 * time.Millisecond
 	askAgainHeldBack   = 200 * time.Millisecond
 	askAgainAtMost     = waitForgottenAfter - askAgainUnanswered
-	// Thousands of hosts that all ask again, complain or move are what keeps their answers from coming. In a large fan-in
-	// they are up to this much slower to ask again, and twice as much to do the rest.
-	fanInPatience = 3 * time.Second
-	// Permits that come late, one after another, mean that too many hosts are asking. Each such permit doubles a random
-	// pause before the next ask. The first costs nothing, because a failover causes one too. But in a large fan-in the wait
-	// for a permit measures a queue, and from the first on the next asks are spread over as long again.
-	lateAfter            = fleet.PermitLife / 2
-	firstQuiet, maxQuiet = 500 * time.Millisecond, 8 * time.Second
+	// When thousands of hosts share a relay, their retries are what delays the answers. In a large fan-in a host
+	// therefore waits this much longer before it asks again, and twice this much longer before it reports the wait or
+	// changes relay.
+	maxFanInDelay = 3 * time.Second
+	// Several late answers in a row mean that too many hosts are asking, so each doubles a random pause before the next
+	// ask. The first causes no pause, because a failover makes one answer late too. In a large fan-in the delay is a
+	// measure of the queue, so there every late answer also adds a random part of its own delay to the pause.
+	lateAfter                      = fleet.PermitLife / 2
+	firstAskBackoff, maxAskBackoff = 500 * time.Millisecond, 8 * time.Second
 	// permitMargin is the least that must be left of a permit for it to be worth using.
 	permitMargin = 100 * time.Millisecond
 	maxAsks      = 16
 )
 
+// permits is the state of a host's requests for permits for one service.
 type permits struct {
 	asks []ask // unanswered, oldest first
 
 	// The latest answer, and when the ask that it answers was made.
-	grant     *api.Grant
-	grantFrom time.Duration
-	answered  *ask // that ask, until the next step has looked at the answer
-	heardAt   time.Duration
+	grant      *api.Grant
+	grantFrom  time.Duration
+	answered   *ask          // that ask, until the next step has looked at the answer
+	answeredAt time.Duration // when it arrived
 
 	// The last ask.
 	askedAt time.Duration
@@ -46,19 +51,19 @@ type permits struct {
 	waiting bool
 	// inVainSince is when the wait began, or when the leader last said that it was about to change the goal.
 	inVainSince time.Duration
-	// downSince is since when the host has been both waiting and without anything healthy.
+	// downSince is when the host began to be both waiting and without anything healthy.
 	downSince time.Duration
 	wasServed bool // at the last step
-	// standInUntil is for how long the latest permit for the stand-in shows that the host is not cut off.
+	// standInUntil is until when the latest permit for the stand-in counts as proof that the host is not cut off.
 	standInUntil time.Duration
 	// searched is whether other regions have been tried.
 	searched bool
 
-	fanIn     uint32
-	slow      bool // the latest answer took fleet.ExtendPermitsAfter or more
-	late      int
-	lateAt    time.Duration
-	quietTill time.Duration
+	fanIn        uint32        // how many hosts share the relay
+	slow         bool          // the latest answer took fleet.ExtendPermitsAfter or more
+	late         int           // how many answers in a row were late
+	lateAt       time.Duration // when the last of those arrived
+	backoffUntil time.Duration // no ask is repeated before this
 }
 
 type ask struct {
@@ -70,7 +75,7 @@ type ask struct {
 // permit returns the end of a permit for the release under the present goal. If there is none, it asks.
 func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
 	p := &m.permits
-	if ends, ok := m.permitInHand(r.Id); ok {
+	if ends, ok := m.heldPermit(r.Id); ok {
 		m.reached(ends - permitMargin)
 		p.waiting = false
 		return ends, true
@@ -79,15 +84,15 @@ func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
 	if p.late > 1 {
 		unanswered = askAgainAtMost
 	}
-	unanswered += p.patience()
+	unanswered += p.fanInDelay()
 	pause := unanswered
 	if len(p.asks) == 0 {
 		pause = askAgainHeldBack
 	}
-	if !m.served() { // Clients are waiting, so the host cannot afford to keep quiet for long.
-		p.quietTill = min(p.quietTill, p.askedAt+askAgainAtMost+p.patience())
+	if !m.served() { // Clients are waiting, so the pause is kept short.
+		p.backoffUntil = min(p.backoffUntil, p.askedAt+askAgainAtMost+p.fanInDelay())
 	}
-	if p.epoch != m.groupEpoch() || p.release != r.Id || m.reached(max(p.askedAt+pause, p.quietTill)) {
+	if p.epoch != m.groupEpoch() || p.release != r.Id || m.reached(max(p.askedAt+pause, p.backoffUntil)) {
 		m.ask(r)
 		m.reached(m.now + unanswered)
 	}
@@ -97,7 +102,7 @@ func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
 // groupEpoch is the epoch that a permit for this host must carry.
 func (m *Machine) groupEpoch() uint64 { return fleet.GroupEpoch(m.goal, m.assigned.Group) }
 
-func (m *Machine) permitInHand(release string) (ends time.Duration, ok bool) {
+func (m *Machine) heldPermit(release string) (ends time.Duration, ok bool) {
 	life := fleet.Life(m.permits.grant, m.goal, fleet.Scope{Group: m.assigned.Group, Release: release})
 	ends = m.permits.grantFrom + life
 	return ends, life > 0 && m.now < ends-permitMargin
@@ -106,7 +111,8 @@ func (m *Machine) permitInHand(release string) (ends time.Duration, ok bool) {
 func (m *Machine) ask(r *api.Release) {
 	p := &m.permits
 	if !p.waiting {
-		p.waiting, p.inVainSince, p.downSince = true, m.now, m.now
+		p.waiting = true
+		p.inVainSince, p.downSince = m.now, m.now
 	}
 	extended := p.slow || m.now-p.inVainSince >= fleet.ExtendPermitsAfter
 	activation := func(r *api.Release) *api.Activation {
@@ -133,15 +139,17 @@ func (m *Machine) Granted(permit *api.Permit, grant *api.Grant) bool {
 	if i < 0 || !fleet.Answers(grant, p.asks[i].nonce, permit.GetPath()) {
 		return false
 	}
-	p.grant, p.grantFrom, p.answered = grant, p.asks[i].at, &p.asks[i]
+	p.grant, p.grantFrom = grant, p.asks[i].at
+	p.answered = &p.asks[i]
 	p.asks = p.asks[i+1:]
 	return true
 }
 
-// reviewPermits begins each step. It brings up to date for how long the host has been waiting for a permit.
+// reviewPermits runs at the start of each step. It updates how long the host has been waiting, and looks at a new
+// answer.
 func (m *Machine) reviewPermits() {
 	p := &m.permits
-	if m.now-max(p.askedAt, p.quietTill) > waitForgottenAfter+p.patience() {
+	if m.now-max(p.askedAt, p.backoffUntil) > waitForgottenAfter+p.fanInDelay() {
 		p.waiting = false
 	}
 	if p.wasServed || m.served() {
@@ -151,94 +159,47 @@ func (m *Machine) reviewPermits() {
 	if p.answered != nil {
 		m.reviewAnswer(p.answered)
 		p.answered = nil
-	} else if m.now-p.heardAt > 2*maxQuiet {
-		p.slow, p.late, p.quietTill = false, 0, 0
+	} else if m.now-p.answeredAt > 2*maxAskBackoff {
+		p.slow, p.late, p.backoffUntil = false, 0, 0
 	}
 }
 
+// reviewAnswer learns from an answer whether the wait is over, and whether to ask less often.
 func (m *Machine) reviewAnswer(a *ask) {
 	p, took := &m.permits, m.now-a.at
-	p.heardAt, p.slow = m.now, took >= fleet.ExtendPermitsAfter
+	p.answeredAt = m.now
+	p.slow = took >= fleet.ExtendPermitsAfter
 
-	ends, usable := m.permitInHand(a.release)
+	ends, usable := m.heldPermit(a.release)
 	if usable {
 		p.waiting = false
 	} else if slices.Contains(p.grant.Changing, m.goal.Service) {
 		p.inVainSince = m.now
 	}
-	if _, ok := m.permitInHand(a.standIn); ok {
+	if _, ok := m.heldPermit(a.standIn); ok {
 		p.standInUntil = m.now + fleet.CutOffAfter
 	}
 
 	switch {
 	case took < lateAfter, usable && ends-m.now > fleet.PermitLife-lateAfter:
-		p.late, p.quietTill = 0, 0
-	case a.at >= p.lateAt: // or else it was held up along with the last
-		spread := fleet.ForFanIn(p.fanIn, min(took, maxQuiet))
-		if p.late, p.lateAt = p.late+1, m.now; p.late > 1 {
-			spread += doubled(firstQuiet, p.late-2, maxQuiet)
+		p.late, p.backoffUntil = 0, 0
+	case a.at >= p.lateAt: // An older ask was delayed together with the last late one, and does not count again.
+		spread := fleet.ForFanIn(p.fanIn, min(took, maxAskBackoff))
+		p.late++
+		p.lateAt = m.now
+		if p.late > 1 {
+			spread += doubled(firstAskBackoff, p.late-2, maxAskBackoff)
 		}
-		p.quietTill = m.now + spread*time.Duration(a.nonce[0])/256
+		p.backoffUntil = m.now + spread*time.Duration(a.nonce[0])/256
 	}
 }
 
-func (p *permits) patience() time.Duration { return fleet.ForFanIn(p.fanIn, fanInPatience) }
+// fanInDelay is how much longer the host waits because of the size of its fan-in.
+func (p *permits) fanInDelay() time.Duration { return fleet.ForFanIn(p.fanIn, maxFanInDelay) }
 
-// Among says how many hosts share the relay.
-func (m *Machine) Among(fanIn uint32) { m.permits.fanIn = fanIn }
+// SetFanIn says how many hosts share the relay.
+func (m *Machine) SetFanIn(fanIn uint32) { m.permits.fanIn = fanIn }
 
-// Reconnected says that asks made so far were probably lost, and that a new one would not be.
+// Reconnected says that the host has a new connection to a relay. Earlier asks were probably lost, so it asks again at
+// once.
 func (m *Machine) Reconnected() { m.permits.release = "" }
-
-// Searched says whether the host's Search is done.
-func (m *Machine) Searched(done bool) { m.permits.searched = done }
-
-// askedInVain is for how long the host has been asking, with neither a permit nor word that one is being held back.
-func (m *Machine) askedInVain() time.Duration {
-	if !m.permits.waiting {
-		return 0
-	}
-	return m.permits.askedAt - m.permits.inVainSince
-}
-
-// overdue reports whether the host has been down for so long that no reason to go on waiting counts.
-func (m *Machine) overdue() bool {
-	return m.permits.waiting && m.reached(m.permits.downSince+fleet.CutOffAtLatest)
-}
-
-// starved reports whether the host has waited long enough for a permit for the release that it wants. The time in which it
-// was healthy does not count, since it then asked neither for a stand-in nor in other regions.
-func (m *Machine) starved() bool {
-	return min(m.askedInVain(), m.permits.askedAt-m.permits.downSince) >= fleet.CutOffAfter || m.overdue()
-}
-
-// cutOff reports whether the host can get no permit for anything, from anywhere.
-func (m *Machine) cutOff() bool {
-	return m.starved() && (m.permits.searched || m.overdue()) && !m.standInPermitted()
-}
-
-func (m *Machine) standInPermitted() bool { return m.now < m.permits.standInUntil }
-
-// Need says what the service wants of the host's Search.
-func (m *Machine) Need() Need {
-	switch {
-	case m.want == nil || m.served() || m.lastGood() == nil:
-		return NeedsNothing
-	case m.askedInVain() >= fleet.SearchAfter+m.permits.patience():
-		return NeedsMoreRelays
-	}
-	return NeedsItsRelays
-}
-
-// Stranded reports whether clients are waiting on a permit that the present relay does not bring.
-func (m *Machine) Stranded() bool { return !m.served() && m.ignored() }
-
-func (m *Machine) ignored() bool { return m.askedInVain() >= fleet.SearchAfter+2*m.permits.patience() }
-
-// whyNoPermit completes "waiting for a permit, but".
-func (m *Machine) whyNoPermit() string {
-	if p := &m.permits; p.heardAt > p.inVainSince && m.now-p.heardAt < 2*maxQuiet {
-		return "the leader's answers come too late or permit nothing"
-	}
-	return "no controller answers"
-}

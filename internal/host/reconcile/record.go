@@ -15,16 +15,16 @@ const (
 	// maxExcuses is how many failures of a running program may be put down to the host. After that they count against the
 	// release like any other, because a build can itself damage its files, take its port or fill the disk.
 	maxExcuses = 2
-	// A program that runs for this long wipes out the failures before it.
+	// Earlier failures are forgotten once a program has run for forgivenAfter.
 	forgivenAfter = 5 * time.Minute
 	quickRetry    = 100 * time.Millisecond
 
 	// After giving up with nothing else to run, a host tries again at these intervals, doubling.
 	firstBackOff, maxBackOff = time.Second, 30 * time.Second
-	// While the fallback serves, it tries the stable release again at these; and switches back only after a probation
-	// that is twice as long as the release last lived.
-	firstRest, maxRest = time.Minute, time.Hour
-	minProbation       = 10 * time.Second
+	// While the fallback serves, the host tries the stable release again at these intervals, doubling. It switches back
+	// only after a probation, which is twice as long as the release last ran and at least minProbation.
+	firstCooldown, maxCooldown = time.Minute, time.Hour
+	minProbation               = 10 * time.Second
 
 	// A candidate that has left clients unserved gets twice its last start-up time, and this, to come back.
 	restartSlack = 3 * time.Second
@@ -32,72 +32,22 @@ const (
 	maxHostErrorPause = 5 * time.Second
 )
 
-// A host error is a failure of the host's own. It holds up the release, and says nothing against it.
+// A hostError is a failure that the host caused. It delays the release, and does not count against it.
 type hostError struct {
 	release, why string
-	count        int
-	until        time.Duration
+	count        int           // errors in a row with this release
+	until        time.Duration // when the release may be tried again
 }
 
-// target returns the goal's release, or its fallback if the host has given up or has a rollback to finish.
-func (m *Machine) target() *api.Release {
-	release, fallback := m.assigned.Release, m.assigned.Fallback
-	mine, other := m.record(release), m.record(fallback)
-	if m.retreating() || m.onDetour() {
-		return fallback
-	}
-	if !mine.GetGaveUp() || fallback == nil {
-		return release
-	}
-	if m.hasCandidate() {
-		return fallback // a candidate gets no second chance
-	}
-	switch {
-	case m.lacks(fallback) && !runs(m.serving(), fallback):
-		return release // better than nothing, while the fallback is fetched
-	case other.GetGaveUp():
-		if other.Strikes < mine.Strikes {
-			return fallback
-		}
-		return release
-	case exclusive(release, fallback) && m.coming(fallback) != nil:
-		return fallback // there can be no probation beside it, so each new try would be an outage
-	case m.reached(m.restEnds(release)) && m.Holding(release.Build).Whole:
-		return release
-	}
-	return fallback
-}
-
-// retreating reports whether the host is to get back on the stable release before it first tries the candidate. The
-// next rollout can reach a host before the last one's rollback has, or has finished. Going straight on would leave the
-// bad build serving, or nothing at all, for as long as the new one takes to arrive or to fail.
-func (m *Machine) retreating() bool {
-	candidate, stable, serving := m.assigned.Release, m.assigned.Fallback, m.serving()
-	if stable == nil || !m.hasCandidate() || m.record(candidate).GetStarted() || runs(serving, candidate) {
-		return false
-	}
-	takenBack := serving != nil && !slices.ContainsFunc(m.good(), sameRelease(serving.Release))
-	switch {
-	case m.lacks(stable):
-		return false
-	case m.record(stable).GetGaveUp() || m.hostError.release == stable.Id && m.hostError.count >= MaxTries:
-		// The candidate may be the very fix for a stable release that no longer runs here, and goes first once it has come.
-		return m.lacks(candidate) && (takenBack || !serving.GetHealthy())
-	case takenBack || serving.GetHealthy():
-		return takenBack
-	}
-	return m.lacks(candidate) || m.coming(stable) != nil
-}
-
-// noteLoss takes the wanted program as the supervisor last showed it. The machine never stops that one, so if it is now gone
-// or draining, its supervisor was killed or told to stop. Only this program is blamed, since an older one that went with it
-// had been running without harm.
+// noteLoss is given the wanted program as the supervisor's previous state showed it. The machine never stops that
+// program, so if it is now gone or draining, its supervisor was killed or told to exit. Only this program is blamed: an
+// older one that died with it had been running without doing harm.
 func (m *Machine) noteLoss(wanted *api.Program) {
 	if wanted == nil {
 		return
 	}
-	now := m.program(func(p *api.Program) bool { return p.Id == wanted.Id })
-	if now == nil || now.Phase == api.Program_PHASE_DRAINING && !faulty(now) {
+	p := m.programWithID(wanted.Id)
+	if p == nil || p.Phase == api.Program_PHASE_DRAINING && !faulty(p) {
 		m.lost = append(m.lost, &api.Program{
 			Release: m.want, StartedNs: wanted.StartedNs, ReadyNs: wanted.ReadyNs,
 			Fault: api.Program_FAULT_CRASHED, FaultNs: m.supervisor.AtNs, Why: "was running when its supervisor was killed",
@@ -105,20 +55,18 @@ func (m *Machine) noteLoss(wanted *api.Program) {
 	}
 }
 
-// judge enters each failed program in the record, once.
-func (m *Machine) judge() {
+// countFailures enters each failed program in its release's record, once.
+func (m *Machine) countFailures() {
 	for _, p := range m.lost {
 		m.noteFailure(p.Release, p, p.Why, false)
 	}
 	m.lost = nil
-	m.memory.Judged = slices.DeleteFunc(m.memory.Judged, func(id uint64) bool {
-		return m.program(func(p *api.Program) bool { return p.Id == id }) == nil
-	})
+	m.memory.Judged = slices.DeleteFunc(m.memory.Judged, func(id uint64) bool { return m.programWithID(id) == nil })
 	for _, p := range m.supervisor.Programs {
-		if !faulty(p) || m.judged(p) {
+		if !m.uncounted(p) {
 			continue
 		}
-		// The same release can come again under a new rollout, and is then that rollout's.
+		// If a new rollout has brought the same release again, the failure belongs to the new rollout.
 		r := first(func(r *api.Release) bool { return runs(p, r) }, append([]*api.Release{m.target()}, m.known()...)...)
 		switch {
 		case r == nil:
@@ -139,14 +87,20 @@ func (m *Machine) judge() {
 	}
 }
 
-func (m *Machine) judged(p *api.Program) bool { return slices.Contains(m.memory.Judged, p.Id) }
+// uncounted reports whether the program has failed, and that failure is not yet in its release's record.
+func (m *Machine) uncounted(p *api.Program) bool {
+	return faulty(p) && !slices.Contains(m.memory.Judged, p.Id)
+}
 
-// damagedAt finds out whether the disk, and not the build, may be behind a failure. The restart needs the verification
-// anyway.
+// gaveUp reports whether the release has failed so often that the host prefers another.
+func (m *Machine) gaveUp(r *api.Release) bool { return m.record(r).GetGaveUp() }
+
+// damagedAt reports whether damaged files may have caused a failure. Known is false until the build has been verified
+// after the failure, which the restart needs anyway.
 func (m *Machine) damagedAt(build string, failure time.Duration) (damaged, known bool) {
-	held, c := m.Holding(build), m.check(build)
+	held, c := m.Holding(build), m.verificationOf(build)
 	switch {
-	case held.Counting:
+	case held.Scanning:
 		return false, false
 	case !held.Whole:
 		return true, true
@@ -157,8 +111,8 @@ func (m *Machine) damagedAt(build string, failure time.Duration) (damaged, known
 	return c.err != nil, true
 }
 
-// noteFailure counts a failure, and puts it down to the host or to the release. A program that was never started says
-// nothing about its build, however often that happens.
+// noteFailure counts a failure, and blames either the host or the release. A program that never began to run is always
+// the host's fault, however often that happens.
 func (m *Machine) noteFailure(r *api.Release, p *api.Program, why string, excusable bool) {
 	record := m.edit(r)
 	record.Failures++
@@ -176,16 +130,20 @@ func (m *Machine) noteFailure(r *api.Release, p *api.Program, why string, excusa
 	}
 }
 
+// strike counts a failure against the release, and gives up on it after MaxTries.
 func (m *Machine) strike(r *api.Release, p *api.Program, why string) {
 	record := m.edit(r)
 	m.noteStarted(r)
-	record.Failed, record.LastFailure, record.StartupMs, record.RanMs = true, why, 0, 0
+	record.Failed = true
+	record.LastFailure = why
+	record.StartupMs, record.RanMs = 0, 0
 	if p.ReadyNs != 0 {
 		record.StartupMs = max(time.Duration(p.ReadyNs-p.StartedNs).Milliseconds(), 1)
 		record.RanMs = time.Duration(p.FaultNs - p.ReadyNs).Milliseconds()
 	}
 	record.Strikes++
-	// Neither a start that used up its time nor a second failure in front of waiting clients is a quick try.
+	// The host gives up at once if the start timed out, or if a restart failed while clients were waiting. More tries
+	// would take too long.
 	if p.Fault == api.Program_FAULT_NEVER_READY || record.Strikes > 1 && p.ReadyNs == 0 && !m.served() {
 		record.Strikes = max(record.Strikes, MaxTries)
 	}
@@ -197,26 +155,29 @@ func (m *Machine) noteHostError(r *api.Release, why string) {
 	if m.hostError.release != r.Id {
 		m.hostError = hostError{release: r.Id}
 	}
-	m.hostError.why, m.hostError.until = why, m.now+doubled(quickRetry, m.hostError.count, maxHostErrorPause)-quickRetry
+	m.hostError.why = why
+	m.hostError.until = m.now + doubled(quickRetry, m.hostError.count, maxHostErrorPause) - quickRetry
 	m.hostError.count++
-	m.considerDetour(r)
+	m.considerTemporaryFallback(r)
 }
 
 func (m *Machine) noteStarted(r *api.Release) {
 	if !m.record(r).GetStarted() || !m.memory.HasStarted {
-		m.edit(r).Started, m.memory.HasStarted = true, true
+		m.edit(r).Started = true
+		m.memory.HasStarted = true
 	}
 }
 
-// noteServing lets a release that is serving soundly live down its past.
+// noteServing forgets the past failures of a release that is now serving well.
 func (m *Machine) noteServing(r *api.Release, p *api.Program) {
 	m.hostError = hostError{}
-	if m.record(r).GetGaveUp() && r == m.target() {
+	if m.gaveUp(r) && r == m.target() {
 		m.edit(r).GaveUp = false
 	}
 	record := m.record(r)
 	if record.GetStrikes()+record.GetExcuses() > 0 && !record.GaveUp && m.reached(time.Duration(p.ReadyNs)+forgivenAfter) {
-		m.edit(r).Strikes, record.Excuses = 0, 0
+		record = m.edit(r)
+		record.Strikes, record.Excuses = 0, 0
 	}
 }
 
@@ -228,8 +189,8 @@ func (m *Machine) retryAt(r *api.Release) (at time.Duration) {
 	record := m.record(r)
 	failed, recently := m.failedAt[r.Rollout]
 	switch {
-	case record.GetGaveUp() && m.servedAsAssigned():
-		return max(at, m.restEnds(r))
+	case m.coolingDown(r):
+		return max(at, m.cooldownEnds(r))
 	case !recently:
 		return at
 	case record.GetGaveUp():
@@ -240,24 +201,28 @@ func (m *Machine) retryAt(r *api.Release) (at time.Duration) {
 	return at
 }
 
-// servedAsAssigned reports whether the host can afford to rest. It cannot while it serves what has been taken from it.
-func (m *Machine) servedAsAssigned() bool {
-	return m.served() && (runs(m.serving(), m.assigned.Release) || runs(m.serving(), m.assigned.Fallback))
+// coolingDown reports whether the host has given up on the release, and can afford to try it only now and then. It cannot
+// unless something healthy is serving that the goal still allows.
+func (m *Machine) coolingDown(r *api.Release) bool {
+	return m.gaveUp(r) && m.served() && (runs(m.serving(), m.assigned.Release) || runs(m.serving(), m.assigned.Fallback))
 }
 
-// restEnds counts from the agent's start if the failure came before that, since the boot clock may have been reset.
-func (m *Machine) restEnds(r *api.Release) time.Duration {
-	return cmp.Or(m.failedAt[r.Rollout], m.born) + doubled(firstRest, int(m.record(r).GetStrikes())-MaxTries, maxRest)
+// cooldownEnds is when a release that the host gave up on may be tried again. If the failure came before the agent started,
+// it counts from that start, because a reboot resets the boot clock.
+func (m *Machine) cooldownEnds(r *api.Release) time.Duration {
+	return cmp.Or(m.failedAt[r.Rollout], m.startedAt) + doubled(firstCooldown, int(m.record(r).GetStrikes())-MaxTries, maxCooldown)
 }
 
 // probation is how long a ready program must stay healthy before it gets the traffic.
 func (m *Machine) probation(r *api.Release) time.Duration {
-	if record := m.record(r); record.GetGaveUp() && m.servedAsAssigned() {
-		return max(minProbation, 2*min(fleet.Millis(record.RanMs), forgivenAfter))
+	if m.coolingDown(r) {
+		return max(minProbation, 2*min(fleet.Millis(m.record(r).RanMs), forgivenAfter))
 	}
 	return 0
 }
 
+// startTimeout is how long the release's program may take to become ready. It is cut short for a candidate that has failed
+// and left clients waiting, so that they soon get the fallback.
 func (m *Machine) startTimeout(r *api.Release) time.Duration {
 	limit := fleet.Millis(r.GetRun().GetHealth().GetStartTimeoutMs())
 	last := fleet.Millis(m.record(r).GetStartupMs())
@@ -268,7 +233,7 @@ func (m *Machine) startTimeout(r *api.Release) time.Duration {
 	return limit
 }
 
-// record returns nil if nothing has happened to the release here.
+// record returns what the host remembers about the release, or nil if nothing has happened to it here.
 func (m *Machine) record(r *api.Release) *api.Record {
 	for _, record := range m.memory.Records {
 		if r != nil && record.Rollout == r.Rollout {

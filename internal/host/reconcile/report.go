@@ -9,33 +9,33 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// maxChallenges bounds those that wait for the supervisor. Beyond it they are declined.
+// maxChallenges bounds the challenges that wait for the supervisor's state. Further ones are declined.
 const maxChallenges = 8
 
-// Report returns what the host has to say as of the last step, less the flows. It is nil if the service is no concern
-// of the host's.
+// Report returns the host's report as of the last step, without the flows, which the driver adds. It returns nil if the
+// host is not in the service and runs nothing for it.
 func (m *Machine) Report() *api.ServiceReport {
 	if !fleet.Member(m.goal, m.Host) && (m.goal == nil || len(m.supervisor.GetPrograms()) == 0) {
 		return nil
 	}
 	report := &api.ServiceReport{Service: m.goal.Service, Epoch: m.disk.epoch}
-	say := func(holds bool, kind api.Fact_Kind, subject string) {
+	addFact := func(holds bool, kind api.Fact_Kind, subject string) {
 		if holds {
 			report.Facts = append(report.Facts, &api.Fact{Kind: kind, Subject: subject})
 		}
 	}
 	for _, s := range m.Wants() {
-		say(m.Holding(s.Build).Whole, api.Fact_KIND_HOLDS, s.Build)
+		addFact(m.Holding(s.Build).Whole, api.Fact_KIND_HOLDS, s.Build)
 	}
 	if p := m.serving(); p != nil {
-		say(true, api.Fact_KIND_SERVES, p.GetRelease().GetId())
-		say(p.Healthy, api.Fact_KIND_HEALTHY, p.GetRelease().GetId())
+		addFact(true, api.Fact_KIND_SERVES, p.GetRelease().GetId())
+		addFact(p.Healthy, api.Fact_KIND_HEALTHY, p.GetRelease().GetId())
 	}
 	for _, r := range m.memory.Records {
-		say(r.Started, api.Fact_KIND_STARTED, r.Rollout)
-		say(r.Failed, api.Fact_KIND_FAILED, r.Rollout)
-		say(r.GaveUp, api.Fact_KIND_GAVE_UP, r.Rollout)
-		say(r.Strikes > 1, api.Fact_KIND_KEEPS_FAILING, r.Rollout)
+		addFact(r.Started, api.Fact_KIND_STARTED, r.Rollout)
+		addFact(r.Failed, api.Fact_KIND_FAILED, r.Rollout)
+		addFact(r.GaveUp, api.Fact_KIND_GAVE_UP, r.Rollout)
+		addFact(r.Strikes > 1, api.Fact_KIND_KEEPS_FAILING, r.Rollout)
 		if r.Failures > 0 {
 			report.Facts = append(report.Facts, &api.Fact{
 				Kind: api.Fact_KIND_FAILURES, Subject: r.Rollout, Count: min(r.Failures, fleet.MaxFailuresReported),
@@ -46,7 +46,7 @@ func (m *Machine) Report() *api.ServiceReport {
 	return report
 }
 
-// trouble says why the host is not healthy on its goal, or lately was not, the most pressing reason first.
+// trouble says why the host is not healthy on its goal, or recently was not. It gives the most important reason.
 func (m *Machine) trouble() string {
 	release, serving := m.assigned.Release, m.serving()
 	switch {
@@ -62,19 +62,19 @@ func (m *Machine) trouble() string {
 		return cmp.Or(m.fetchTrouble(), fmt.Sprintf("restarted %s: it %s", name(release), m.record(release).LastFailure))
 	case runs(serving, release) && serving.Healthy:
 		return m.fetchTrouble()
-	case m.excepted:
+	case m.withoutPermit:
 		return "no permit can be had; starting the last good build"
 	case m.want != nil && m.hostError.release == m.want.Id:
 		return m.hostError.why
-	case m.onDetour():
-		return m.detour.why
-	case m.record(release).GetGaveUp():
+	case m.onTemporaryFallback():
+		return m.temporaryFallback.why
+	case m.gaveUp(release):
 		return fmt.Sprintf("gave up on %s: it %s", name(release), m.record(release).LastFailure)
 	case m.record(release).GetStrikes() > 0:
 		return fmt.Sprintf("%s %s", name(release), m.record(release).LastFailure)
-	case m.check(release.Build) != nil && m.check(release.Build).err != nil:
-		return fmt.Sprintf("%s failed verification: %v", name(release), m.check(release.Build).err)
-	case m.ignored():
+	case m.verificationOf(release.Build) != nil && m.verificationOf(release.Build).err != nil:
+		return fmt.Sprintf("%s failed verification: %v", name(release), m.verificationOf(release.Build).err)
+	case m.waitIsUnusual():
 		return "waiting for a permit, but " + m.whyNoPermit()
 	}
 	return m.fetchTrouble()
@@ -89,10 +89,10 @@ func (m *Machine) fetchTrouble() string {
 	return ""
 }
 
-// A challenge waits for a state that the supervisor drew up after it came.
+// A challenge is answered only from a supervisor state that is newer than the challenge.
 type challenge struct {
 	*api.Challenge
-	order uint64 // zero until the supervisor has been asked
+	order uint64 // the order that asks for that state; zero until it has been sent
 }
 
 // Challenge takes the leader's call for a proof of health.

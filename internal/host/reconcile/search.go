@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// Relays are dialled this far apart, so that one or two handshakes are enough if only the host's own region is in
-	// trouble. If there are many they are closer together, so that the last is dialled within searchSpread.
+	// Relays are dialled searchGap apart, so that one or two handshakes are enough if only the host's own region has
+	// failed. If there are many, the gap shrinks so that the last is dialled within searchSpread.
 	searchGap, searchSpread = 200 * time.Millisecond, 3 * time.Second
-	// Once so many of a region's relays have spoken, the rest are left alone: they are unlikely to know better.
+	// Once this many of a region's relays have responded, the rest are skipped: they are unlikely to have a newer goal.
 	enoughPerRegion = 2
 	// searchLife is how long the connections are kept. A host that still needs them then begins again.
 	searchLife = 30 * time.Second
@@ -30,9 +30,9 @@ const (
 	NeedsMoreRelays
 )
 
-// A Search is how a host tries other regions before it takes itself to be cut off. Beside its link to one relay, the host
-// opens spare connections to the others. It sends each ask over all of them, and takes goals and permits from any. So it
-// gets a permit if any relay can bring one, and otherwise at least the newest goal that any of them has.
+// A Search tries other regions before a host concludes that it is cut off. Besides its link to one relay, the host
+// opens spare connections to the others. It sends each ask over all of them, and accepts goals and permits from any. So
+// it gets a permit if any relay can bring one, and otherwise at least the newest goal that any relay has.
 //
 // A host has one Search for all its services. The zero value is ready to use, and Step must follow every event.
 type Search struct {
@@ -45,10 +45,10 @@ type Search struct {
 	done    bool
 }
 
-// A visit is the attempt at one relay.
+// A visit is the attempt to reach one relay.
 type visit struct {
-	relay *api.Node
-	spoke bool
+	relay     *api.Node
+	responded bool
 	// waitUntil is when the search stops waiting for the relay's next step. It is zero if there is nothing to wait for.
 	waitUntil time.Duration
 }
@@ -78,7 +78,7 @@ func (s *Search) Step(now time.Duration, host Situation) (out SearchEffects) {
 		*s, out.HangUp = Search{}, true
 	}
 	if !s.running && host.Need == NeedsMoreRelays {
-		relays := byTurns(host.Relays(), host.Region)
+		relays := interleaveRegions(host.Relays(), host.Region)
 		gap := min(searchGap, searchSpread/time.Duration(max(len(relays), 1)))
 		*s = Search{running: true, began: now, untried: relays, gap: gap}
 	}
@@ -94,7 +94,7 @@ func (s *Search) Step(now time.Duration, host Situation) (out SearchEffects) {
 		}
 		relay := s.untried[0]
 		s.untried = s.untried[1:]
-		if relay.Name != host.Linked && s.spokenIn(relay.Region) < enoughPerRegion {
+		if relay.Name != host.Linked && s.respondedIn(relay.Region) < enoughPerRegion {
 			s.visits = append(s.visits, &visit{relay: relay, waitUntil: now + fleet.RelayStepTimeout})
 			s.nextAt = now + s.gap
 			out.Dial = append(out.Dial, relay)
@@ -123,8 +123,8 @@ func (s *Search) Progressed(now time.Duration, relay string) {
 
 // Spoke says that a message has come from a relay. The first has its goals.
 func (s *Search) Spoke(now time.Duration, relay string) {
-	if v := s.visit(relay); v != nil && !v.spoke {
-		v.spoke = true
+	if v := s.visit(relay); v != nil && !v.responded {
+		v.responded = true
 		s.Progressed(now, relay)
 	}
 }
@@ -143,17 +143,17 @@ func (s *Search) visit(relay string) *visit {
 	return nil
 }
 
-func (s *Search) spokenIn(region string) (n int) {
+func (s *Search) respondedIn(region string) (n int) {
 	for _, v := range s.visits {
-		if v.spoke && v.relay.Region == region {
+		if v.responded && v.relay.Region == region {
 			n++
 		}
 	}
 	return n
 }
 
-// byTurns orders relays so that the regions take turns, and the host's own region goes last in each round.
-func byTurns(relays []*api.Node, home string) []*api.Node {
+// interleaveRegions orders relays so that the regions take turns, and the host's own region goes last in each round.
+func interleaveRegions(relays []*api.Node, home string) []*api.Node {
 	turn, taken := map[*api.Node]int{}, map[string]int{}
 	for _, relay := range relays {
 		turn[relay] = 2 * taken[relay.Region]

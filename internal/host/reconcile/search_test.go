@@ -64,7 +64,7 @@ func TestASearchWaitsForASlowRelayThatMakesProgress(t *testing.T) {
 		}
 		event(now, "b1")
 	}
-	s.Spoke(now+time.Second, "b1") // Chatter is not progress.
+	s.Spoke(now+time.Second, "b1") // Only the first message counts as progress.
 	if s.Step(now+fleet.RelayStepTimeout, host); !s.Done() {
 		t.Error("it is still waiting for a relay that brings no answer")
 	}

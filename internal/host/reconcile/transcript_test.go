@@ -16,6 +16,9 @@ var rewrite = flag.Bool("rewrite", false, "rewrite the transcripts with what hap
 // lines after it are all that the machine then does and reports.
 func TestTranscripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
+	if len(paths) == 0 {
+		t.Fatal("there are no transcripts in testdata")
+	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			want, err := os.ReadFile(path)

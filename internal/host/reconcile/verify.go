@@ -18,8 +18,8 @@ const (
 	readAheadFor   = 5 * time.Minute
 )
 
-// A check is the latest verification of one build.
-type check struct {
+// A verification is the latest check of the files of one build.
+type verification struct {
 	build   string
 	running bool
 	began   time.Duration
@@ -30,29 +30,29 @@ type check struct {
 	ahead bool
 }
 
-// maxChecks is more than the releases that a goal and the memory can name.
-const maxChecks = 8
+// maxVerifications is more than the releases that a goal and the memory can name.
+const maxVerifications = 8
 
-func (m *Machine) check(build string) *check {
-	if i := slices.IndexFunc(m.checks, func(c *check) bool { return c.build == build }); i >= 0 {
-		return m.checks[i]
+func (m *Machine) verificationOf(build string) *verification {
+	if i := slices.IndexFunc(m.verifications, func(c *verification) bool { return c.build == build }); i >= 0 {
+		return m.verifications[i]
 	}
 	return nil
 }
 
-func (m *Machine) forgetCheck(c *check) {
-	m.checks = slices.DeleteFunc(m.checks, func(d *check) bool { return d == c })
+func (m *Machine) forgetVerification(c *verification) {
+	m.verifications = slices.DeleteFunc(m.verifications, func(d *verification) bool { return d == c })
 }
 
 func (m *Machine) verify(build, why string) {
-	c := m.check(build)
+	c := m.verificationOf(build)
 	switch {
 	case c == nil:
-		if i := slices.IndexFunc(m.checks, func(c *check) bool { return !c.running }); i >= 0 && len(m.checks) >= maxChecks {
-			m.checks = slices.Delete(m.checks, i, i+1)
+		if i := slices.IndexFunc(m.verifications, func(c *verification) bool { return !c.running }); i >= 0 && len(m.verifications) >= maxVerifications {
+			m.verifications = slices.Delete(m.verifications, i, i+1)
 		}
-		c = &check{build: build}
-		m.checks = append(m.checks, c)
+		c = &verification{build: build}
+		m.verifications = append(m.verifications, c)
 	case c.running || !m.reached(c.retryAt):
 		return
 	}
@@ -62,16 +62,17 @@ func (m *Machine) verify(build, why string) {
 
 // Verified takes the result of a Verify.
 func (m *Machine) Verified(now time.Duration, build string, err error) {
-	if c := m.check(build); c != nil {
+	if c := m.verificationOf(build); c != nil {
 		c.running, c.err = false, err
 		c.expires = now + verifiedFor
 		if c.ahead {
 			c.expires = now + readAheadFor
 		}
 		if err == nil {
-			m.readTakes = now - c.began
+			m.verifyTakes = now - c.began
 		}
-		// Damage is waited out by fetching the chunks again. Any other failure would be repeated at once, for ever.
+		// A damaged build is verified again once its chunks have been refetched. Any other error needs a pause, or it
+		// would be retried in a tight loop.
 		if err != nil && m.Holding(build).Whole {
 			c.retryAt = now + diskRetry
 		}
@@ -87,9 +88,9 @@ func (m *Machine) readAhead() {
 	for _, stage := range m.staged() {
 		build := stage.Build
 		inUse := build == m.want.GetBuild() || build == m.serving().Release.Build || build == m.goal.Stable.GetBuild()
-		if stage.SizeBytes >= readAheadBytes && !inUse && m.check(build) == nil && m.Holding(build).Whole {
+		if stage.SizeBytes >= readAheadBytes && !inUse && m.verificationOf(build) == nil && m.Holding(build).Whole {
 			m.verify(build, "it is large, and is staged for a later wave")
-			m.check(build).ahead = true
+			m.verificationOf(build).ahead = true
 		}
 	}
 }
@@ -97,7 +98,7 @@ func (m *Machine) readAhead() {
 // mustRecheck is the last step before a start. If the build was read ahead, it has the driver make sure that nothing
 // has been written to it since. The start must then follow as promptly as it would after an ordinary verification.
 func (m *Machine) mustRecheck(build string) bool {
-	c := m.check(build)
+	c := m.verificationOf(build)
 	if c == nil || !c.ahead {
 		return false
 	}
@@ -109,9 +110,9 @@ func (m *Machine) mustRecheck(build string) bool {
 
 // Rechecked takes the result of a Recheck.
 func (m *Machine) Rechecked(build string, untouched bool) {
-	if c := m.check(build); c != nil && untouched {
+	if c := m.verificationOf(build); c != nil && untouched {
 		c.running = false
 	} else {
-		m.forgetCheck(c)
+		m.forgetVerification(c)
 	}
 }

@@ -115,7 +115,7 @@ func (w *world) do(words []string) {
 		}
 	case "holds", "counts", "lacks": // BUILD...
 		for _, build := range words[1:] {
-			w.holdings[build], w.damaged[build] = Holding{Whole: verb == "holds", Counting: verb == "counts"}, false
+			w.holdings[build], w.damaged[build] = Holding{Whole: verb == "holds", Scanning: verb == "counts"}, false
 		}
 	case "cannot-fetch":
 		w.holdings[args[0]] = Holding{Trouble: errors.New("no space")}
@@ -156,7 +156,7 @@ func (w *world) do(words []string) {
 		w.m.Searched(args[0] == "done")
 	case "among": // HOSTS at its relay
 		fanIn, _ := strconv.Atoi(args[0])
-		w.m.Among(uint32(fanIn))
+		w.m.SetFanIn(uint32(fanIn))
 	case "grant-after": // the last ask is answered, but the host is frozen for a while first
 		w.now += w.duration(args[0])
 		w.grant(w.lastAsk, "")

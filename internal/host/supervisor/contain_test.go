@@ -233,7 +233,7 @@ func TestAProgramCannotChangeItsBuild(t *testing.T) {
 	if info, err := os.Stat(filepath.Join(r.build, "data")); err != nil || info.Size() != 0 || info.Mode() == 0 || len(entries) != 1 {
 		t.Fatalf("the build now has %v (%v)", entries, err)
 	}
-	// The agent still can, as it must to mend a damaged file.
+	// The agent still can, as it must to repair a damaged file.
 	r.touch("mended")
 	r.expect("/read?mended", "<nil>")
 }

@@ -39,14 +39,14 @@ var Bugs = []Bug{
 	{
 		Name: "candidate-when-cut-off", Promise: "P5", What: "a cut-off host that reboots starts its candidate",
 		Edits: []Edit{{
-			"internal/host/reconcile/advance.go", "m.want, m.excepted = good, true",
-			"m.want, m.excepted = target, true",
+			"internal/host/reconcile/choose.go", "m.want, m.withoutPermit = good, true",
+			"m.want, m.withoutPermit = target, true",
 		}},
 		Check: scenario("reboot-cut-off"),
 	},
 	{
 		Name: "skip-the-permit", Promise: "P5", What: "a host acts on the last goal that it heard",
-		Edits: []Edit{{"internal/host/reconcile/advance.go", "if m.excepted {", "if true {"}},
+		Edits: []Edit{{"internal/host/reconcile/advance.go", "if m.withoutPermit {", "if true {"}},
 		Check: scenario("late-starters"),
 	},
 	{

@@ -17,7 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// A bench is a relay, a clock, and signatures that are merely a word.
+// A bench is a relay, a clock, and fake signatures.
 type bench struct {
 	*Relay
 	t       rapid.TB
@@ -173,7 +173,7 @@ func TestAReportEndsWithItsConnectionOrItsLife(t *testing.T) {
 	b.want("present", hostsIn(summary.PresentHosts), []int{3})
 }
 
-func TestOnlyAHostsNewestWordCounts(t *testing.T) {
+func TestOnlyAHostsNewestReportCounts(t *testing.T) {
 	b := newBench(t)
 	l := b.lead(1, goal("web", 1))
 	first := b.join(1, "us")

@@ -32,7 +32,7 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 
 	for h := range r.eachHost {
 		if reselect {
-			r.enlist(h, s)
+			r.updateMembership(h, s)
 		}
 		if !known {
 			r.count(h, h.report) // what it said of this service has been left out so far
@@ -60,10 +60,10 @@ func (h *Host) needsGoal(p *part) bool {
 	case p.sentEpoch == s.goal.Epoch:
 		return false
 	case !p.member: // A host that a goal leaves out needs it too, if it still goes by an older one.
-		return p.said != nil && p.said.Epoch < s.goal.Epoch
+		return p.reported != nil && p.reported.Epoch < s.goal.Epoch
 	case h.asks > 0: // Its permit may be good only under the newest goal.
 		return true
-	case p.said.GetEpoch() > p.sentEpoch: // It has a goal from another relay, which could say anything.
+	case p.reported.GetEpoch() > p.sentEpoch: // It has a goal from another relay, which could say anything.
 		return true
 	}
 	return p.sentEpoch < s.commonSince || !fleet.SameOrders(p.sentAssignment, s.shares.Of(h.node.Number))

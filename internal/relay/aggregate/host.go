@@ -12,27 +12,27 @@ import (
 // A Host is one connection from a host.
 type Host struct {
 	node  *api.Node // from its certificate
-	gone  bool
-	woken bool
+	gone  bool      // the connection has been removed
+	woken bool      // it has been listed for Woken, and ToHost has not yet returned nil
 
 	newest     *api.Report
-	report     *api.Report // the same, until it expires
+	report     *api.Report // the report that is counted: newest, or nil once that has expired
 	reportedAt time.Duration
 	parts      []*part
 
-	unanswered     bool // a report is
-	quietUntil     time.Duration
-	fanIn          uint32 // the most that it has been told
+	needsAck       bool          // the latest report is owed an acknowledgement
+	noAckUntil     time.Duration // reports that arrive before this need no acknowledgement
+	fanIn          uint32        // the largest fan-in that it has been sent, which sets how long its reports stay fresh
 	sentMemberList *api.Signed
-	asks           int // waiting, in a batch, or in permits
+	asks           int // how many of its asks are waiting, in a batch, or answered in permits
 	permits        []*api.Permit
 }
 
-// A part is a host's part in a service that selects it, or that it has reported on.
+// A part is the state of one host in one service: a service that selects the host, or that the host has reported on.
 type part struct {
-	service *service
-	member  bool
-	said    *api.ServiceReport // as it stands in the service's sum
+	service  *service
+	member   bool               // the goal selects the host
+	reported *api.ServiceReport // what the service's sum now counts for this host
 
 	sentEpoch      uint64
 	sentAssignment *api.Assignment // what the goal of that epoch asked of this host
@@ -48,7 +48,7 @@ func (h *Host) part(s *service) *part {
 	return nil
 }
 
-func (h *Host) takePart(s *service) *part {
+func (h *Host) ensurePart(s *service) *part {
 	p := h.part(s)
 	if p == nil {
 		p = &part{service: s}
@@ -57,17 +57,17 @@ func (h *Host) takePart(s *service) *part {
 	return p
 }
 
-// enlist notes whether the service's goal selects the host.
-func (r *Relay) enlist(h *Host, s *service) {
+// updateMembership records whether the service's goal selects the host.
+func (r *Relay) updateMembership(h *Host, s *service) {
 	if fleet.Member(s.goal, h.node) {
-		h.takePart(s).member = true
+		h.ensurePart(s).member = true
 	} else if p := h.part(s); p != nil {
 		p.member, p.place, p.unsentPlace = false, placeID{}, nil
 	}
 }
 
-// Admit turns away a host whose number the directory gives to another, as it may after a restore. The two would push
-// each other out, and each be counted as the other.
+// Admit refuses a host whose number the directory gives to another host, which can happen after a restore. Each of the
+// two would replace the other's connection, and be counted as the other.
 func (r *Relay) Admit(node *api.Node) error {
 	if int(node.Number) < len(r.fleet.hosts) {
 		if owner := r.fleet.hosts[node.Number]; owner != nil && owner.Name != node.Name {
@@ -77,24 +77,26 @@ func (r *Relay) Admit(node *api.Node) error {
 	return nil
 }
 
-// Join adds a connection from the host that the certificate names. If that host had one already, it has left, and is
+// Join adds a connection from the host that the certificate names. An earlier connection from that host is removed, and
 // returned for the driver to close.
 func (r *Relay) Join(node *api.Node) (h, replaced *Host) {
-	if replaced = r.hosts[node.Number]; replaced != nil {
+	replaced = r.hosts[node.Number]
+	if replaced != nil {
 		r.Leave(replaced)
 	}
 	h = &Host{node: node}
 	r.hosts[node.Number] = h
 	r.connected.Add(node.Number)
 	for _, s := range r.services {
-		r.enlist(h, s)
+		r.updateMembership(h, s)
 	}
 	r.fleet.unplanned = true
 	r.wake(h)
 	return h, replaced
 }
 
-// Leave ends a connection, and with it the host's report: a host that moves to another relay leaves no health behind.
+// Leave removes a connection and the host's report, so that a host which moves to another relay is no longer counted
+// here.
 func (r *Relay) Leave(h *Host) {
 	if h.gone {
 		return
@@ -133,7 +135,7 @@ func (r *Relay) FromHost(now time.Duration, h *Host, m *api.HostToRelay) error {
 func (r *Relay) takeReport(now time.Duration, h *Host, m *api.HostToRelay) error {
 	switch {
 	case m.Report != nil:
-		if err := tidy(m.Report); err != nil {
+		if err := checkReport(m.Report); err != nil {
 			return err
 		}
 		if m.Report.Number > h.newest.GetNumber() || h.newest.GetNumber() == 0 {
@@ -147,8 +149,8 @@ func (r *Relay) takeReport(now time.Duration, h *Host, m *api.HostToRelay) error
 	if h.reportedAt == now && h.report != h.newest {
 		r.count(h, h.newest)
 	}
-	h.unanswered = h.unanswered || now >= h.quietUntil || !r.hearsLeader(now)
-	if h.unanswered || slices.ContainsFunc(h.parts, h.needsGoal) {
+	h.needsAck = h.needsAck || now >= h.noAckUntil || !r.hasLiveLeader(now)
+	if h.needsAck || slices.ContainsFunc(h.parts, h.needsGoal) {
 		r.wake(h)
 	}
 	return nil
@@ -169,7 +171,7 @@ func (r *Relay) Woken() []*Host {
 	return woken
 }
 
-// ToHost returns the next message for a host, or nil if it has been told everything.
+// ToHost returns the next message for a host, or nil if there is nothing to send.
 func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 	if h.gone {
 		return nil
@@ -185,21 +187,24 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 			p.sentEpoch, p.sentAssignment = s.goal.Epoch, s.shares.Of(h.node.Number)
 		}
 		if p.unsentPlace != nil {
-			m.Neighbourhoods, p.unsentPlace = append(m.Neighbourhoods, p.unsentPlace), nil
+			m.Neighbourhoods = append(m.Neighbourhoods, p.unsentPlace)
+			p.unsentPlace = nil
 		}
 	}
-	news := m.MemberList != nil || len(m.Goals) > 0 || len(m.Neighbourhoods) > 0
-	if !news { // so that a goal arrives before any permit or challenge that depends on it
+	hasUpdates := m.MemberList != nil || len(m.Goals) > 0 || len(m.Neighbourhoods) > 0
+	if !hasUpdates { // so that a goal arrives before any permit or challenge that depends on it
 		m.Permit, m.Challenge = h.nextPermit(), h.nextChallenge(now)
 	}
-	if !news && m.Permit == nil && m.Challenge == nil && !h.unanswered {
+	if !hasUpdates && m.Permit == nil && m.Challenge == nil && !h.needsAck {
 		h.woken = false
 		return nil
 	}
-	m.Leaderless = h.unanswered && !r.hearsLeader(now)
-	m.FanIn, h.unanswered, h.quietUntil = uint32(len(r.hosts)), false, 0
-	if h.fanIn = max(h.fanIn, m.FanIn); fleet.Reassures(m) {
-		h.quietUntil = now + fleet.AckInterval(m.FanIn)
+	m.Leaderless = h.needsAck && !r.hasLiveLeader(now)
+	m.FanIn = uint32(len(r.hosts))
+	h.fanIn = max(h.fanIn, m.FanIn)
+	h.needsAck, h.noAckUntil = false, 0
+	if fleet.Reassures(m) {
+		h.noAckUntil = now + fleet.AckInterval(m.FanIn)
 	}
 	return m
 }

@@ -12,28 +12,30 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// The first change after a quiet spell goes up at once. These are the least gaps after that, and they are what keeps
-// the leader's work in proportion to relays and not to hosts.
+// The first change after an idle period is sent to the leader at once. Later ones wait for these gaps, which keeps the
+// leader's work in proportion to the number of relays and not of hosts.
 const (
 	batchGap   = 5 * time.Millisecond
 	summaryGap = 10 * time.Millisecond
-	// Each is longer by this in a large fan-in, where a batch or a summary stands for hundreds of hosts.
-	fanInGap  = 25 * time.Millisecond
-	casualGap = 250 * time.Millisecond
+	// Both gaps are longer by fanInGap in a large fan-in, where a batch or a summary covers hundreds of hosts.
+	fanInGap = 25 * time.Millisecond
+	// routineGap is the gap before a summary that has only routine changes.
+	routineGap = 250 * time.Millisecond
 	// A large summary is followed by a longer gap, so that summaries take 10 Mbit/s at most.
 	gapPerByte = 800 * time.Nanosecond
 )
 
-// Never is when a message is due if there is nothing to say.
+// Never is what Due returns when there is nothing to send.
 const Never = time.Duration(math.MaxInt64)
 
 // A Leader is one session with a controller that says that it leads. Two can overlap, around a failover.
 type Leader struct {
-	term    uint64
-	heard   bool
-	heardAt time.Duration
+	term          uint64
+	started       bool          // a message has arrived
+	lastMessageAt time.Duration // when the latest did
 
-	news           urgency
+	// What has changed since the last summary.
+	change         urgency
 	presentChanged bool
 	changed        map[*service]bool
 	summarisedAt   time.Duration
@@ -43,9 +45,10 @@ type Leader struct {
 	nextBatch time.Duration
 }
 
-// Link adds a session. It is told nothing before its first message, which brings the goals that the sums need.
+// Link adds a session. Nothing is sent on it before the leader's first message, which brings the goals that summaries
+// depend on.
 func (r *Relay) Link() *Leader {
-	l := &Leader{news: urgent, presentChanged: true, changed: map[*service]bool{}}
+	l := &Leader{change: urgent, presentChanged: true, changed: map[*service]bool{}}
 	for _, s := range r.services {
 		l.changed[s] = true
 	}
@@ -57,32 +60,34 @@ func (r *Relay) Link() *Leader {
 func (r *Relay) Unlink(l *Leader) {
 	r.leaders = slices.DeleteFunc(r.leaders, func(other *Leader) bool { return other == l })
 	r.challenges = slices.DeleteFunc(r.challenges, func(c *challenge) bool { return c.leader == l })
-	r.recallAsks()
+	r.requeueAsks()
 }
 
 // newest returns the session that is likeliest to be able to grant, or nil if there is none.
 func (r *Relay) newest() *Leader {
 	var newest *Leader
 	for _, l := range r.leaders {
-		if l.heard && (newest == nil || l.term >= newest.term) {
+		if l.started && (newest == nil || l.term >= newest.term) {
 			newest = l
 		}
 	}
 	return newest
 }
 
-func (r *Relay) hearsLeader(now time.Duration) bool {
+func (r *Relay) hasLiveLeader(now time.Duration) bool {
 	return slices.ContainsFunc(r.leaders, func(l *Leader) bool {
-		return !r.Deposed(l) && l.heard && now-l.heardAt <= fleet.LinkTimeout
+		return !r.Deposed(l) && l.started && now-l.lastMessageAt <= fleet.LinkTimeout
 	})
 }
 
-// Deposed reports whether a later leader has been heard. What this one signed still stands, but its opinions do not.
+// Deposed reports whether a leader of a later term has been seen. What a deposed leader signed is still used, but its
+// challenges and its list of absent hosts are ignored.
 func (r *Relay) Deposed(l *Leader) bool { return l.term < r.term }
 
-// FromLeader takes a leader's message. An error is about parts that were left out; the rest has been taken.
+// FromLeader takes a leader's message. An error describes the parts that were rejected; the rest has been applied.
 func (r *Relay) FromLeader(now time.Duration, l *Leader, m *api.FromLeader) error {
-	l.term, l.heard, l.heardAt = max(l.term, m.Term), true, now
+	l.started, l.lastMessageAt = true, now
+	l.term = max(l.term, m.Term)
 	r.term = max(r.term, l.term)
 
 	var problems []error
@@ -97,7 +102,7 @@ func (r *Relay) FromLeader(now time.Duration, l *Leader, m *api.FromLeader) erro
 		problems = append(problems, r.takeGrant(reply))
 	}
 	r.issuePermits()
-	r.recallAsks()
+	r.requeueAsks()
 	if !r.Deposed(l) {
 		if m.AbsentHosts != nil {
 			problems = append(problems, r.fleet.setAbsent(m.AbsentHosts))
@@ -121,16 +126,16 @@ func (r *Relay) batchDue(l *Leader) time.Duration {
 
 func (l *Leader) summaryDue() time.Duration {
 	switch {
-	case !l.heard || l.news == none:
+	case !l.started || l.change == none:
 		return Never
-	case l.news == casual:
-		return max(l.nextSummary, l.summarisedAt+casualGap)
+	case l.change == routine:
+		return max(l.nextSummary, l.summarisedAt+routineGap)
 	default:
 		return l.nextSummary
 	}
 }
 
-// ToLeader returns what is due for a leader, or nil. The driver sends the beats in between.
+// ToLeader returns the message that is due for a leader, or nil. The driver sends the heartbeats in between.
 func (r *Relay) ToLeader(now time.Duration, l *Leader) *api.ToLeader {
 	if now < r.Due(l) {
 		return nil
@@ -140,7 +145,8 @@ func (r *Relay) ToLeader(now time.Duration, l *Leader) *api.ToLeader {
 		if l == r.newest() {
 			m.Asks = r.batchAsks(l)
 		}
-		m.Proofs, l.proofs, l.nextBatch = l.proofs, nil, now+batchGap+longer
+		m.Proofs, l.proofs = l.proofs, nil
+		l.nextBatch = now + batchGap + longer
 	}
 	if now >= l.summaryDue() {
 		m.Summary = r.summarise(l)
@@ -160,7 +166,7 @@ func (r *Relay) summarise(l *Leader) *api.Summary {
 			summary.Aggregates = append(summary.Aggregates, s.sum.aggregate(s.goal))
 		}
 	}
-	l.news, l.presentChanged = none, false
+	l.change, l.presentChanged = none, false
 	clear(l.changed)
 	return summary
 }

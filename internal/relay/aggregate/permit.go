@@ -38,7 +38,7 @@ func (r *Relay) takeAsk(now time.Duration, h *Host, m *api.Ask) error {
 		return nil
 	}
 	a := ask{host: h, ends: now + fleet.LifeOf(m.Activation), nonce: m.Nonce}
-	// Passing on only what a goal names keeps a hostile host from swelling the batch that it shares with others.
+	// Only what a goal names is passed on, so that a hostile host cannot inflate the batch that it shares with others.
 	for _, want := range []*api.Activation{m.Activation, m.StandIn} {
 		if s := r.serviceNamed[want.GetService()]; s != nil && slices.Contains(s.scopes, fleet.ScopeOf(want)) {
 			a.wants = append(a.wants, &api.Activation{
@@ -83,20 +83,20 @@ func addWanted(wanted []*api.Activation, want *api.Activation) []*api.Activation
 	return wanted
 }
 
-// recallAsks takes unanswered asks back from any session but the newest. Asking twice is safe, because a permit's life
-// is counted from the host's ask, whoever answers it and whenever.
-func (r *Relay) recallAsks() {
+// requeueAsks moves unanswered asks from older sessions back to the queue for the newest. Asking twice is safe, because
+// a permit's life is counted from the host's ask, whoever answers it and whenever.
+func (r *Relay) requeueAsks() {
 	newest := r.newest()
 	r.batches = slices.DeleteFunc(r.batches, func(b *batch) bool {
-		stranded := b.grant == nil && b.leader != newest
-		if stranded {
+		orphaned := b.grant == nil && b.leader != newest
+		if orphaned {
 			r.waiting = append(r.waiting, b.asks...)
 		}
-		return stranded
+		return orphaned
 	})
 }
 
-// expireAsks drops the asks whose permits would be dead on arrival.
+// expireAsks drops the asks whose permits would have expired by now.
 func (r *Relay) expireAsks(now time.Duration) {
 	dead := func(a ask) bool { return now > a.ends }
 	r.batches = slices.DeleteFunc(r.batches, func(b *batch) bool {
@@ -127,14 +127,15 @@ func (r *Relay) takeGrant(reply *api.GrantReply) error {
 	return nil
 }
 
-// issuePermits hands out each grant, once the goals that it speaks of are here to go ahead of it.
+// issuePermits turns each grant into permits. A grant waits until the relay has the goals that it refers to, because a
+// host must get those first.
 func (r *Relay) issuePermits() {
-	unheardOf := func(a *api.Activation) bool {
+	goalIsMissing := func(a *api.Activation) bool {
 		s := r.serviceNamed[a.Service]
 		return s == nil || s.goal.Epoch < a.Epoch
 	}
 	r.batches = slices.DeleteFunc(r.batches, func(b *batch) bool {
-		if b.grant == nil || slices.ContainsFunc(b.grant.Allowed, unheardOf) {
+		if b.grant == nil || slices.ContainsFunc(b.grant.Allowed, goalIsMissing) {
 			return false
 		}
 		for i, a := range b.asks {

@@ -61,11 +61,11 @@ func (d *directory) setStores(servers []*api.Node) {
 	}
 }
 
-// DirectoryVersion is what the relay greets a controller with.
+// DirectoryVersion is sent to a controller on connecting, so that it sends only the entries that are newer.
 func (r *Relay) DirectoryVersion() uint64 { return r.fleet.version }
 
-// A Survey is a copy of what neighbourhoods depend on. Laying out a large fleet takes too long to hold up goals and
-// permits for, so a Planner does it from the copy, on the side.
+// A Survey is a copy of everything that neighbourhoods depend on. Laying out a large fleet takes long, so a Planner
+// does it from this copy, while the relay goes on passing goals and permits.
 type Survey struct {
 	hosts   []*api.Node
 	absent  *roaring.Bitmap
@@ -76,7 +76,7 @@ type Survey struct {
 
 type surveyedSwarm struct {
 	goal  *api.Goal
-	local []Placement // as they stand
+	local []Placement // the current placements of this relay's hosts
 }
 
 // A Placement is one host's neighbourhood in one service.
@@ -87,7 +87,7 @@ type Placement struct {
 	neighbourhood *api.Neighbourhood
 }
 
-// A placeID is a digest of a neighbourhood, which is all that need be kept of one that has been sent.
+// A placeID is a digest of a neighbourhood. It is all that the relay keeps of one that has been sent.
 type placeID [sha256.Size]byte
 
 // Survey returns nil if no neighbourhood can have changed since the last survey.
@@ -133,8 +133,8 @@ func (r *Relay) Place(placements []Placement) {
 	}
 }
 
-// A Planner turns one relay's surveys into placements. It remembers its work, and redoes only that which a change
-// touches. The zero value is ready, and may be used while the Relay is.
+// A Planner turns one relay's surveys into placements. It keeps each service's layout, and makes a new one only if a
+// change affects it. The zero value is ready to use. It may run concurrently with the Relay.
 type Planner struct {
 	last  Survey
 	plans map[string]plan
@@ -142,7 +142,7 @@ type Planner struct {
 
 type plan struct {
 	selector         *api.Selector
-	selected, placed *roaring.Bitmap // with and without the absent
+	selected, placed *roaring.Bitmap // the service's hosts, and those of them that are not absent
 	layout           *swarm.Layout
 }
 
@@ -152,10 +152,10 @@ func (p *Planner) Plan(survey *Survey) []Placement {
 		return nil
 	}
 	var changed []Placement
-	plans, news := map[string]plan{}, p.news(survey)
+	plans, updated := map[string]plan{}, p.changedHosts(survey)
 	for _, s := range survey.swarms {
 		before := p.plans[s.goal.Service]
-		now := p.revise(before, survey, s.goal, news)
+		now := p.revise(before, survey, s.goal, updated)
 		plans[s.goal.Service] = now
 		for _, placed := range s.local {
 			if now.layout == before.layout && placed.id != (placeID{}) {
@@ -163,7 +163,7 @@ func (p *Planner) Plan(survey *Survey) []Placement {
 			}
 			n := now.layout.Neighbourhood(placed.host.node.Name)
 			if n == nil {
-				continue // the directory has yet to hear of this host
+				continue // the host is not in the directory yet
 			}
 			if id := idOf(n); id != placed.id {
 				placed.id, placed.neighbourhood = id, n
@@ -175,30 +175,30 @@ func (p *Planner) Plan(survey *Survey) []Placement {
 	return changed
 }
 
-// news returns the hosts whose entries have changed since the last survey.
-func (p *Planner) news(survey *Survey) *roaring.Bitmap {
-	news := roaring.New()
+// changedHosts returns the hosts whose entries have changed since the last survey.
+func (p *Planner) changedHosts(survey *Survey) *roaring.Bitmap {
+	updated := roaring.New()
 	for i, n := range survey.hosts {
 		if i >= len(p.last.hosts) || n != p.last.hosts[i] {
-			news.AddInt(i)
+			updated.AddInt(i)
 		}
 	}
-	return news
+	return updated
 }
 
 // revise returns a plan with the old layout if that still holds.
-func (p *Planner) revise(old plan, survey *Survey, goal *api.Goal, news *roaring.Bitmap) plan {
+func (p *Planner) revise(old plan, survey *Survey, goal *api.Goal, updated *roaring.Bitmap) plan {
 	if old.layout == nil || !proto.Equal(goal.Hosts, old.selector) {
-		old, news = plan{selected: roaring.New()}, roaring.Flip(roaring.New(), 0, uint64(len(survey.hosts)))
+		old, updated = plan{selected: roaring.New()}, roaring.Flip(roaring.New(), 0, uint64(len(survey.hosts)))
 	}
-	next := plan{selector: goal.Hosts, selected: roaring.AndNot(old.selected, news), layout: old.layout}
-	for number := range roaring.Values(news) {
+	next := plan{selector: goal.Hosts, selected: roaring.AndNot(old.selected, updated), layout: old.layout}
+	for number := range roaring.Values(updated) {
 		if n := survey.hosts[number]; n != nil && !n.Retired && fleet.Member(goal, n) {
 			next.selected.Add(number)
 		}
 	}
 	next.placed = roaring.AndNot(next.selected, survey.absent)
-	if old.layout != nil && next.placed.Equals(old.placed) && !next.placed.Intersects(news) &&
+	if old.layout != nil && next.placed.Equals(old.placed) && !next.placed.Intersects(updated) &&
 		slices.Equal(survey.stores, p.last.stores) && maps.Equal(survey.regions, p.last.regions) {
 		return next
 	}

@@ -37,7 +37,7 @@ func (r *Relay) takeChallenge(now time.Duration, l *Leader, m *api.Challenge) {
 
 func (h *Host) nextChallenge(now time.Duration) *api.Challenge {
 	for _, p := range h.parts {
-		if c := p.service.challenge; c != p.sentChallenge && p.said != nil && !c.expired(now) {
+		if c := p.service.challenge; c != p.sentChallenge && p.reported != nil && !c.expired(now) {
 			p.sentChallenge = c
 			c.owed.Add(h.node.Number)
 			return c.message
@@ -46,7 +46,7 @@ func (h *Host) nextChallenge(now time.Duration) *api.Challenge {
 	return nil
 }
 
-// takeProof passes on one answer for each time that the host was asked. Only the leader can check it.
+// takeProof queues a host's proof for the leader, if the host owes one. The relay has no key to check it with.
 func (r *Relay) takeProof(h *Host, m *api.Proof) error {
 	if len(m.Mac) != 0 && len(m.Mac) != fleet.ProofBytes {
 		return fmt.Errorf("its proof has %d bytes, not %d", len(m.Mac), fleet.ProofBytes)
@@ -58,7 +58,8 @@ func (r *Relay) takeProof(h *Host, m *api.Proof) error {
 		l := c.leader
 		i := slices.IndexFunc(l.proofs, func(b *api.ProofBatch) bool { return bytes.Equal(b.Nonce, m.Nonce) })
 		if i < 0 {
-			i, l.proofs = len(l.proofs), append(l.proofs, &api.ProofBatch{Nonce: m.Nonce})
+			i = len(l.proofs)
+			l.proofs = append(l.proofs, &api.ProofBatch{Nonce: m.Nonce})
 		}
 		b := l.proofs[i]
 		b.Hosts, b.Macs = append(b.Hosts, h.node.Number), append(b.Macs, m.Mac)

@@ -1,13 +1,13 @@
-// Package aggregate is the deciding part of a relay. It sums hosts' reports for the leader, gathers their asks and proofs
-// into batches, and works out what each host has yet to be told.
+// Package aggregate makes a relay's decisions. It combines hosts' reports for the leader, gathers their asks and proofs
+// into batches, and works out what each host still has to be sent.
 //
 // It touches no socket, disk or clock: messages and the time go in, and messages come out. Nothing is queued for
-// sending. A message is made from the present state when its connection is ready to take one, so a slow peer costs no
-// memory, delays nobody else, and skips whatever has been overtaken.
+// sending. A message is built from the current state when its connection is ready for one, so a slow peer uses no extra
+// memory, delays nobody else, and is never sent anything outdated.
 //
-// A driver calls Join, FromHost and Leave for hosts, and Link, FromLeader and Unlink for leaders. After any of these it
-// asks Woken which hosts have something coming from ToHost, and Due when to call ToLeader. It calls Expire every
-// ExpireEvery, and now and then passes a Survey through a Planner to Place.
+// A driver calls Join, FromHost and Leave for hosts, and Link, FromLeader and Unlink for leaders. After any of these,
+// Woken lists the hosts for which to call ToHost, and Due says when to call ToLeader. The driver also calls Expire
+// every ExpireEvery, and from time to time gives a Survey to a Planner and passes the result to Place.
 package aggregate
 
 import (
@@ -28,8 +28,8 @@ const ExpireEvery = 250 * time.Millisecond
 // An Opener checks the fleet's signature on a message, and parses it.
 type Opener func(signed *api.Signed, into proto.Message) error
 
-// A Relay is all that a relay knows. It is not safe for concurrent use. Times are on any one monotonic clock. It keeps
-// the messages that it is given and shares those that it returns, so neither may be modified.
+// A Relay is the state of one relay. It is not safe for concurrent use. Times are on any one monotonic clock. It keeps
+// the messages that it is given and shares those that it returns, so the caller must modify neither.
 type Relay struct {
 	open Opener
 
@@ -45,14 +45,14 @@ type Relay struct {
 	woken     []*Host
 
 	leaders []*Leader
-	term    uint64 // the highest heard
+	term    uint64 // the highest term of any leader so far
 
-	waiting    []ask // for a batch
+	waiting    []ask // the asks that are not yet in a batch
 	batches    []*batch
 	challenges []*challenge
 }
 
-// A service is a goal, and the sum of what the hosts here say about it.
+// A service holds a service's newest goal, and the sum of what this relay's hosts report about it.
 type service struct {
 	goal      *api.Goal
 	signed    *api.Signed
@@ -93,7 +93,8 @@ func (r *Relay) eachHost(yield func(*Host) bool) {
 	r.connected.Iterate(func(number uint32) bool { return yield(r.hosts[number]) })
 }
 
-// AdoptMemberList keeps the member list if it is newer than the last. FromLeader calls it, and so may a driver that kept one.
+// AdoptMemberList keeps the member list if it is newer than the current one. A driver may call it with a list from
+// disk.
 func (r *Relay) AdoptMemberList(signed *api.Signed) error {
 	memberList := &api.MemberList{}
 	if err := r.open(signed, memberList); err != nil {

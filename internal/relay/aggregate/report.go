@@ -12,7 +12,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// What one host may make a relay hold, and pass on to the leader. An honest agent stays far below these.
+// These limits bound what one host can make a relay store and pass on. An honest agent stays far below them.
 const (
 	maxServices     = 256
 	maxFacts        = 64 // for each service
@@ -21,15 +21,16 @@ const (
 	maxFlowBytes    = 1 << 44
 )
 
-// What one aggregate may hold. When more hosts than this are in trouble at one relay, they are saying much the same thing.
-// Past the limit on facts and flows, those about the goal come first, so that hostile hosts cannot crowd them out.
+// These limits bound one aggregate. The messages of more than maxTroubles hosts would mostly repeat each other. If
+// there are too many facts or flows, those about the goal's releases are kept, so that hostile hosts cannot displace
+// them.
 const (
 	maxTroubles         = 1000
 	maxAggregateEntries = 512
 )
 
-// tidy checks a report against the limits, and shortens its prose.
-func tidy(report *api.Report) error {
+// checkReport checks a report against the limits, and shortens its messages.
+func checkReport(report *api.Report) error {
 	if len(report.Services) > maxServices {
 		return fmt.Errorf("its report has %d services, and the limit is %d", len(report.Services), maxServices)
 	}
@@ -40,7 +41,7 @@ func tidy(report *api.Report) error {
 		}
 		for _, f := range s.Facts {
 			if _, known := api.Fact_Kind_name[int32(f.Kind)]; !known {
-				f.Kind = api.Fact_KIND_UNSPECIFIED // a newer agent's, or an endless supply
+				f.Kind = api.Fact_KIND_UNSPECIFIED // from a newer agent, or from a hostile one that invents kinds
 			}
 			if f.Kind != api.Fact_KIND_FAILURES {
 				f.Count = 0
@@ -61,12 +62,12 @@ func tidy(report *api.Report) error {
 	return nil
 }
 
-// count replaces a host's share of the sums with what the report says, which is nothing if it is nil.
+// count replaces what the sums hold for a host with the contents of a report. A nil report removes the host from them.
 func (r *Relay) count(h *Host, report *api.Report) {
 	if (h.report == nil) != (report == nil) {
 		r.present.Flip(uint64(h.node.Number), uint64(h.node.Number)+1)
 		for _, l := range r.leaders {
-			l.presentChanged, l.news = true, urgent
+			l.presentChanged, l.change = true, urgent
 		}
 	}
 	h.report = report
@@ -74,7 +75,7 @@ func (r *Relay) count(h *Host, report *api.Report) {
 	said := report.GetServices()
 	for _, s := range said {
 		if service := r.serviceNamed[s.Service]; service != nil {
-			h.takePart(service)
+			h.ensurePart(service)
 		}
 	}
 	for _, p := range h.parts {
@@ -82,22 +83,22 @@ func (r *Relay) count(h *Host, report *api.Report) {
 		if i := slices.IndexFunc(said, func(s *api.ServiceReport) bool { return s.Service == p.service.goal.Service }); i >= 0 {
 			next = said[i]
 		}
-		if news := p.service.sum.replace(h.node, p.said, next); news != none {
+		if change := p.service.sum.replace(h.node, p.reported, next); change != none {
 			for _, l := range r.leaders {
-				l.changed[p.service], l.news = true, max(l.news, news)
+				l.changed[p.service], l.change = true, max(l.change, change)
 			}
 		}
-		p.said = next
+		p.reported = next
 	}
 }
 
-// An urgency says how soon the leader should hear of a change.
+// An urgency says how soon the leader should be sent a change.
 type urgency int
 
 const (
-	none   urgency = iota
-	casual         // only people wait for it
-	urgent         // a decision may
+	none    urgency = iota
+	routine         // it is only shown to operators
+	urgent          // a decision may be waiting for it
 )
 
 // A sum is what the fresh reports say about one service.
@@ -135,19 +136,20 @@ func newSum() sum {
 	return sum{facts: map[fact]*roaring.Bitmap{}, troubles: map[uint32]string{}, flows: map[route]*flow{}}
 }
 
-// replace takes what a host said out of the sum, and puts in what it says now. Nearly always they are the same.
+// replace removes a host's old report from the sum, and adds its next. Nearly always the two are the same.
 func (s sum) replace(host *api.Node, old, next *api.ServiceReport) urgency {
-	news := none
+	change := none
 	if !slices.EqualFunc(old.GetFlows(), next.GetFlows(), sameFlow) {
 		s.addFlows(host, old.GetFlows(), -1)
 		s.addFlows(host, next.GetFlows(), +1)
-		news = casual
+		change = routine
 	}
 	if trouble := next.GetTrouble(); trouble != old.GetTrouble() {
-		if s.troubles[host.Number] = trouble; trouble == "" {
+		s.troubles[host.Number] = trouble
+		if trouble == "" {
 			delete(s.troubles, host.Number)
 		}
-		news = urgent
+		change = urgent
 	}
 	if !slices.EqualFunc(old.GetFacts(), next.GetFacts(), sameFact) {
 		for _, f := range old.GetFacts() {
@@ -161,9 +163,9 @@ func (s sum) replace(host *api.Node, old, next *api.ServiceReport) urgency {
 			}
 			s.facts[factOf(f)].Add(host.Number)
 		}
-		news = urgent
+		change = urgent
 	}
-	return news
+	return change
 }
 
 func (s sum) addFlows(host *api.Node, flows []*api.Flow, sign int) {

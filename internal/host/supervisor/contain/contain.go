@@ -1,11 +1,12 @@
-// Package contain keeps track of every process that a program starts, so that the supervisor can tell whose a process is and
-// can stop them all, and gives the program a view of its build that it cannot write to.
+// Package contain keeps track of every process that a program starts, so that the supervisor can tell which program a
+// process belongs to, and can stop them all. It also gives the program a read-only view of its build.
 //
 // Each program runs in a Container, which knows its processes in two ways. One is a cgroup, where the host has one to
 // give. The other is by descent, under a subreaper: that needs no privileges, and also follows the processes that a
 // tool such as runc moves to cgroups of its own.
 //
-// This guards against programs that fork away, crash or scribble. One that runs as root and sets out to escape can.
+// This protects against programs that daemonize, crash or write to their own files. A program that runs as root and
+// tries to escape can do so.
 package contain
 
 import (
@@ -93,7 +94,7 @@ const (
 	noCgroup   = "no-cgroup"
 )
 
-// An owner stands for a runtime's folder in the names and marks of its containers.
+// An owner is a hash of a runtime's folder. It is part of the names and marks of the runtime's containers.
 type owner uint64
 
 const ownerBits = 39

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A mark says which container a process is from when its parent no longer can. It is kept as the process's soft limit on
-// file locks, which Linux has ignored since 2.4.25. Every descendant inherits that limit, and unlike the environment, the
-// session and the cgroup, hardly any program changes it.
+// A mark identifies a process's container after the process has lost its parent. It is stored as the process's soft
+// limit on file locks, which Linux has ignored since 2.4.25. Every descendant inherits that limit. Unlike the
+// environment, the session and the cgroup, hardly any program changes it.
 type mark uint64
 
 // A mark is an owner followed by a serial number. Its top bit stays clear, because some programs take limits to be signed.

@@ -59,7 +59,7 @@ func CanViewReadOnly() bool {
 	return err == nil
 }
 
-// Lacks says, a sentence for each, what keeps this process from containing programs fully, and what would cure it.
+// Lacks returns one sentence for each thing that keeps this process from containing programs fully, with the remedy.
 func Lacks() (lacks []string) {
 	var errs []error
 	for _, h := range []hierarchy{v2, v1} {
