@@ -58,7 +58,7 @@ func prepareCommand() *cobra.Command {
 	return c
 }
 
-// apartFlags are those that a share and the driver both have.
+// multihostFlags are the flags that a share and the driver have in common.
 type apartFlags struct {
 	config          testbed.Config
 	addresses, data string

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// The command line's exit codes that say that no order ran.
+	// These exit codes of the command line mean that no order was carried out.
 	exitFailed, exitRefused = 1, 4
 	// askTimeout is for one question to one controller.
 	askTimeout = 2 * time.Second
@@ -42,11 +42,11 @@ var chores = map[string]func(*caretaker, context.Context) error{
 	"upgrade":     (*caretaker).upgrade,
 }
 
-// Chores names the kinds of upkeep.
+// TaskNames lists the maintenance tasks that Run can perform.
 func Chores() []string { return slices.Sorted(maps.Keys(chores)) }
 
-// A caretaker does the runbook's chores, one after another, through the command line and whatever the weather. It
-// repeats each step until it is done, and a step that cannot be done in recoveryTimeout fails the run.
+// A maintainer performs the runbook's maintenance tasks one after another, through the command line, while faults are being
+// injected. It repeats each step until it succeeds. A step that takes longer than recoveryTimeout fails the run.
 type caretaker struct {
 	bed    *testbed.Bed
 	faults *fault.Injector
@@ -83,13 +83,13 @@ func (c *caretaker) work(ctx, during context.Context, names []string) (err error
 	}
 }
 
-// name gives each thing that the caretaker makes a name that is not used twice.
+// name returns a unique name with the prefix.
 func (c *caretaker) name(prefix string) string {
 	c.named++
 	return fmt.Sprint(prefix, 100+c.named)
 }
 
-// step records something that took effect at some moment while do ran.
+// step calls do, and records it in the history as a maintenance step that took effect at some moment during the call.
 func (c *caretaker) step(what string, nodes []string, do func() error) error {
 	chore := &history.Chore{Began: clock.Boot(), What: what, Nodes: nodes}
 	err := do()
@@ -114,8 +114,8 @@ func (c *caretaker) run(ctx context.Context, args ...string) (stdout string, err
 	return strings.TrimSpace(stdout), err
 }
 
-// order is a step that gives an order until it is carried out: with a new key after a refusal, and once its fate has been
-// in doubt, with the same.
+// order is a step that repeats a command until it succeeds. It uses a new idempotency key after each refusal, but keeps the
+// same key once any attempt may have taken effect.
 func (c *caretaker) order(ctx context.Context, what string, nodes []string, args ...string) error {
 	key, inDoubt := client.NewKey(), false
 	return c.step(what, nodes, func() error {
@@ -129,9 +129,9 @@ func (c *caretaker) order(ctx context.Context, what string, nodes []string, args
 	})
 }
 
-// onRecord demands that the audit record comes to have some words.
+// awaitAudit waits until some audit record contains the words.
 func (c *caretaker) onRecord(ctx context.Context, words string) error {
-	// Its answers are too long for the history.
+	// This client is not recorded, because the answers are too long for the history.
 	reader := client.New(c.bed.Admin)
 	defer reader.Close()
 	return testbed.Retry(ctx, recoveryTimeout, fmt.Sprintf("P11: %q to be in the audit record", words), func() error {
@@ -156,17 +156,17 @@ func (c *caretaker) login(ctx context.Context, name string) (folder string, err 
 	})
 }
 
-// catchUp does for the lab's own credentials what any command does for an operator's.
+// renewLabCredentials renews the lab's own certificate and member list, as any command does for an operator's.
 func (c *caretaker) catchUp(ctx context.Context) error {
 	return testbed.Retry(ctx, recoveryTimeout, "the lab's credentials to be renewed", func() error {
 		return c.bed.API.RenewNow(ctx, "")
 	})
 }
 
-// linger leaves things as they are for a while, so that rollouts and faults fall into the middle of a chore.
+// linger sleeps for up to most seconds, so that rollouts and faults overlap with the middle of a task.
 func (c *caretaker) linger(most float64) { wait.Sleep(c.during, between(c.rng, 0, most)) }
 
-// strike puts a fault of the caretaker's own in place.
+// inject injects a fault that is part of a task.
 func (c *caretaker) strike(spec scenario.Fault, nodes ...*testbed.Node) (undo func() error, err error) {
 	var specs []scenario.Node
 	for _, n := range nodes {
@@ -187,7 +187,8 @@ func (c *caretaker) outage() scenario.Fault {
 	return scenario.Fault{Do: pick(c.rng, []string{scenario.Kill, scenario.Pause})}
 }
 
-// steal has a thief give orders at every controller for the rest of the run, and try to renew its certificate.
+// steal starts an attacker who uses stolen credentials for the rest of the run. It sends orders to random controllers, and
+// tries to renew its certificate.
 func (c *caretaker) steal(ctx context.Context, name string, id *identity.Identity) {
 	rng := c.bed.Scenario.Rand(name)
 	c.thieving.Go(func() {

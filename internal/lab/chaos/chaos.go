@@ -1,5 +1,5 @@
-// Package chaos strikes a fleet of real processes with random faults while operators ship, merge, roll back, write and
-// read. Then it heals the fleet, demands that it recovers by itself and still works, and has the history checked.
+// Package chaos injects random faults into a fleet of real processes while operators ship, merge, roll back, write and read.
+// It then undoes the faults, requires the fleet to recover by itself and to ship again, and checks the history.
 package chaos
 
 import (
@@ -42,8 +42,9 @@ func Scenario(seed uint64, hostsPerRegion, controllers int) (*scenario.Scenario,
 	return s, s.Complete()
 }
 
-// Run injects faults for some time, while the named Chores are done. With slowShippers, shippers take seconds to read
-// their programs and some are killed meanwhile. Whatever goes wrong once the network is up is a violation in the result.
+// Run injects faults for the given length of time, while the named maintenance tasks are performed. With slowShippers,
+// shippers take seconds to read their programs and some are killed meanwhile. Whatever goes wrong once the network is up is
+// a violation in the result.
 func Run(ctx context.Context, c testbed.Config, length time.Duration, chores []string, slowShippers bool) (*result.Result, error) {
 	s := c.Scenario
 	for _, name := range chores {

@@ -16,9 +16,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// This file has the chores of docs/CONTROLLERS.md.
+// This file has the maintenance tasks of docs/CONTROLLERS.md.
 
-// overruleFor is how long the controllers are left with nobody to vouch for them.
+// overruleFor is how long the overrule task keeps the stores and a minority of the controllers down.
 const overruleFor = 12 * time.Second
 
 // changeControllers replaces one controller, or goes from three to five, or from five to three.
@@ -43,7 +43,7 @@ func both(do func() error) error {
 	return do()
 }
 
-// anyController is the leader at least half of the time.
+// anyController picks a random controller, favouring the leader: it is picked at least half of the time.
 func (c *caretaker) anyController(ctx context.Context) *testbed.Node {
 	n := pick(c.rng, c.bed.Nodes(controller))
 	if c.rng.IntN(2) == 0 {
@@ -54,7 +54,7 @@ func (c *caretaker) anyController(ctx context.Context) *testbed.Node {
 	return n
 }
 
-// recruit adds a controller and gives it a vote, in place of another if there is one.
+// addController adds a controller and promotes it to a voter. If old is not nil, the new one replaces it.
 func (c *caretaker) recruit(ctx context.Context, old *testbed.Node) error {
 	name, region := c.name("controller-"), pick(c.rng, c.bed.Scenario.Fleet.Regions).Name
 	if old != nil {
@@ -75,7 +75,8 @@ func (c *caretaker) recruit(ctx context.Context, old *testbed.Node) error {
 		c.order(ctx, history.Replace, []string{name, old.Name}, "controllers", "promote", name, "--replacing", old.Name))
 }
 
-// dismiss leaves a controller running for a while after it has been removed, unless that failed.
+// decommission lets a removed controller run on for a while, and then switches it off. If its removal failed, it only
+// returns that error.
 func (c *caretaker) dismiss(ctx context.Context, n *testbed.Node, failed error) error {
 	if failed != nil {
 		return failed
@@ -84,13 +85,15 @@ func (c *caretaker) dismiss(ctx context.Context, n *testbed.Node, failed error) 
 	if err := errors.Join(n.Dismiss(), c.catchUp(ctx)); err != nil {
 		return err
 	}
-	// A node that is away while every controller that it knows is replaced must enrol again.
+	// Wait for the new member list to spread. A node that was away while every controller that it knows was replaced would
+	// have to enrol again.
 	return c.awaitEveryNode(ctx, "to hear that "+n.Name+" is gone", c.bed.Nodes(), func(id *identity.Identity) bool {
 		return id.MemberList().GetVersion() >= c.bed.Admin.MemberList().GetVersion()
 	})
 }
 
-// withWholeDisks does a chore that is safe only while no server has lost data, or is losing any.
+// withoutDataLoss performs a task that is safe only while no server has lost data. It keeps the fault generator from causing
+// such a loss meanwhile.
 func (c *caretaker) withWholeDisks(ctx context.Context, do func() error) error {
 	select {
 	case c.losing <- struct{}{}:
@@ -104,7 +107,8 @@ func (c *caretaker) withWholeDisks(ctx context.Context, do func() error) error {
 	return c.awaitControllers(ctx)
 }
 
-// awaitControllers waits until every controller votes, and has applied all that any had when it began.
+// awaitControllers waits until every controller is a voter, and has applied every entry that any of them had applied at the
+// start. The first pass finds the highest index, and the second waits for it.
 func (c *caretaker) awaitControllers(ctx context.Context) error {
 	all, want := c.bed.Nodes(controller), uint64(0)
 	for _, n := range slices.Concat(all, all) {
@@ -130,8 +134,9 @@ func (c *caretaker) describe(ctx context.Context, n *testbed.Node) *api.Describe
 	return says
 }
 
-// overrule restarts a bare majority with the stores down, and overrules whoever then waits, or cannot show its decisions.
-// No disk is old, so nothing may be lost.
+// overrule stops the stores and a minority of the controllers, and restarts some of the rest. It then runs `fleetwave
+// overrule` on those that wait, or cannot make their decisions durable. No disk has been rewound, so no decision may be
+// lost.
 func (c *caretaker) overrule(ctx context.Context) error {
 	return c.withWholeDisks(ctx, func() error {
 		all := c.bed.Nodes(controller)
@@ -165,7 +170,7 @@ func (c *caretaker) overrule(ctx context.Context) error {
 	})
 }
 
-// refound destroys every controller's disk but the leader's, and restores from its log. That has every decision.
+// refound wipes every controller's disk except the leader's, and restores from the leader's log, which has every decision.
 func (c *caretaker) refound(ctx context.Context) error {
 	return c.withWholeDisks(ctx, func() error {
 		var leader *testbed.Node
@@ -213,7 +218,8 @@ func (c *caretaker) restore(ctx context.Context) error {
 			return err
 		}
 		c.linger(20)
-		// The member list outlives a restore, if the controller that it is given to has heard of the change.
+		// Sometimes change the member list first. The change survives the restore, provided that the restoring controller
+		// has applied it.
 		changes := []func(context.Context) error{c.awaitControllers, c.changeControllers, c.rotateKeys, c.revokeOperator}
 		if err := errors.Join(pick(c.rng, changes)(ctx), c.awaitControllers(ctx)); err != nil {
 			return err
@@ -247,13 +253,15 @@ func (c *caretaker) destroy(nodes []*testbed.Node) (restart func() error, err er
 	return c.strike(scenario.Fault{Do: scenario.Wipe}, nodes...)
 }
 
-// startAgain restores at one controller, starts the others if they are down, and gives each its vote back.
+// restoreAt runs `fleetwave restore` at one controller, starts the others if they are down, and promotes each to a voter
+// again.
 func (c *caretaker) startAgain(ctx context.Context, what string, at *testbed.Node, startOthers func() error, flags ...string) error {
 	reason, inDoubt := c.name("restoring-"), false
 	err := c.step(what, []string{at.Name}, func() error {
 		return testbed.Retry(ctx, recoveryTimeout, "a restore at "+at.Name, func() error {
 			_, code, err := c.once(ctx, append([]string{"restore", at.Name, "--reason", reason, "--accept-data-loss"}, flags...)...)
-			// A restore has no key. One that was in doubt shows by there being a majority again.
+			// A restore has no idempotency key. If an attempt's outcome is unknown, a majority that answers again shows that
+			// it worked.
 			if inDoubt = inDoubt || code != exitRefused; err != nil && inDoubt {
 				if _, _, unanswered := c.once(ctx, "history"); unanswered == nil {
 					return nil

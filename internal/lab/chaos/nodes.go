@@ -15,7 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// This file has the chores of docs/RUNBOOK.md.
+// This file has the maintenance tasks of docs/RUNBOOK.md.
 
 const (
 	day = 24 * time.Hour
@@ -24,7 +24,7 @@ const (
 	renewalTakes     = 5 * time.Second
 )
 
-// awaitEveryNode waits until each node's identity folder has come to show something.
+// awaitEveryNode waits until the identity on each node's disk satisfies a condition.
 func (c *caretaker) awaitEveryNode(ctx context.Context, what string, nodes []*testbed.Node, shows func(*identity.Identity) bool) error {
 	return testbed.Each(nodes, func(n *testbed.Node) error {
 		return testbed.Retry(ctx, recoveryTimeout, n.Name+" "+what, func() error {
@@ -37,14 +37,15 @@ func (c *caretaker) awaitEveryNode(ctx context.Context, what string, nodes []*te
 	})
 }
 
-// rotateKeys rotates and retires the fleet's keys, which a thief has had. Every node must renew by itself, even a host
-// that is down throughout.
+// rotateKeys has the fleet's keys stolen, and then rotates and retires them. Every node must renew its certificate by
+// itself, even a host that is down throughout.
 func (c *caretaker) rotateKeys(ctx context.Context) error {
 	stolen, err := identity.Load(pick(c.rng, c.bed.Nodes(controller)).IdentityDir)
 	if err != nil {
 		return err
 	}
-	// One thief makes up an admin, one passes for the first admin, and one lies low until the keys are retired.
+	// The first thief forges a new admin, and the second impersonates the first admin. The third does too, but starts only
+	// after the keys are retired.
 	thieves := []string{c.name(history.ThiefPrefix), c.name(history.ThiefPrefix), c.name(history.ThiefPrefix)}
 	forged, generation, keys := make([]*identity.Identity, 3), stolen.Generation(), stolen.Authority()
 	for i, name := range []string{thieves[0], identity.FirstAdmin, identity.FirstAdmin} {
@@ -73,8 +74,9 @@ func (c *caretaker) rotateKeys(ctx context.Context) error {
 	})
 }
 
-// renew lets three months pass on every clock. Every node must renew as it starts, and then live with a certificate from
-// the future when the clocks are put back. A running node looks too seldom for a short run: package client tests that.
+// renew sets every clock forward by three months and restarts the nodes, each of which must renew its certificate. When the
+// clocks are put back, they must go on working with certificates dated in the future. Renewal without a restart is too slow
+// for a short run, and is tested in package client.
 func (c *caretaker) renew(ctx context.Context) error {
 	late := c.bed.Nodes()
 	putBack, err := c.strike(scenario.Fault{Do: scenario.ClockSkew, S: scenario.Seconds(renewalDue.Seconds())}, late...)
@@ -145,7 +147,7 @@ func (c *caretaker) revokeNode(ctx context.Context) error {
 	return errors.Join(err, restart())
 }
 
-// exclude takes a host out of the count and puts it back. Meanwhile that host is dead, or another is, or none.
+// exclude excludes a host from rollouts, and later includes it again. Meanwhile that host, another host or none is down.
 func (c *caretaker) exclude(ctx context.Context) (err error) {
 	n, revive := pick(c.rng, c.bed.Nodes(host)), func() error { return nil }
 	if dead := pick(c.rng, []*testbed.Node{n, n, pick(c.rng, c.bed.Nodes(host)), nil}); dead != nil {

@@ -21,9 +21,10 @@ type operator struct {
 	*testbed.Service
 	bed *testbed.Bed
 	rng *rand.Rand
-	// desk is held for each order, and is not to be had while the fleet is being restored.
+	// orders is held during each order. The restore task locks it to keep operators out while it runs.
 	desk sync.Locker
-	// shippers, unless it is nil, draws slow shippers and dying ones. It is apart so that a seed keeps its orders.
+	// shippers draws the shippers' delays and deaths, or is nil for none. It is separate from rng so that a seed gives the
+	// same orders either way.
 	shippers *rand.Rand
 
 	recipes   []program.Recipe
@@ -57,7 +58,7 @@ func between(rng *rand.Rand, least, most float64) time.Duration {
 	return scenario.Seconds(least + rng.Float64()*(most-least)).Duration()
 }
 
-// work gives orders while during lasts. The last may outlast it, until its fate is known.
+// work gives random orders until during ends. The last order may go on after that, until its outcome is known.
 func (o *operator) work(ctx, during context.Context) (err error) {
 	for during.Err() == nil && err == nil {
 		o.desk.Lock()

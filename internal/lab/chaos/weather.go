@@ -19,11 +19,12 @@ const (
 	maxOverlap = 5
 	maxJoins   = 3
 	oldestDisk = 12 * time.Second
-	// mending is how long all servers must have been well before another may lose its disk.
+	// recoveryPeriod is how long all servers must have been healthy before another may lose data.
 	mending = 5 * time.Second
 )
 
-// gear fits every node for every fault, but keeps snapshots, which are dear, only of controllers and each first host.
+// faultSupport prepares every node for every fault. Snapshots are expensive, so only controllers and the first host of each
+// rack get them.
 func gear(n scenario.Node) testbed.Gear {
 	g := testbed.Gear{Disk: n.Role != scenario.Relay, Clock: true, Liar: n.Role == scenario.Host || n.Role == scenario.Store}
 	if n.Role == scenario.Controller || strings.HasSuffix(n.Name, "-h0") {
@@ -36,7 +37,7 @@ func gear(n scenario.Node) testbed.Gear {
 type kind struct {
 	do     string
 	weight int
-	// shaped says that it needs namespaces.
+	// shaped is true for faults that need network and mount namespaces.
 	shaped bool
 	roles  []scenario.Role
 }
@@ -67,20 +68,19 @@ var kinds = []kind{
 	{scenario.Lie, 2, true, []scenario.Role{host, host, store}},
 }
 
-// weather brings storms of faults, with calms between them in which the promises of speed hold.
-//
-// It stays within what P10 assumes: of the controllers and stores, one at a time lacks what it once had.
+// A generator injects bursts of random faults. Between the bursts it leaves quiet periods, in which the promises about speed
+// apply. It stays within the assumption of P10: at most one controller or store has lost data at any time.
 type weather struct {
 	bed    *testbed.Bed
 	faults *fault.Injector
 	rng    *rand.Rand
 	joins  int
-	// losing is held by whoever has a server lack what it once had. The weather holds it while fragile is set: from the
-	// loss of a disk until the servers have mended.
+	// dataLoss is a semaphore, shared with the maintainer, held by whoever makes a server lose data. The generator holds it
+	// exactly while recovering is set: from the loss until the servers have been healthy for recoveryPeriod.
 	losing    chan struct{}
 	fragile   bool
 	wellSince time.Time
-	// damaged is a controller whose log is corrupt. It finds that out, and loses the log, only when it next starts.
+	// damaged names a controller whose log has been corrupted. It notices that, and loses the log, only at its next start.
 	damaged string
 }
 
@@ -130,7 +130,8 @@ func (w *weather) rest(ctx context.Context, length time.Duration) {
 	}
 }
 
-// mend notices when every controller and store has been under no fault for a while, and no controller waits.
+// checkRecovery releases dataLoss once no controller or store has had a fault, and no controller has been waiting, for
+// recoveryPeriod.
 func (w *weather) mend(ctx context.Context) {
 	if !w.fragile || slices.Contains(w.bed.Nodes(controller), w.bed.Node(w.damaged)) {
 		return
@@ -152,7 +153,7 @@ func (w *weather) mend(ctx context.Context) {
 	}
 }
 
-// draw returns no fault if the one that it drew cannot be had now.
+// draw picks a random fault and its nodes. It returns nil if that fault is not possible now.
 func (w *weather) draw(ctx context.Context) (*scenario.Fault, []scenario.Node) {
 	var deck []kind
 	for _, k := range kinds {

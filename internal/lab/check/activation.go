@@ -9,18 +9,18 @@ import (
 )
 
 const (
-	// loneliness is how far back a fault can be the reason why a host still thinks that it is cut off.
+	// cutOffMemory is how long after a fault a host may still believe that it is cut off.
 	loneliness = 15 * second
-	// settling is how long a host that is in touch may take to learn of a success.
+	// propagationTime is how long a connected host may take to learn of a success.
 	settling = 3 * second
-	// recovery is how long a host with nothing healthy may take to serve again.
+	// recoveryTime is how long a host with no healthy program may take to serve again.
 	recovery = 30 * second
 	// slowLinkAllowance is what a host under a delay is given to roll back, beyond the deadline. A lab's deadline is
 	// seconds where a real one is minutes, but round trips do not shrink with it.
 	slowLinkAllowance = 8 * longestRoundTrip
 )
 
-// An activation is a start of a program, or a switch of traffic to it, at some instant between two moments.
+// An activation is a start of a program, or a switch of traffic to it. It happened between from and until.
 type activation struct {
 	*process
 	verb        string
@@ -65,7 +65,7 @@ func (r *record) onlyGoalsAreActivated() {
 	}
 }
 
-// forbids says why a rollout does not explain an activation of its build, or nothing if it does.
+// forbids returns why rollout o does not justify an activation of its build, or "" if it does.
 func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout) (promise, why string) {
 	switch {
 	case !o.succeeded() && a.from > o.undone():
@@ -95,7 +95,7 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 	return "", ""
 }
 
-// mayBeRecalled reports whether the build of a success may have been taken back by some moment.
+// mayBeRecalled reports whether a successful rollout's build may have been withdrawn or rejected by the given moment.
 func (r *record) mayBeRecalled(o *rollout, by moment) bool {
 	return o.recalled != never && slices.ContainsFunc(r.rolloutsOf(o.Service), func(same *rollout) bool {
 		if same.build() != o.build() || same.rejected() == never {
@@ -108,8 +108,8 @@ func (r *record) mayBeRecalled(o *rollout, by moment) bool {
 	})
 }
 
-// outsideWaves reports whether the host was in no wave by some moment: a read that began later says so, and no read
-// before it said otherwise.
+// outsideWaves reports whether the host was certainly in none of the rollout's waves at the given moment: a read of the goal
+// that began later shows it outside them, and no earlier read shows it inside.
 func (r *record) outsideWaves(h *instance, o *rollout, by moment) bool {
 	number, known := r.numbers[h.Name]
 	if !known || o.build() == o.Previous.GetBuild() {
@@ -136,7 +136,7 @@ func (r *record) mayHaveFailed(h *instance, o *rollout, by moment) bool {
 	return tried >= 0 && (badOn(r.programOf(o.Release), h) || r.struck(h.Name, h.processes[tried].forked, by, upsets...))
 }
 
-// alone reports whether P4's exception may apply: the host was cut off, with nothing healthy running.
+// mayBeIsolated reports whether P4's exception may apply: the host was cut off, and had no healthy program.
 func (r *record) alone(h *instance, a activation) bool {
 	if !r.mayBeCutOff(h, a.forked-loneliness, a.until) {
 		return false
@@ -145,13 +145,14 @@ func (r *record) alone(h *instance, a activation) bool {
 	if serving == nil || serving.failed <= a.started || r.stopped(h.Name, serving.started, a.started) {
 		return true
 	}
-	// The start had a permit. The switch needs none if the host has been left alone since.
+	// A healthy program was serving, so the start needed a permit. The switch needs none if that program has failed since,
+	// and the host is still cut off.
 	last := h.seenAt(a.from).by
 	return serving.failed <= a.until && (last == nil || last.failed <= a.until) && r.mayBeCutOff(h, a.from-loneliness, a.until)
 }
 
-// knew reports whether the host must have known of a withdrawal: it had started another build since, beside the healthy
-// withdrawn one, which takes a permit, and it has not lost its disk.
+// knewOfWithdrawal reports whether the host must have known that o was withdrawn. It must if it started another build
+// afterwards at a time when that took a permit, and has not lost its disk since.
 func (r *record) knew(h *instance, o *rollout, by moment) bool {
 	return slices.ContainsFunc(h.processes, func(p *process) bool {
 		return p.forked > o.recalled && p.started < by && p.Build != o.build() &&
@@ -186,7 +187,7 @@ func (r *record) hostsDoNotFlip() {
 	}
 }
 
-// P5: a host that is in touch for the length of the rollback deadline is off the build that was taken back.
+// P5: a host that stays connected for the length of the rollback deadline has left the build that was rolled back.
 func (r *record) rollbacksAreFast() {
 	for _, o := range r.rollouts {
 		if o.undone() == never || o.Previous == nil || o.Previous.Build == o.build() {
@@ -229,7 +230,8 @@ func (r *record) rollbacksAreFast() {
 	}
 }
 
-// leaves is when the client got its first good answer after its last from a build, or 0 if it had none from that.
+// leaves returns when the host first answered a probe successfully after its last answer from a build. It returns 0 if that
+// build never answered, and never if the host did not leave it.
 func (h *instance) leaves(build string, until moment) (at moment) {
 	for _, p := range h.probes {
 		switch {
@@ -268,7 +270,8 @@ func (r *record) hostsRecover() {
 	}
 }
 
-// hasGoodBuild reports whether the host ran the newest success, which is sound and stands.
+// hasGoodBuild reports whether the host has served the newest successful build, and that build is sound and has not been
+// withdrawn.
 func (r *record) hasGoodBuild(h *instance, t moment) bool {
 	var newest *api.Release
 	for _, o := range r.rolloutsOf(h.service) {

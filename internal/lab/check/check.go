@@ -1,9 +1,10 @@
-// Package check judges a history against Fleetwave's promises, P1 to P11 of docs/GUARANTEES.md. It was written from the
-// promises and the public API, and shares no code with what it judges.
+// Package check checks a history against Fleetwave's promises, P1 to P11 of docs/GUARANTEES.md. It was written from the
+// promises and the public API, and shares no code with the product's decisions.
 //
-// An outsider never sees the instant at which something happened, only two times between which it did. So a rule
-// complains only if no choice of those instants would keep the promise, and a promise of speed is held only over a
-// stretch in which no fault could excuse a delay. A violation is therefore a proof; a clean history is not.
+// A client never sees the instant at which something happened, only two times between which it did. A rule therefore reports
+// a violation only if no choice of those instants would keep the promise. A promise about speed is enforced only over
+// periods in which no fault could excuse a delay. So a violation proves a bug, but a clean history does not prove that there
+// is none.
 package check
 
 import (
@@ -15,7 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 )
 
-// shownPerRule keeps one bug that strikes every host from burying the others.
+// shownPerRule limits the violations that one rule reports, so that a bug that affects every host does not hide others.
 const shownPerRule = 5
 
 var rules = []func(*record){
@@ -39,7 +40,8 @@ var rules = []func(*record){
 	(*record).onlyBadBuildsAreBlamed,   // P10
 }
 
-// These hold across a restore, which undoes what the others are about.
+// lastingRules apply to the whole history. The other rules are about decisions that a restore undoes, so they apply to each
+// era between restores.
 var lastingRules = []func(*record){
 	(*record).bytesAreRight,              // P2
 	(*record).buildsCannotBeWritten,      // P2
@@ -50,11 +52,12 @@ var lastingRules = []func(*record){
 	(*record).thievesAreShutOut,          // P11
 }
 
-// The simulator records what programs and their clients saw, and no more.
+// rulesWithoutCalls apply to a history without API calls, such as the simulator's, which has only what programs logged and
+// probes saw.
 var rulesWithoutCalls = []func(*record){(*record).bytesAreRight, (*record).requestsNeverFail,
 	(*record).nodesDoNotStopByThemselves}
 
-// Judge adds its verdict on a history, as history.Read gives it, to a result.
+// Judge checks a history, as history.Read returns it, and adds the violations, notes and counts to a result.
 func Judge(events []history.Event, into *result.Result) {
 	r := newRecord(events)
 	r.result = into
@@ -100,7 +103,7 @@ func (r *record) apply(rules []func(*record)) {
 	}
 }
 
-// broken reports a violation. It shows times as seconds since the history began.
+// violation reports that a promise was broken. It prints each moment as seconds since the history began.
 func (r *record) broken(promise, format string, args ...any) {
 	if r.counts[promise]++; r.counts[promise] > shownPerRule {
 		return

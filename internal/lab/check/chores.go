@@ -8,16 +8,16 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
-// ofChore is the ID of a fault that stands for what a chore does to a node.
+// ofTask is the ID of the faults that the checker adds to represent the effects of maintenance.
 const ofChore = -1
 
-// A chore took effect between began and done.
+// A task is a maintenance step, which took effect between began and done.
 type chore struct {
 	*history.Chore
 	began, done moment
 }
 
-// did finds the first chore of a kind on a node. If there is none, its times are never.
+// firstTask finds the first maintenance step of a kind on a node. If there is none, its times are never.
 func (r *record) did(what, name string) chore { return r.next(what, name, 0) }
 
 func (r *record) next(what, name string, after moment) chore {
@@ -36,7 +36,8 @@ func (r *record) next(what, name string, after moment) chore {
 	return chore{began: never, done: never}
 }
 
-// allowForChores adds the faults that chores amount to. A change of keys or of controllers is none: it must cost nothing.
+// addMaintenanceFaults treats a restart as a kill, and a revocation as an isolation, so that they excuse what those faults
+// would. A change of keys or controllers adds no fault, because it must cause no disruption.
 func (r *record) allowForChores() {
 	add := func(do string, role scenario.Role, nodes []string, began, placed, lifting, gone moment) {
 		if role == scenario.Host && do == scenario.Kill {
@@ -78,7 +79,7 @@ func (r *record) members(all []node, t moment) (in []node, voters int) {
 	return in, voters
 }
 
-// excluded reports whether a host may have been out of the count in a range of time, and whether it was all through it.
+// excluded reports whether a host may have been excluded at some time in a range, and whether it certainly was throughout.
 func (r *record) excluded(host string, from, until moment) (maybe, surely bool) {
 	for out := r.did(history.Exclude, host); out.began != never; out = r.next(history.Exclude, host, out.done) {
 		in := r.next(history.Include, host, out.done)
@@ -88,7 +89,8 @@ func (r *record) excluded(host string, from, until moment) (maybe, surely bool) 
 	return maybe, surely
 }
 
-// storeShutOut reports whether a store was revoked after some moment, and its copies did not count yet again at a reading.
+// storeRevoked reports whether a store was revoked after some moment, and its copies may not have counted again by the time
+// of a read.
 func (r *record) storeShutOut(after moment, read *call) bool {
 	return slices.ContainsFunc(r.chores, func(c chore) bool {
 		return c.What == history.Revoke && r.nodes[c.Nodes[0]].Role == scenario.Store && after < c.done &&

@@ -8,15 +8,16 @@ import (
 )
 
 const (
-	// tickLength is the grain at which conditions are followed through time.
+	// tickLength is the resolution at which the checker evaluates conditions over time.
 	tickLength = second / 20
-	// vouching is how long a restarted controller is given to be vouched for, once those that can do so are in reach.
+	// rejoinTime is how long a restarted controller may take to get its vote back, once it can reach the servers that must
+	// confirm its log.
 	vouching = 5 * second
 	// longestRoundTrip is the longest delay under which a host must still follow its goal.
 	longestRoundTrip = 3 * second
 )
 
-// A fault may have had its effect from began until gone, and surely had it from placed until lifting.
+// A fault may have been in effect from began until gone, and certainly was from placed until lifting.
 type fault struct {
 	*history.Fault
 	began, placed, lifting, gone moment
@@ -27,7 +28,7 @@ var (
 	restarts = []string{scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.OldDisk}
 	silences = append([]string{scenario.Pause, scenario.Isolate}, restarts...)
 	damages  = []string{scenario.Wipe, scenario.OldDisk, scenario.Corrupt}
-	// upsets can make a sound program fail, and hinders can keep a node from its work.
+	// harmsPrograms can make a sound program fail, and harmsNodes can keep a node from working.
 	upsets  = append([]string{scenario.Pause, scenario.SlowDisk, scenario.DiskFull, scenario.Corrupt}, restarts...)
 	hinders = append([]string{scenario.Slow, scenario.Delay, scenario.Isolate}, upsets...)
 )
@@ -43,8 +44,8 @@ func (f *fault) during(from, until moment) bool {
 	return f.began <= until && from <= f.gone && (!once || from <= f.placed)
 }
 
-// ofSupervisors reports whether the fault struck only the supervisors that were running when it began. Their hosts are
-// still heard, and are free to start others.
+// ofSupervisors reports whether the fault hit only the supervisors that were running when it began. Their agents go on
+// reporting, and may start new supervisors.
 func (f *fault) ofSupervisors() bool { return f.Spec.Target.Role == scenario.Supervisor }
 
 // freezes reports whether, at some moment, the fault surely held the supervisor of a process frozen.
@@ -52,7 +53,7 @@ func (f *fault) freezes(p *process, t moment) bool {
 	return f.ofSupervisors() && f.Spec.Do == scenario.Pause && f.on(p.Host) && p.started < f.began && f.surelyAt(t)
 }
 
-// parts reports whether the fault is a partition that keeps two regions from talking.
+// separates reports whether the fault is a partition between two regions.
 func (f *fault) parts(a, b string) bool {
 	side := func(region string) int {
 		return slices.IndexFunc(f.Spec.Sides, func(side []string) bool { return slices.Contains(side, region) })
@@ -60,12 +61,12 @@ func (f *fault) parts(a, b string) bool {
 	return side(a) >= 0 && side(b) >= 0 && side(a) != side(b)
 }
 
-// struck reports whether a fault of some kinds may have acted on a node in a range of time.
+// affected reports whether a fault of one of the kinds may have acted on a node in a range of time.
 func (r *record) struck(name string, from, until moment, kinds ...string) bool {
 	return slices.ContainsFunc(r.faults, func(f *fault) bool { return f.during(from, until) && f.is(kinds) && f.on(name) })
 }
 
-// roleStruck is the same for any node of a role.
+// roleAffected is like affected, for any node of a role.
 func (r *record) roleStruck(role scenario.Role, from, until moment, kinds ...string) bool {
 	return slices.ContainsFunc(r.faults, func(f *fault) bool {
 		return f.during(from, until) && f.is(kinds) && len(f.Nodes) > 0 && r.nodes[f.Nodes[0]].Role == role
@@ -79,7 +80,7 @@ func (r *record) stopped(host string, from, until moment) bool {
 	})
 }
 
-// silent reports whether a node surely could not be heard at a moment.
+// silent reports whether a node was certainly unreachable at a moment.
 func (r *record) silent(name string, t moment) bool {
 	return slices.ContainsFunc(r.faults, func(f *fault) bool {
 		return f.surelyAt(t) && f.is(silences) && f.on(name) && !f.ofSupervisors()
@@ -89,11 +90,12 @@ func (r *record) silent(name string, t moment) bool {
 // A tick is the state of the servers for one tickLength.
 type tick struct {
 	faults []*fault // those that may be acting
-	// up are the controllers that surely count as up, and governed says that a majority of them is connected.
+	// up lists the controllers that are certainly working. hasQuorum is true if a majority of all controllers is up and
+	// connected.
 	up       []node
 	allUp    bool
 	governed bool
-	// leaderless says that surely no majority is running and connected.
+	// leaderless is true if certainly no majority is running and connected. It and hasQuorum can both be false.
 	leaderless bool
 }
 
@@ -101,7 +103,7 @@ func (k *tick) sound(n node) bool {
 	return !slices.ContainsFunc(k.faults, func(f *fault) bool { return f.is(hinders) && f.on(n.Name) })
 }
 
-// responsive is like sound, but allows for delays of up to longestRoundTrip in all.
+// responsive is like unimpaired, but tolerates added delays that total at most longestRoundTrip.
 func (k *tick) responsive(n node) bool {
 	return k.roundTrip(n) <= longestRoundTrip && !slices.ContainsFunc(k.faults, func(f *fault) bool {
 		return f.is(hinders) && f.on(n.Name) && f.Spec.Do != scenario.Delay
@@ -122,7 +124,7 @@ func (k *tick) joined(a, b node) bool {
 	return !slices.ContainsFunc(k.faults, func(f *fault) bool { return f.parts(a.Region, b.Region) })
 }
 
-// reachesAll reports whether all of some nodes are sound, and in reach of another.
+// reachesAll reports whether every node of all is unimpaired, and reachable from the node from.
 func (k *tick) reachesAll(from node, all []node) bool {
 	return !slices.ContainsFunc(all, func(n node) bool { return !k.sound(n) || !k.joined(from, n) })
 }
@@ -136,14 +138,16 @@ func (r *record) role(role scenario.Role) (found []node) {
 	return found
 }
 
-// followControllers works out the ticks. A controller that has restarted counts as up once it could have been vouched
-// for (P10): by all the others or, if its disk is sound, by a majority and every store.
+// computeTicks works out the state of the controllers at each tick. A restarted controller counts as up rejoinTime after its
+// log could have been confirmed (P10): by all the other controllers or, if its disk is intact, by a majority and every
+// store.
 func (r *record) followControllers() {
 	everyController, stores := r.role(scenario.Controller), r.role(scenario.Store)
 	upAt, damaged := map[string]moment{}, map[string]bool{}
 	for t := r.began; t <= r.finished; t += tickLength {
 		var k tick
-		// While the voters change, it takes so many of the controllers to be sure of a majority, and so many to have a chance.
+		// During a change of voters the size of a majority is uncertain. majority controllers are certainly enough, and
+		// fewer than fewest are certainly not.
 		controllers, voters := r.members(everyController, t)
 		majority, fewest := len(controllers)-(voters-1)/2, voters/2+1
 		for _, f := range r.faults {
@@ -198,7 +202,8 @@ func (r *record) tickAt(t moment) *tick {
 	return &r.ticks[min(max(int((t-r.began)/tickLength), 0), len(r.ticks)-1)]
 }
 
-// stretch returns the end of the first stretch of some length, within a range, through which a condition holds; or never.
+// heldFor finds the first period of the given length, between from and until, throughout which a condition holds. It returns
+// the end of that period, or never.
 func (r *record) stretch(from, until, length moment, holds func(moment) bool) moment {
 	since := from
 	for t := from; t <= min(until, r.finished); t += tickLength {
@@ -216,8 +221,8 @@ func (r *record) ever(from, until moment, holds func(moment) bool) bool {
 	return from <= until && (r.stretch(max(from, r.began), until, 0, holds) != never || holds(min(until, r.finished)))
 }
 
-// inTouch reports whether nothing keeps a host from acting on a new decision: it is responsive, a majority is up and can
-// have its decisions witnessed, and some relay joins the two, whichever controller leads.
+// connected reports whether nothing keeps a host from acting on a new decision. The host is responsive, a majority is up and
+// can make its decisions durable, and some relay links the host to every controller that could lead.
 func (r *record) inTouch(h *instance, t moment) bool {
 	k := r.tickAt(t)
 	if !k.governed || !k.responsive(h.node) {
@@ -239,7 +244,7 @@ func (r *record) inTouch(h *instance, t moment) bool {
 	return true
 }
 
-// mayBeCutOff reports whether anything in a range of time could have made a host think that it was alone.
+// mayBeCutOff reports whether anything in a range of time could have made a host believe that it was cut off.
 func (r *record) mayBeCutOff(h *instance, from, until moment) bool {
 	return r.struck(h.Name, from, until, scenario.Isolate, scenario.Slow, scenario.Delay) ||
 		r.roleStruck(scenario.Controller, from, until, hinders...) || r.roleStruck(scenario.Relay, from, until, hinders...) ||

@@ -20,11 +20,11 @@ const (
 	searchLimit = time.Minute
 )
 
-// An order is all the attempts with one key.
+// An order groups all the calls that have the same idempotency key.
 type order struct {
 	attempts []*call
-	// invoked is the first moment at which it can have run: never, if every attempt was refused. done is the first
-	// attempt to return well, if any did.
+	// invoked is the earliest moment at which the order can have run, or never if every attempt was refused. done is the
+	// first attempt that succeeded, or nil.
 	invoked moment
 	done    *call
 }
@@ -59,8 +59,8 @@ func (r *record) orders(method string) (all []*order) {
 	return all
 }
 
-// P8: whatever only an operator can bring about has an order of its own behind it, which was not refused. So a refused
-// order never runs, and a repeated one runs once.
+// P8: every change that only an operator can cause is matched by a separate order that was not refused. It follows that a
+// refused order never runs, and that a repeated order runs once.
 func (r *record) onlyOrdersAreCarriedOut() {
 	r.explain("StartRollout", "was started",
 		func(o *rollout) bool { return o.Release.GetCommit() == "" },
@@ -90,8 +90,8 @@ func (r *record) onlyOrdersAreCarriedOut() {
 	}
 }
 
-// endedWith reports whether a rollout only repeated a success, and ended at the very instant when that was withdrawn. One
-// order does both.
+// endedWith reports whether o rolled out the same release as an earlier success, and ended at the instant when that success
+// was withdrawn. A single Rollback order causes both.
 func (o *rollout) endedWith(success *rollout) bool {
 	return success.Withdrawal != nil && success.Id == o.Previous.GetRollout() && success.Release.GetId() == o.Release.GetId() &&
 		proto.Equal(success.Withdrawal.Committed, o.Ending.GetEnded())
@@ -160,7 +160,7 @@ var register = porcupine.Model{
 	},
 }
 
-// P10, P8: a service that is applied with ever new marks, and read, behaves as one register would.
+// P10, P8: the reads and writes of a service, to which each write gives a unique mark, are linearizable as a register.
 func (r *record) writesAreLinearizable() {
 	writes := map[string]map[string]*order{}
 	for _, o := range r.orders("ApplyService") {
@@ -184,8 +184,8 @@ func (r *record) writesAreLinearizable() {
 				Output: mark})
 		}
 		for _, mark := range sortedKeys(writes[service]) {
-			// Marks are never used twice. So a write had happened by the time that it was read, and one in doubt that
-			// nobody read may as well not have: that spares the search its open ends.
+			// Marks are unique, so a write took effect no later than its first read. A write of unknown outcome that nobody
+			// read can be left out. Both keep operations without an end out of the search.
 			o := writes[service][mark]
 			by, read := firstRead[mark]
 			if o.done != nil && (!read || o.done.returned < by) {
@@ -208,7 +208,7 @@ func (r *record) writesAreLinearizable() {
 	}
 }
 
-// stuck is how far the longest order that works reaches.
+// linearizedUntil returns the start of the latest operation in any valid partial order, which is near the violation.
 func stuck(info porcupine.LinearizationInfo) (at moment) {
 	for _, partial := range slices.Concat(info.PartialLinearizationsOperations()...) {
 		for _, operation := range partial {

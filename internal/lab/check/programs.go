@@ -7,11 +7,11 @@ import (
 )
 
 const (
-	// verifiedBefore is how long before a start the build may have been read. Damage since then is nobody's fault.
+	// verifiedBefore is how long before a start the host may have verified the build. It cannot detect later corruption.
 	verifiedBefore = 3 * second
-	// switching is how long after a program is ready it may still get the traffic unseen by a client.
+	// switchTime is how long after a program is ready it may be given the traffic without any probe showing that.
 	switching = second
-	// killing is how long after its drain a process may take to be gone.
+	// killTime is how long after its drain a process may take to be gone.
 	killing = 5 * second
 )
 
@@ -80,8 +80,8 @@ func (r *record) stoppedProgramsEnd() {
 	}
 }
 
-// P3: no request fails, unless its host or supervisor was stopped or a bad build failed after its switch. An excuse lasts from
-// its cause until the host next answers well.
+// P3: no request fails, unless its host or supervisor was stopped, or a bad build failed after its switch. Such a cause
+// excuses failures until the host next answers successfully.
 func (r *record) requestsNeverFail() {
 	for _, h := range r.instances {
 		var last *process // the last to answer
@@ -107,8 +107,8 @@ func (r *record) requestsNeverFail() {
 	}
 }
 
-// badBuildFailed goes by the programs' own log. One that lived too briefly to answer a client counts if it got ready
-// since the last good answer.
+// badBuildFailed reports whether a build that was made to fail did so while it had the traffic, according to the programs'
+// own log. A process that died before answering any probe counts if it became ready since the last successful one.
 func (r *record) badBuildFailed(h *instance, last *process, lastGood, now moment) bool {
 	return slices.ContainsFunc(h.processes, func(p *process) bool {
 		inCharge := p == last || p.ready != never && p.ready >= lastGood-switching || h.replaced(last, p, lastGood)

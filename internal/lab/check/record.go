@@ -28,7 +28,7 @@ const (
 
 func millis(ms int64) moment { return moment(ms) * second / 1000 }
 
-// A record is a history, arranged for the rules.
+// A record is a history, indexed for the rules, together with the result that they report to.
 type record struct {
 	*history.Begin
 	began, healed, finished moment
@@ -91,11 +91,11 @@ type instance struct {
 	last      *history.Probe
 }
 
-// A process is one start of a program. A thing that it never logged has the time never.
+// A process is one start of a program. The time of an event that it never logged is never.
 type process struct {
 	*history.Process
 	forked, started, ready moment
-	// failed is when it crashed or fell sick, and told is when it got SIGTERM.
+	// failed is when it crashed or became unhealthy, and signalled is when it got SIGTERM.
 	failed, told moment
 	// orphaned is when it ended and left a child behind, and lastSeen when the lab last saw it or that child alive.
 	orphaned, lastSeen       moment
@@ -126,7 +126,7 @@ var messages = map[string][2]proto.Message{
 	"ListHosts":    {&api.ListHostsRequest{}, &api.ListHostsResponse{}},
 }
 
-// parse returns an empty message for text that is missing or damaged, so that rules need not ask.
+// parse returns an empty message for text that is missing or damaged, so that rules need no error handling.
 func parse(text []byte, like proto.Message) proto.Message {
 	m := like.ProtoReflect().New().Interface()
 	_ = protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(text, m)
@@ -223,7 +223,7 @@ func (r *record) addCall(recorded *history.Call, at moment) {
 	}
 }
 
-// process finds the newest process with an ID, since a host that reboots uses them again.
+// process finds the newest process with a PID. A host reuses PIDs after a reboot.
 func (h *instance) process(pid int) *process {
 	for _, p := range slices.Backward(h.processes) {
 		if p.PID == pid {
@@ -270,7 +270,7 @@ func (h *instance) answered(recorded *history.Probe, at moment) {
 	h.probes = append(h.probes, p)
 }
 
-// seenAt is what the host's client had last got at some moment. Before its first answer that is empty.
+// seenAt returns the host's latest probe at some moment, or an empty probe before the first answer.
 func (h *instance) seenAt(t moment) probe {
 	after, _ := slices.BinarySearchFunc(h.probes, t+1, func(p probe, t moment) int { return cmp.Compare(p.at, t) })
 	if after == 0 {
@@ -294,7 +294,7 @@ func (r *record) programOf(release *api.Release) *history.Program {
 	return r.programs[r.shipped[release.Build]]
 }
 
-// place is a commit's index in the merges, or -1.
+// position returns a commit's index in the merges, or -1.
 func (r *record) place(commit string) int {
 	return slices.IndexFunc(r.merges, func(m merge) bool { return m.Commit == commit })
 }

@@ -9,12 +9,12 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
-// A window is the time from a backup to its restore. What was decided before it must stay, and what was decided in it is
-// undone.
+// A window is the time from a backup to its restore. The restore keeps what was decided before the window, and undoes what
+// was decided in it.
 type window struct{ backup, restore chore }
 
-// eras splits a history at each restore. An era is the whole past as the fleet then knew it, and is judged as if the
-// controllers had been down through the windows that it has lost.
+// eras splits a history at each restore. Each era starts at the beginning of the history, but leaves out the windows that
+// earlier restores undid. It is checked as if the controllers had been down during those windows.
 func (r *record) eras(events []history.Event) (eras []*record) {
 	var lost []window
 	era := func(events []history.Event) *record {
@@ -40,9 +40,10 @@ func (r *record) eras(events []history.Event) (eras []*record) {
 	return append(eras, era(events))
 }
 
-// without takes out of a history what clients were told in a window.
+// without returns a history without the answers that clients got during a window.
 func (r *record) without(events []history.Event, w window) (kept []history.Event) {
-	// A relay shows what was undone until it hears of the restore, which raises every epoch.
+	// A relay goes on showing undone state until it learns of the restore, which raises every epoch. Readings below the
+	// first epoch after the restore are therefore dropped.
 	anew := map[string]uint64{}
 	for service, goals := range r.goals {
 		if i := slices.IndexFunc(goals, func(g goal) bool { return g.invoked > w.restore.began }); i >= 0 {
@@ -58,14 +59,15 @@ func (r *record) without(events []history.Event, w window) (kept []history.Event
 			ran[e.Process.Build] = true
 		case e.Reading != nil && at >= w.backup.began && (within || e.Reading.Epoch < anew[e.Reading.Service]),
 			c != nil && within && moment(c.Invoked) > w.backup.done,
-			// Such a build has to become ready a second time.
+			// A build that first ran in the window has to become ready again after the restore.
 			c != nil && c.Method == "GetBuild" && ran[parse(c.Request, &api.GetBuildRequest{}).(*api.GetBuildRequest).Build]:
 			continue
 		case c != nil && within && c.Fate == history.OK:
 			inDoubt := *c
 			inDoubt.Fate, e.Call = history.Unknown, &inDoubt
 		case e.Chore == w.backup.Chore:
-			// The fault is lifted as it is placed, so that it excuses much and demands nothing.
+			// The outage starts to lift as soon as it is placed. It is then possible throughout but never certain, so it
+			// excuses delays and no rule expects refusals because of it.
 			kept = append(kept, history.Event{At: e.At, Fault: r.outage(w, false)})
 		case e.Chore == w.restore.Chore:
 			kept = append(kept, history.Event{At: e.At, Fault: r.outage(w, true)})
@@ -86,8 +88,8 @@ func (r *record) outage(w window, undone bool) *history.Fault {
 	return f
 }
 
-// ofLostGoal reports whether an activation may be of a goal that was undone later: it fell in a window, where the era
-// before judges it, or it is a cut-off host's return to a build that it ran there.
+// ofLostGoal reports whether an activation may follow a goal that a restore undid. Either it happened in a window, and the
+// previous era checks it, or a cut-off host returned to a build that it ran in a window.
 func (r *record) ofLostGoal(h *instance, a activation) bool {
 	return slices.ContainsFunc(r.lost, func(w window) bool {
 		within := func(from, until moment) bool { return until >= w.backup.began && from <= w.restore.began }

@@ -13,17 +13,18 @@ import (
 )
 
 const (
-	// hearing is how long the lab may take to hear of an ending.
+	// observationLag is how long the lab may take to learn of an ending.
 	hearing = second
 	// failover is what a change of leader may cost. A real deadline has a minute of slack for it, and a lab's has 5 s.
 	failover = 5 * second
 	// deadSilence is how long the hosts that started a build must be silent for that to be a verdict on it.
 	deadSilence = 60 * second
-	// A crashing build has its verdict within judging, and the time that it takes to crash crashesToJudge times.
+	// A crashing build must get its verdict within verdictTime, plus the time that it takes to crash crashesForVerdict
+	// times.
 	judging, crashesToJudge = 15 * second, 4
 )
 
-// A rollout is all that anybody was told of one. Its message is the fullest answer.
+// A rollout gathers all the answers that clients got about one rollout. The embedded message is the most complete one.
 type rollout struct {
 	*api.Rollout
 	sightings []sighting
@@ -69,7 +70,8 @@ func outcome(o *api.Rollout) string {
 	}[o.GetEnding().GetOutcome()]
 }
 
-// isRead tells a linearizable read from an order, whose repeat may give the first answer again.
+// isRead reports whether the call is a linearizable read of rollouts. An order is not, because repeating it may return the
+// original answer.
 func (c *call) isRead() bool { return c.Method == "GetRollout" || c.Method == "ListRollouts" }
 
 func (c *call) rollouts() []*api.Rollout {
@@ -148,7 +150,7 @@ func (r *record) rolloutsOf(service string) []*rollout {
 	return slices.DeleteFunc(slices.Clone(r.rollouts), func(o *rollout) bool { return o.Service != service })
 }
 
-// P1: there are two endings, and whoever is shown one is shown the same.
+// P1: a rollout ends in a success or in a rollback with a reason, and every client is shown the same ending.
 func (r *record) endingsNeverChange() {
 	for _, o := range r.rollouts {
 		if o.Ending != nil && (outcome(o.Rollout) == "" || !o.succeeded() && (o.Ending.Reason == "" || o.Withdrawal != nil)) {
@@ -237,7 +239,7 @@ func (r *record) mayBeLifted(o, later *rollout) bool {
 	})
 }
 
-// P5: a build that crashes, where the build before it does not, is not excused until the deadline.
+// P5: a build that crashes where the previous build does not gets a prompt verdict, without waiting for the deadline.
 func (r *record) crashingBuildsAreJudged() {
 	for _, o := range r.rollouts {
 		made, hosts := r.programOf(o.Release), r.hostsOf(o.Service)
@@ -396,7 +398,7 @@ func (r *record) epochsNeverGoBack() {
 	}
 }
 
-// P10: no node ends by itself. Stopping is a fair answer only to a disk that is full or damaged.
+// P10: no node exits by itself, unless its disk is full or corrupted.
 func (r *record) nodesDoNotStopByThemselves() {
 	for _, e := range r.exits {
 		if x := e.Exit; r.struck(x.Node, 0, moment(e.At), scenario.Corrupt, scenario.DiskFull) {

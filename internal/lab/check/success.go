@@ -10,16 +10,16 @@ import (
 )
 
 const (
-	// freshness is how old the newest word of a host's health may be when a success is decided.
+	// freshness is the greatest age that a host's health report may have when a success is decided.
 	freshness = 6 * second
-	// noticing is how long a health check takes to find a program sick: three failures, half a second apart.
+	// detectionTime is how long a health check takes to find a program unhealthy: three failures, half a second apart.
 	noticing = 2 * second
-	// noticingFreeze is how long a host whose supervisor is frozen may still be shown as healthy. It is well short
-	// of the 10 s after which a supervisor is replaced, so that replacing it is not enough to pass.
+	// freezeDetectionTime is how long a host whose supervisor is frozen may still be shown as healthy. It is well short of
+	// the 10 s after which a supervisor is replaced, so that replacing it is not enough to pass.
 	noticingFreeze = 7 * second
 	// A service keeps the builds of its last keptGood successes, and the last keptSpare that were registered.
 	keptGood, keptSpare = 5, 10
-	// It lists a commit that has shipped until this many have followed it.
+	// A service lists a shipped commit until this many later commits have been merged.
 	keptCommits = 2000
 )
 
@@ -68,8 +68,8 @@ func count(is bool) int {
 	return 0
 }
 
-// decidedAfter is the earliest that a rollout's ending can have been decided. It is the leader's word, by its wall clock
-// or, if that may be wrong, by the fleet's, which is never fast.
+// decidedAfter returns the earliest moment at which a rollout's ending can have been decided. It uses the leader's wall
+// clock or, if that may be skewed, the fleet clock, which never runs fast.
 func (r *record) decidedAfter(o *rollout) moment {
 	if r.roleStruck(scenario.Controller, o.ordered-second, o.ended, scenario.ClockSkew) {
 		return min(o.ordered+millis(o.Ending.Decided.GetFleetMs()-o.Accepted.GetFleetMs()), o.ended)
@@ -143,7 +143,7 @@ func (r *record) frozenBy(f *fault, hosts []*instance, t moment) (frozen int) {
 	return frozen
 }
 
-// P6: once the faults are undone the fleet comes to rest, with every host on the newest success that stands.
+// P6: once the faults are undone, rollouts stop and every host runs the newest success that has not been withdrawn.
 func (r *record) hostsReachTheGoal() {
 	if r.healed == never {
 		return
@@ -184,8 +184,8 @@ func (r *record) hostsReachTheGoal() {
 	}
 }
 
-// P7: no wave opens for a build that is not ready, a ready build is whole on the disks of two regions, and so is the goal
-// in the end, whatever was lost.
+// P7: no wave opens for a build that is not ready, and a ready build is intact on stores of two regions. At the end of the
+// run so is the goal's build, whatever disks were lost.
 func (r *record) readyMeansTwoRegions() {
 	regions := func(stores []string) int {
 		found := map[string]bool{}
@@ -230,8 +230,8 @@ func (r *record) lastStart(o *rollout, before moment) (last moment) {
 	return last
 }
 
-// madeAnew reports whether a reading of a rollout's build is of a new life: since it was last started the fleet was free
-// to forget it, it was registered again, and it has not been seen ready since.
+// registeredAgain reports whether a read may rightly show a rollout's build as not ready. That is so if, since the build was
+// last started, the fleet was allowed to forget it, it was registered again, and it has not been shown as ready since.
 func (r *record) madeAnew(o *rollout, started moment, read *call) bool {
 	others := map[string]bool{}
 	for _, c := range r.calls {
@@ -280,7 +280,7 @@ func (r *record) storesDamaged(by moment) bool {
 	return r.roleStruck(scenario.Store, 0, by, damages...)
 }
 
-// madeAfter is a moment at which no store can have had a build yet.
+// madeAfter returns a moment before which no store can have had the build.
 func (r *record) madeAfter(build string) moment {
 	for _, c := range r.calls {
 		if registers(c, build) {
@@ -301,8 +301,8 @@ func (r *record) needed(build string, t moment) bool {
 	})
 }
 
-// P9: every merged commit is known, and every sound one is in a success within two thirds of a deadline, as 30 minutes
-// are of 45, of the last thing that could hold it up.
+// P9: every merged commit is listed, and every sound one is in a success within two thirds of the deadline (30 minutes for a
+// deadline of 45). The time counts from the last fault or operator's hold that could delay it.
 func (r *record) commitsArrive() {
 	known, listed := map[string]bool{}, map[string]moment{}
 	for _, c := range r.calls {
@@ -347,8 +347,8 @@ func (r *record) commitsArrive() {
 	}
 }
 
-// heldByOperators tells when an operator kept a service's commits back: from a rollback or a freeze until the thaw, and
-// while a build that was shipped by hand rolled out.
+// heldByOperators returns a function that reports whether an operator was holding a service's commits back at a moment:
+// between a rollback or freeze and the thaw, or while a build that was shipped by hand rolled out.
 func (r *record) heldByOperators(service string) func(moment) bool {
 	var holds [][2]moment
 	for _, c := range r.calls {

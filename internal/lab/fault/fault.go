@@ -1,5 +1,5 @@
-// Package fault makes things go wrong in a testbed, puts them right again, and records both. Faults may overlap, also
-// on one node. When a fault strikes is its caller's business.
+// Package fault injects faults into a testbed, undoes them, and records both in the history. Faults may overlap, even on one
+// node. The caller decides when each fault happens.
 package fault
 
 import (
@@ -35,7 +35,7 @@ func New(bed *testbed.Bed) *Injector {
 // An Active is a fault that is in place.
 type Active struct {
 	history.Fault
-	// Undo puts it right. Calling it again does nothing more.
+	// Undo ends the fault. Further calls only return the first call's result.
 	Undo func() error
 
 	mu    sync.Mutex
@@ -70,7 +70,7 @@ func (in *Injector) Draw(ctx context.Context, spec scenario.Fault, rng *rand.Ran
 	return spec.Target.Draw(nodes, now, rng), nil
 }
 
-// Place returns the fault with real regions in its sides.
+// ResolveSides replaces "leader" and "others" in a partition's sides with the regions that they now stand for.
 func (in *Injector) Place(ctx context.Context, spec scenario.Fault) (scenario.Fault, error) {
 	if !spec.SidesWithLeader() {
 		return spec, nil
@@ -82,7 +82,7 @@ func (in *Injector) Place(ctx context.Context, spec scenario.Fault) (scenario.Fa
 	return spec.WithLeaderIn(leader.Region, &in.bed.Scenario.Fleet), nil
 }
 
-// Strike puts a fault in place, on all its nodes at once. After an error, nothing is left of it to undo.
+// Inject applies a fault to all its nodes at once. If it fails, it undoes the part that was applied.
 func (in *Injector) Strike(spec scenario.Fault, nodes []scenario.Node) (*Active, error) {
 	in.mu.Lock()
 	in.applied++
@@ -140,7 +140,7 @@ func (in *Injector) undo(a *Active) error {
 	return nil
 }
 
-// UndoAll puts everything right.
+// UndoAll ends every active fault.
 func (in *Injector) UndoAll() error {
 	return atOnce(in.Active(), func(a *Active) error { return a.Undo() })
 }
@@ -162,7 +162,7 @@ func (in *Injector) CutOff(host scenario.Node) bool {
 	return slices.ContainsFunc(in.Active(), func(a *Active) bool { return a.Spec.CutsOff(&in.bed.Scenario.Fleet, a.Nodes, host) })
 }
 
-// keep holds on to the way to undo something, if that was done.
+// addUndo stores undo, unless it is nil, and passes err through.
 func (a *Active) keep(undo func() error, err error) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -7,7 +7,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 )
 
-// Fit adds to a node's gear what a fault needs.
+// addSupport adds what a fault needs to a node's FaultSupport.
 func Fit(g testbed.Gear, f scenario.Fault) testbed.Gear {
 	switch f.Do {
 	case scenario.PowerLoss, scenario.SlowDisk, scenario.DiskFull:
@@ -22,8 +22,8 @@ func Fit(g testbed.Gear, f scenario.Fault) testbed.Gear {
 	return g
 }
 
-// Foreseen returns the nodes of one firing of a scenario's fault, if they are drawn before the run. That is done for a
-// fault that needs gear and whose target depends on the seed alone, so that the other nodes run without.
+// Predrawn returns the nodes for one firing of a scenario's fault, if they are chosen before the run. They are when the
+// fault needs FaultSupport and its target depends only on the seed, so that the other nodes can run without that cost.
 func Foreseen(s *scenario.Scenario, index, firing int) (nodes []scenario.Node, ok bool) {
 	f := s.Faults[index]
 	t := f.Target
@@ -33,7 +33,7 @@ func Foreseen(s *scenario.Scenario, index, firing int) (nodes []scenario.Node, o
 	return t.Draw(s.Fleet.Nodes(), scenario.Situation{}, s.Rand("fault", index, firing)), true
 }
 
-// Gear says what each node needs for the faults of a scenario.
+// SupportFor says what each node needs for the faults of a scenario.
 func Gear(s *scenario.Scenario) func(scenario.Node) testbed.Gear {
 	mayStrike := make([]func(scenario.Node) bool, len(s.Faults))
 	for i, f := range s.Faults {

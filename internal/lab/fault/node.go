@@ -106,7 +106,8 @@ func (in *Injector) cutPower(a *Active, n *testbed.Node) error {
 	return a.keep(func() error { return errors.Join(reconnect(), restart()) }, err)
 }
 
-// adjust applies a fault that is a setting of the node. Where several overlap, skews add up and the slowest disk wins.
+// adjust applies a fault that changes a setting of the node: its clock, or its disk's speed or free space. When such faults
+// overlap, clock skews add up and the slowest disk rate applies.
 func (in *Injector) adjust(n *testbed.Node, spec *scenario.Fault) (undo func() error, err error) {
 	set := func(change func([]*scenario.Fault) []*scenario.Fault) error {
 		return n.Locked(func(m *machine.Machine) error {
@@ -178,7 +179,7 @@ func corrupt(a *Active, n *testbed.Node, rng *rand.Rand) error {
 }
 
 func flip(path string, size int64, rng *rand.Rand) error {
-	// An agent that is not root write-protects its builds, which a failing disk does not heed.
+	// An agent that is not root makes its builds read-only. That must not protect them from a failing disk.
 	if info, err := os.Stat(path); err == nil && info.Mode()&0o200 == 0 && os.Chmod(path, info.Mode()|0o200) == nil {
 		defer os.Chmod(path, info.Mode())
 	}

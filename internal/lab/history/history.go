@@ -62,14 +62,14 @@ type Step struct {
 	Outcome string `json:"outcome,omitempty"`
 }
 
-// A Program is something that the lab made, to ship or to merge. Its ID is in its own files, and is what it answers
-// with; the product never chooses it. Programs with one ID have the same bytes.
+// A Program is a test program that the lab made, to ship or to merge. Its ID is stored in its own files, and it returns that
+// ID to probes, so the product cannot influence it. Programs with the same ID have the same bytes.
 type Program struct {
 	ID      string `json:"id"`
 	Service string `json:"service"`
 	// Step is 0 for a service's first build.
 	Step int `json:"step"`
-	// Build is the product's name for it, if it was shipped by hand. That of a commit is in the API's answers.
+	// Build is the product's ID for the program, if it was shipped by hand. A commit's build ID is in the API's answers.
 	Build     string             `json:"build,omitempty"`
 	Behaviour scenario.Behaviour `json:"behaviour"`
 	// Hosts are those that Behaviour.HostsPercent picked.
@@ -88,7 +88,7 @@ type Merge struct {
 	Sound    bool   `json:"sound"`
 }
 
-// A Fate is what a caller can know after a call.
+// A Fate is what a caller knows, after a call, about whether it took effect.
 type Fate string
 
 const (
@@ -113,7 +113,7 @@ type Call struct {
 }
 
 const (
-	// WriterPrefix begins the names of the clients that sit on the controller that they ask.
+	// WriterPrefix begins the names of the clients that run on the machine of the controller that they call.
 	WriterPrefix = "writer-"
 	// ThiefPrefix begins the names of the clients whose credentials are stolen.
 	ThiefPrefix = "thief-"
@@ -121,10 +121,11 @@ const (
 	MarkEnv = "LAB_MARK"
 )
 
-// Copies is a look at the stores' disks, just after a build was shown as ready or, if Final, when all is over.
+// Copies records an inspection of the stores' disks, just after a build was shown as ready or, if Final, at the end of the
+// run.
 type Copies struct {
 	Build string `json:"build"`
-	// Whole are the stores that have every byte of its payload right.
+	// Whole lists the stores whose copy of the payload is intact.
 	Whole []string `json:"whole"`
 	Final bool     `json:"final,omitempty"`
 }
@@ -146,7 +147,7 @@ type Reading struct {
 	// Outcome is empty while the rollout runs, and then scenario.Succeeded or scenario.RolledBack.
 	Outcome   string `json:"outcome,omitempty"`
 	Withdrawn bool   `json:"withdrawn,omitempty"`
-	// Build is what the counts are about. Only the lab's own watchers record them.
+	// Build is the build that the counts below refer to. Only the "watcher-" clients record these fields.
 	Build   string `json:"build,omitempty"`
 	Hosts   int    `json:"hosts,omitempty"`
 	Holding int    `json:"holding,omitempty"`
@@ -167,12 +168,12 @@ type Fault struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Files are those that corrupt changed, as node/path.
 	Files []string `json:"files,omitempty"`
-	// Note says what came of it, or where the lab fell short of the real thing.
+	// Note describes the fault's effect, or how it differed from the real failure that it imitates.
 	Note string `json:"note,omitempty"`
 }
 
-// A Chore is one step of the fleet's upkeep. It took effect between Began and the event's time, however many attempts
-// that took. One with an Error was given up, and may or may not have.
+// A Maintenance is one step of a maintenance task. It took effect between Began and the event's time, however many attempts
+// that took. If Error is set, the step was abandoned, and may or may not have taken effect.
 type Chore struct {
 	Began time.Duration `json:"began"`
 	What  string        `json:"what"`
@@ -180,7 +181,7 @@ type Chore struct {
 	Error string        `json:"error,omitempty"`
 }
 
-// The steps of upkeep.
+// The kinds of maintenance step.
 const (
 	Add      = "add"     // A controller is put in the member list.
 	Promote  = "promote" // It gets its vote.

@@ -23,18 +23,18 @@ import (
 )
 
 const (
-	// maxCrowd keeps a process under 20,000 open files even while every host has two connections.
+	// maxHostsPerWorker keeps a process under 20,000 open files even while every host has two connections.
 	maxCrowd = 8000
-	// enrolling is how many hosts of one crowd enrol at once.
+	// enrolling is how many hosts of one worker enrol at once.
 	enrolling = 128
 
-	// A crowd collects its garbage only when it has used this much.
+	// A worker's memory limit is the base plus so much per host. It collects garbage only at that limit.
 	crowdBaseBytes, bytesPerHost = 256 << 20, 400 << 10
 
 	crowdEnv = "FLEETWAVE_SWELL_CROWD"
 )
 
-// BeCrowd never returns if this process was started by Run to be a crowd of hosts. Call it first thing in main.
+// ServeWorker never returns if Run started this process as a Worker. Call it first thing in main.
 func BeCrowd() {
 	if os.Getenv(crowdEnv) == "" {
 		return
@@ -51,8 +51,8 @@ func BeCrowd() {
 	os.Exit(0)
 }
 
-// useHugePages marks the addresses that the heap will have. A real host has a small heap and a processor's caches to
-// itself, where each turn of one of thousands begins with finding its pages again.
+// useHugePages asks for huge pages over the address range that the heap will use. With thousands of hosts in one heap, each
+// host's turn would otherwise begin with TLB misses, which a real host with a small heap does not have.
 func useHugePages() {
 	heap := make([]byte, debug.SetMemoryLimit(-1))
 	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE) // It is only slower without.
@@ -64,7 +64,7 @@ type pipes struct {
 	io.WriteCloser
 }
 
-// A Crowd is the hosts of one process. Its methods are called by Run, through net/rpc.
+// A Worker is a process that runs thousands of hosts. Run calls its methods through net/rpc.
 type Crowd struct {
 	diary diary
 	mu    sync.Mutex
@@ -76,7 +76,7 @@ type host struct {
 	stop func()
 }
 
-// An Enrolment names the hosts that a crowd is to be.
+// An Enrolment lists the hosts that a worker is to run, by index.
 type Enrolment struct {
 	Token string
 	Hosts []int
@@ -112,7 +112,7 @@ func (h *host) start() {
 	h.stop = func() { cancel(); running.Wait() }
 }
 
-// Stop switches off those of the hosts that are in this crowd.
+// Stop switches off those of the hosts that are in this worker.
 func (c *Crowd) Stop(hosts []int, _ *struct{}) error {
 	return c.each(hosts, func(h *host) { h.stop() })
 }
@@ -131,7 +131,8 @@ func (c *Crowd) each(hosts []int, do func(*host)) error {
 	return nil
 }
 
-// Collect collects the garbage. That stalls thousands of hosts for seconds, and a real one for no time at all.
+// Collect runs the garbage collector between phases. During a phase it would stall thousands of hosts for seconds, which
+// does not happen to real hosts.
 func (c *Crowd) Collect(struct{}, *struct{}) error {
 	runtime.GC()
 	return nil
@@ -151,8 +152,8 @@ type step = struct {
 	Stage int
 }
 
-// A host learns in turn that a build is staged, that it is to run it, that all are, and that it has succeeded. Apart
-// from those, it switches.
+// The first four stages are goals that a host receives in turn: fetch the build, run it, all hosts run it, and it has
+// succeeded. The last is the host's own switch of traffic, and is not ordered with them.
 const (
 	staged = 1 + iota
 	assigned
@@ -161,7 +162,7 @@ const (
 	switched
 )
 
-// A diary records when a crowd's hosts took each step.
+// A timeline records when a worker's hosts took each step.
 type diary struct {
 	goals sync.Map // parsed, by signature
 
@@ -206,7 +207,7 @@ func (d *diary) stepOf(signed *api.Signed, host uint32) step {
 	}
 }
 
-// hostNode places the i-th host. Whole racks are dealt to the regions, and to the teams, in turn.
+// hostNode describes the i-th host. Whole racks are assigned to the regions, and to the teams, in rotation.
 func hostNode(i int) *api.Node {
 	rack := i / hostsPerRack
 	n := &api.Node{

@@ -1,6 +1,6 @@
-// Package load puts the real control plane under a very large fleet, on one machine. Controllers, relays and stores
-// are the product's own processes. Each host is the agent's own control code, with a key that it really enrolled and a
-// TLS connection of its own, thousands to a process; only its payload and its programs are stand-ins.
+// Package load is the load test behind `fleetwave-lab swell`. It runs the real control plane under a very large fleet, on
+// one machine. Controllers, relays and stores are the product's own processes. Each host runs the agent's real control code,
+// with its own enrolled key and TLS connection, thousands to a process. Only its disk and its programs are fakes.
 package load
 
 import (
@@ -34,7 +34,8 @@ type Config struct {
 	// Relays is zero for the usual number. Fewer give a small fleet's relays the load of a large one's.
 	Relays          int
 	RoundTrip, Bake time.Duration
-	// Plain makes up for nothing of sharing one machine: all processes have one priority, and hosts stall for garbage.
+	// Plain turns off the adjustments for sharing one machine: all processes get the same priority, and workers collect
+	// garbage during phases.
 	Plain bool
 	// Phases are those of AllPhases to run once the fleet is up. None means all.
 	Phases []string
@@ -54,7 +55,7 @@ type Result struct {
 	OK bool `json:"ok"`
 }
 
-// A Phase is one experiment. A wrong answer is an error of Run's, and ends the run.
+// A Phase is the result of one experiment. If the fleet gives a wrong answer, Run returns an error and stops.
 type Phase struct {
 	Name    string   `json:"name"`
 	Seconds float64  `json:"seconds"`
@@ -132,7 +133,7 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 
 func (w *world) teams() int { return min(teams, (w.Hosts+hostsPerRack-1)/hostsPerRack) }
 
-// most is 99.5%.
+// most returns 99.5% of a number of hosts.
 func most(hosts int) int { return hosts - fleet.MayBeMissing(hosts) }
 
 func (p *Phase) print(out io.Writer) {

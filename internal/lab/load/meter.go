@@ -32,7 +32,7 @@ type Load struct {
 	// A status request is timed until some relay has answered it.
 	StatusRequests int     `json:"status_requests"`
 	StatusP99Ms    float64 `json:"status_p99_ms"`
-	// What passed between the controllers and all relays and stores, the followers' beats included.
+	// The traffic between the controllers and all relays and stores, the followers' heartbeats included.
 	RecordsIn  float64 `json:"controllers_records_in_per_s"`
 	RecordsOut float64 `json:"controllers_records_out_per_s"`
 	MbitIn     float64 `json:"controllers_mbit_in"`
@@ -119,8 +119,8 @@ func machineTicks() (busy, all float64) {
 	return busy, busy + idle + disk
 }
 
-// watchers are the people who look on. Each follows a service as `fleetwave watch` does, and also asks a relay for its
-// status once a second over a connection of its own, since only a question has a time to answer.
+// watchers simulate the users who watch the status. Each streams a service's status as `fleetwave watch` does. A stream has
+// no latency to measure, so each also polls a relay once a second over a connection of its own.
 type watchers struct {
 	mu   sync.Mutex
 	took []time.Duration

@@ -16,13 +16,14 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// What the stand-ins take. Both are far shorter than in life, which makes the bursts that follow them sharper.
+// How long the fakes take to fetch and start a build. Both are far shorter than in reality, which concentrates the reports
+// that follow and so makes the load harder.
 const (
 	fetchTime = time.Second // from this to twice this
 	startTime = 100 * time.Millisecond
 )
 
-// A disk stands in for a host's swarm, its builds and its memory.
+// A disk is a fake of a host's swarm, its stored builds and its saved state.
 type disk struct {
 	diary   *diary
 	host    uint32
@@ -89,13 +90,13 @@ func (d *disk) Load() (memories []*api.HostMemory, _ error) {
 	return memories, nil
 }
 
-// Save is where a goal is seen to have arrived: checked, taken, and ready to be acted on.
+// Save also records that a goal has reached the host: the agent saves a goal once it has verified and accepted it.
 func (d *disk) Save(service string, m *api.HostMemory) error {
 	d.mu.Lock()
 	before := d.memories[service]
 	d.memories[service] = m
 	d.mu.Unlock()
-	// A host may skip a goal that has been overtaken, and has then taken both.
+	// A host may skip a goal that a later one replaced. Both then count as received.
 	was, is := d.diary.stepOf(before.GetGoal(), d.host), d.diary.stepOf(m.Goal, d.host)
 	if was.Build != is.Build {
 		was.Stage = 0
@@ -106,14 +107,15 @@ func (d *disk) Save(service string, m *api.HostMemory) error {
 	return nil
 }
 
-// A supervisor stands in for the real one and its programs, which are all sound. It holds orders to their permits.
+// A supervisor is a fake of the real one, whose programs never fail. It ignores orders whose permits have expired.
 type supervisor struct {
 	diary *diary
 	tell  func(*api.SupervisorState)
 
 	mu    sync.Mutex
 	state api.SupervisorState
-	// telling is set while a goroutine passes the state on, and untold while the state has changed since it last did.
+	// notifying is set while a goroutine is delivering the state to the agent, and dirty while the state has changed since
+	// the last delivery.
 	telling, untold bool
 }
 

@@ -20,15 +20,15 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// doomedSlack is how much longer than an undisturbed rollout the one that must not succeed is given to do so wrongly.
+// doomedSlack is added to the deadline of the rollout that must fail, so that a wrong success would have time to happen.
 const doomedSlack = 15 * time.Second
 
-// Some scouts enrol after each so many other hosts.
+// A batch of reference hosts enrols after each so many other hosts.
 const scoutsEvery = 6000
 
 var waves = []float64{1, 10, 100}
 
-// A trial is the story of one run.
+// A loadTest runs the phases, and holds what they share.
 type trial struct {
 	*world
 	watchers watchers
@@ -65,7 +65,7 @@ func (t *trial) enrol(ctx context.Context, p *Phase) error {
 	group, enrolling := errgroup.WithContext(ctx)
 	for i, hosts := range t.dealHosts() {
 		group.Go(func() (err error) {
-			// A relay serves hosts in the order in which they enrolled, so the scouts must not all be first.
+			// A relay serves hosts in the order in which they enrolled, so the reference hosts must not all be first.
 			parts := 1
 			if i == scouts {
 				parts += t.Hosts / scoutsEvery
@@ -110,7 +110,8 @@ func (t *trial) shipAll(ctx context.Context, p *Phase) error {
 	return err
 }
 
-// timeRollout counts from the leader's stamps, which it makes before it commits: so the commit is inside each figure.
+// timeRollout measures from the leader's timestamps. The leader takes those before it commits, so each figure includes the
+// commit.
 func (t *trial) timeRollout(ctx context.Context, p *Phase) error {
 	_, before, err := t.leader(ctx)
 	if err != nil {
@@ -224,7 +225,7 @@ func (t *trial) missing(ctx context.Context, p *Phase) error {
 	return t.apply(ctx, mainService, patience)
 }
 
-// killLeader strikes just before the last wave is due, so that no bake hides any of the failover.
+// killLeader kills the leader just before the last wave is due, so that no bake hides any of the failover.
 func (t *trial) killLeader(ctx context.Context, p *Phase) error {
 	leader, _, err := t.leader(ctx)
 	if err != nil {
@@ -243,12 +244,14 @@ func (t *trial) killRelay(ctx context.Context, p *Phase) error {
 	return start(t.relays[0])
 }
 
-// killAllRelays makes every host reconnect at once, to relays that know nothing, when all have just switched.
+// killAllRelays restarts every relay just after all hosts have switched, so that all reconnect at once to relays with no
+// state.
 func (t *trial) killAllRelays(ctx context.Context, p *Phase) error {
 	return t.disturb(ctx, p, 0, 3, t.Bake/2, func() error { kill(t.relays...); return start(t.relays...) })
 }
 
-// disturb brings a fault about some way into a wave's bake. The rollout must still succeed, and every host follow.
+// disturb causes a fault when the given wave has baked for the time into. The rollout must still succeed, and every host
+// must end healthy on it.
 func (t *trial) disturb(ctx context.Context, p *Phase, target float64, wave int, into time.Duration, fault func() error) error {
 	r, err := t.succeed(ctx, mainService, func(r *api.Rollout) error {
 		var reached *api.Stamp

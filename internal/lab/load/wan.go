@@ -15,14 +15,15 @@ import (
 // maxInFlight is the TLS records that one direction of one connection can have on their way.
 const maxInFlight = 256
 
-// A wan puts a server in another region than everyone who calls it: it passes connections on, late. That is harsher
-// than life, where some callers are near. On the way it counts what relays and stores say to the leader and hear back.
+// A wan is a proxy that adds the delay between regions to every connection to a server. That is harsher than reality, where
+// some callers are near. It also counts the traffic of the links from relays and stores to the leader.
 type wan struct {
 	roundTrip time.Duration
 	up, down  traffic
 }
 
-// Traffic is in TLS records, which are all that can be seen from outside. A message is one for each 16 KiB begun.
+// traffic is counted in TLS records, because messages are encrypted. A message takes one record for each 16 KiB or part of
+// it.
 type traffic struct{ records, bytes atomic.Int64 }
 
 func (w *wan) serve(front net.Listener, back string) {

@@ -35,11 +35,12 @@ const (
 	serverCores     = 4
 )
 
-// takeTurns starts a relay or a crowd. They fill the machine, so they give way to the controllers, and to the process that
-// is the WAN. Nor do they interrupt each other, or every message between them would cost two switches of a core.
+// lowPriority is the command prefix for relays and workers, which fill the machine. It makes them yield to the controllers
+// and the wan proxy. Batch scheduling keeps them from preempting each other, which would cost two context switches for each
+// message.
 var takeTurns = []string{"nice", "-n", "10", "chrt", "--batch", "0"}
 
-// A world is the processes of one run.
+// A cluster is the set of processes of one run.
 type world struct {
 	Config
 	wan    wan
@@ -117,7 +118,8 @@ func (w *world) newLog(name string) string {
 	return path
 }
 
-// raiseLoopback is for a new network namespace. Anywhere else it is up already, and failing does not matter.
+// raiseLoopback brings up the loopback interface of a new network namespace. Anywhere else it is already up, so errors are
+// ignored.
 func raiseLoopback() {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
 	if err != nil {
@@ -218,13 +220,13 @@ func (w *world) startServers(ctx context.Context, role api.Role, n int, list *[]
 	})
 }
 
-// One host in scoutOneIn is in a small crowd that never waits for the others' turns. It is sent the same things by the same
-// busy relays, and so shows when a host with a processor of its own would have them.
+// One host in referenceOneIn is a reference host. These run in a small worker of their own at normal priority. They get the
+// same messages from the same busy relays, and so show the latency that a host with its own processor would see.
 const scouts, scoutOneIn = 0, 100
 
 func (w *world) scouts() int { return (w.Hosts + scoutOneIn - 1) / scoutOneIn }
 
-// dealHosts returns the hosts of each crowd.
+// assignHosts returns the indexes of each worker's hosts.
 func (w *world) dealHosts() [][]int {
 	hosts, dealt := make([][]int, len(w.crowds)), 0
 	for i := range w.Hosts {
@@ -249,7 +251,7 @@ func (w *world) startCrowds() error {
 			p.argv, hosts = []string{self}, w.scouts()
 		}
 		p.logFile = w.newLog(p.name)
-		// The hosts are short of cores and not of memory.
+		// Workers have memory to spare and are short of processor time, so they collect garbage as late as possible.
 		p.env = []string{
 			crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), "GOGC=off", "GODEBUG=madvdontneed=0",
 			fmt.Sprint("GOMEMLIMIT=", crowdBaseBytes+bytesPerHost*hosts), fmt.Sprint("GOMAXPROCS=", max(3, runtime.NumCPU()/crowds)),
@@ -271,7 +273,7 @@ func (w *world) startCrowds() error {
 	return nil
 }
 
-// serveProfiles gives a crowd what --debug-listen gives the servers.
+// serveProfiles serves a worker's pprof profiles, as --debug-listen does for the servers.
 func serveProfiles() {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
@@ -279,7 +281,7 @@ func serveProfiles() {
 	go (&http.Server{Addr: os.Getenv(crowdEnv), Handler: mux, ReadHeaderTimeout: time.Minute}).ListenAndServe()
 }
 
-// tell calls a method of a Crowd.
+// call calls a method of the process's Worker.
 func (p *process) tell(ctx context.Context, method string, in, out any) error {
 	select {
 	case <-ctx.Done():
@@ -292,7 +294,7 @@ func (p *process) tell(ctx context.Context, method string, in, out any) error {
 	}
 }
 
-// tellCrowds tells them all the same thing at once.
+// callWorkers makes the same call on every worker at once.
 func (w *world) tellCrowds(ctx context.Context, method string, in any) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, p := range w.crowds {
@@ -301,7 +303,7 @@ func (w *world) tellCrowds(ctx context.Context, method string, in any) error {
 	return group.Wait()
 }
 
-// tookBy returns the wall time by which n hosts of these crowds had taken a step, or false if they have not.
+// tookBy returns the wall time by which n hosts of these workers had taken a step, or false if fewer have.
 func tookBy(ctx context.Context, crowds []*process, s step, n int) (unixMs int64, ok bool) {
 	var times []int64
 	for _, p := range crowds {
@@ -334,7 +336,7 @@ func (w *world) leader(ctx context.Context) (leader *process, says *api.Describe
 	return leader, says, err
 }
 
-// until waits for a condition, for as long as anything here should ever take.
+// until polls a condition until it holds, and fails after patience.
 func until(ctx context.Context, what string, done func() bool) error {
 	for deadline := time.Now().Add(patience); !done(); {
 		if time.Now().After(deadline) {

@@ -34,7 +34,7 @@ func descendants(root int) []int {
 	return found[1:]
 }
 
-// freeze goes on until a look finds nobody running, since a process can fork before its signal arrives.
+// freeze stops the listed processes. It repeats until none is running, because a process can fork before its signal arrives.
 func freeze(list func() []int) {
 	for began := time.Now(); time.Since(began) < freezeWait; time.Sleep(200 * time.Microsecond) {
 		running := slices.DeleteFunc(list(), func(pid int) bool {
@@ -65,7 +65,7 @@ func kill(list func() []int) error {
 	}
 }
 
-// A life names a process even after its PID is used again.
+// A processID identifies a process even after its PID is reused.
 type life struct {
 	pid   int
 	began string

@@ -17,21 +17,21 @@ import (
 
 const (
 	clocksFile = "clocks.json"
-	// Each machine is asked this often.
+	// askPeriod is how often the driver asks each machine for its time.
 	askPeriod = time.Second
 
-	// A question and its answer are four words: a mark, the driver's time, the share's life and the share's time.
+	// A request and its reply are four 64-bit words: timeMark, the driver's time, the share's session and the share's time.
 	timeMark  = 0x74696d653f000000
 	timeBytes = 32
 )
 
-// An offset is what must be added to the times of a life to put them on the driver's boot clock. A share answers after
-// it is asked and before it is heard, so each answer bounds the offset from both sides. No wall clock comes into it.
+// An offset is what must be added to a session's times to put them on the driver's boot clock. A share reads its clock
+// between the driver's sending and receiving, so each reply bounds the offset from both sides without any wall clock.
 type offset struct {
 	// Least is the highest lower bound, and Most the lowest upper one. They cross if the clocks drift apart.
 	Least time.Duration `json:"least"`
 	Most  time.Duration `json:"most"`
-	// LastAnswer is the life's own time when it last answered.
+	// LastAnswer is the time of the session's last reply, on its own clock.
 	LastAnswer time.Duration `json:"last_answer"`
 }
 

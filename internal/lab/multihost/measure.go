@@ -67,8 +67,9 @@ func meanBusy(lives []*life, from, until time.Duration) float64 {
 	return sum / max(count, 1)
 }
 
-// measureTransfer counts bytes until the last host held the build, and CPU time until the ending too, unless the next
-// step came first. It is right to within a sample at each end.
+// measureTransfer counts bytes until the last host held the build, and CPU time until the later of that and the ending.
+// Neither goes beyond the start of the next step unless it has a time of its own. Both are accurate to one sample at each
+// end.
 func (m *merger) measureTransfer(step *result.Step, from, next time.Duration) {
 	after := func(seconds result.Number) time.Duration {
 		if seconds == nil {

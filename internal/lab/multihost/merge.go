@@ -21,7 +21,7 @@ import (
 // headroom is added to every time, so that none is negative or zero if a share began before the driver's machine did.
 const headroom = 1000 * time.Hour
 
-// A life is the record of one start of one share, on the merged clock.
+// A session is the record of one start of one share, on the merged clock.
 type life struct {
 	offset
 	events  []history.Event
@@ -41,8 +41,9 @@ type merger struct {
 	faults int
 }
 
-// Merge writes one history in out, from the driver's folder and those of the shares, which it finds anywhere under
-// another. It completes the driver's result from that history, and judges it. The operator's faults may be empty.
+// Merge combines the driver's record with the shares' records, found anywhere under the folder shares, into one history in
+// out. It completes the driver's result from that history, and checks it. faults is the path of the operator's list of
+// faults, or "".
 func Merge(driver, shares, faults, out string) (*result.Result, error) {
 	m := new(merger)
 	if err := m.readDriver(driver); err != nil {
@@ -74,7 +75,7 @@ func (m *merger) readDriver(dir string) (err error) {
 		return err
 	}
 	for _, e := range events {
-		// The run is finished when the last share has said what its hosts ended on.
+		// Drop the driver's Finished event: the run is finished only when the last share has recorded its final probes.
 		if shift(&e, headroom); e.Begin != nil {
 			m.begin = e
 		} else if e.Phase != history.Finished {
@@ -116,7 +117,7 @@ func (m *merger) readShares(driver, shares string) error {
 	})
 }
 
-// addLife keeps the longest copy of each, since an operator may copy a record more than once.
+// addSession keeps the longest copy of each session, since an operator may copy a record more than once.
 func (m *merger) addLife(l *life) {
 	by := l.value() + headroom
 	for i := range l.events {
@@ -135,7 +136,7 @@ func (m *merger) addLife(l *life) {
 	slices.SortFunc(*lives, func(a, b *life) int { return cmp.Compare(a.began(), b.began()) })
 }
 
-// readLines leaves out a last line that a power cut tore.
+// readLines parses a file of JSON lines. It ignores a last line that a power cut left incomplete.
 func readLines[T any](path string) (all []T, err error) {
 	text, err := os.ReadFile(path)
 	text, _, _ = bytes.Cut(text, []byte{0})
@@ -196,8 +197,9 @@ func (m *merger) addMachine(index int) {
 	}
 }
 
-// addOutage records what came between two lives. The machine stopped after its last sample, and surely had once it left
-// a few questions unanswered. It was surely down until its next share began, and each node until it was started.
+// addOutage records the time between two sessions of a machine as a fault. The machine stopped after its last sample, and
+// had certainly stopped once it left a few time requests unanswered. It was certainly down until the next session began, and
+// possibly until its last node was started.
 func (m *merger) addOutage(index int, before, after *life) {
 	const unanswered = 3
 	spec := scenario.Fault{Do: scenario.PowerLoss}
@@ -214,8 +216,8 @@ func (m *merger) addOutage(index int, before, after *life) {
 	m.addFault(spec, []int{index}, [4]time.Duration{began, placed, lifting, gone})
 }
 
-// addFault takes when a fault began to be put in place, was in place, began to be undone, and was undone. A fault of
-// the lab's strikes one role, so a machine's is one for each that it has.
+// addFault records a fault on some machines. The four times are when injecting it began and ended, and when undoing it began
+// and ended. A fault in the history targets one role, so one is recorded for each role on those machines.
 func (m *merger) addFault(spec scenario.Fault, machines []int, at [4]time.Duration) {
 	struck := map[scenario.Role][]string{}
 	var roles []scenario.Role
@@ -239,7 +241,7 @@ func (m *merger) addFault(spec scenario.Fault, machines []int, at [4]time.Durati
 	}
 }
 
-// An operatorsFault is one that no share can see for itself: a scenario's do, with its parameters.
+// An operatorsFault is a fault that the operator caused and no share can detect. It has the keys of a scenario's fault.
 type operatorsFault struct {
 	scenario.Fault
 	Machines []int `json:"machines"`

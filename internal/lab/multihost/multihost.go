@@ -55,7 +55,8 @@ func ReadAddresses(path string, plan *network.Plan) (peers []netip.AddrPort, err
 	return peers, nil
 }
 
-// Drive plays the steps, from a machine whose share has a door. Its result lacks all that only the shares can see.
+// Drive plays the steps, on a machine whose share was started with --door. Its result lacks the figures that only the shares
+// can measure, which Merge adds.
 func Drive(ctx context.Context, c testbed.Config, peers []netip.AddrPort) (*result.Result, error) {
 	clocks, err := watchClocks(peers)
 	if err != nil {

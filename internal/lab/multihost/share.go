@@ -30,16 +30,16 @@ const (
 	carrierPriority = "-10"
 )
 
-// A lifeID names one start of one share. The machine's boot clock means something only within it.
+// A sessionID identifies one start of one share. The machine's boot clock is comparable only within a session.
 type lifeID uint64
 
-// A sample is a machine's counters since the start of a life. It also shows that the machine was up, and that its history
-// is on its disk so far.
+// A sample holds a machine's counters since the start of a session. It also proves that the machine was up at that time, and
+// that its history up to then is on disk.
 type sample struct {
 	At      time.Duration `json:"t"`
 	Life    lifeID        `json:"life"`
 	Machine int           `json:"machine"`
-	// Resumed says that the life began on a used disk, and Final that the share was told to stop.
+	// Resumed is true if the session began on a used disk, and Final in the last sample after the share was told to stop.
 	Resumed bool `json:"resumed,omitempty"`
 	Final   bool `json:"final,omitempty"`
 
@@ -96,7 +96,7 @@ func takeSamples(ctx context.Context, bed *testbed.Bed, s sample) error {
 		if s.Final = !wait.Sleep(ctx, samplePeriod); s.Final {
 			bed.LastAnswers(context.Background())
 		}
-		// A machine that was asked twice within one tick has no figure.
+		// The figure is NaN if no clock tick has passed since the last sample.
 		if s.BusyPercent, busy = busy(), machine.MeterCores(); !(s.BusyPercent >= 0) {
 			s.BusyPercent = 0
 		}

@@ -1,5 +1,6 @@
-// Package mutation shows that the checks can fail. It builds Fleetwave with one bug at a time, through the compiler's
-// overlay, so that no bug is ever in the source or in a shipped binary, and demands that a check names the promise.
+// Package mutation is the mutation test behind `fleetwave-lab planted`, and shows that the checks can fail. It builds
+// Fleetwave with one bug at a time, and requires a check to report the promise that the bug breaks. It uses the compiler's
+// overlay, so no bug is ever in the source or in a shipped binary.
 package mutation
 
 import (
@@ -14,7 +15,7 @@ import (
 	"strings"
 )
 
-// A Bug is some edits that break a promise, and the arguments of the lab's command that is to notice.
+// A Bug is a set of edits that break a promise. Check holds the arguments of the lab's command that must detect it.
 type Bug struct {
 	Name, Promise, What string
 	Edits               []Edit

@@ -87,8 +87,8 @@ func (p *Plan) Address(node string) netip.AddrPort {
 	return netip.AddrPortFrom(p.ips[node], firstOwnPort)
 }
 
-// Afar is the planned network as it is seen through a door: it knows where the nodes are, and can neither limit nor
-// count anything.
+// Remote returns the planned network as the driver sees it. It knows the nodes' addresses, but can neither limit nor count
+// traffic.
 func (p *Plan) Afar() Network { return afar{plan: p} }
 
 type afar struct {

@@ -63,7 +63,8 @@ type port struct {
 	segment    *segment
 	slowedTo   []float64
 	isolations int
-	// bridge is the one that the port is on unless it is isolated: that of its line, or without one its segment's.
+	// bridge is what the port is attached to unless it is isolated: its delay line's bridge if it has one, or else its
+	// segment's.
 	bridge end
 	line   *delayLine
 }
@@ -252,7 +253,7 @@ func (n *shaped) SetSpeed(factor float64) error {
 	return errors.Join(errs...)
 }
 
-// change alters a node's port, and returns a function that makes the second alteration.
+// change applies do to a node's port, and returns a function that applies undo.
 func (n *shaped) change(node string, do, undo func(*port) error) (func() error, error) {
 	apply := func(f func(*port) error) error {
 		n.mu.Lock()

@@ -75,8 +75,9 @@ func (s *Share) Attach(n scenario.Node) (Endpoint, error) {
 	return e, err
 }
 
-// OpenDoor lets the machine's own processes reach the fleet, from behind the first store's link if that is here, and
-// else from beside the region's servers. It must come after the nodes. The door goes when the share does.
+// ConnectLocal lets the machine's own processes reach the fleet. They are attached behind the first store's link if that
+// store is here, and otherwise beside the region's servers. Call it after attaching the nodes. Closing the share disconnects
+// them.
 func (s *Share) OpenDoor() (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -88,7 +89,7 @@ func (s *Share) OpenDoor() (err error) {
 		return errors.Join(err, home.fd.Close())
 	}
 	s.namespaces = append(s.namespaces, home)
-	// The kernel takes its time over the namespaces of a share that has just ended.
+	// The kernel removes the interfaces of a share that has just ended only after a delay.
 	if old, err := home.LinkByName(doorDevice); err == nil {
 		home.LinkDel(old)
 	}
@@ -157,7 +158,7 @@ func (s *Share) Traffic() (Traffic, error) {
 	return t, err
 }
 
-// Partition is not for one machine to make.
+// Partition is unsupported: on separate machines the operator causes partitions.
 func (s *Share) Partition([][]string, bool) (func() error, error) { return nil, errors.ErrUnsupported }
 
 func (s *Share) Close() {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// capWindow is the time over which a rate is held against the cap.
+	// capWindow is the period over which traffic is averaged before it is compared with the cap.
 	capWindow = 5 * time.Second
 	// capAllowance is for headers, retransmissions and the control traffic, which the kernel counts and the cap does not.
 	capAllowance = 1.15
@@ -24,7 +24,7 @@ func (r *run) setCap(ctx context.Context) error {
 	return err
 }
 
-// watchCap demands that no region is sent more than the caps of its links add up to.
+// watchCap reports a violation if a region receives more than the sum of the caps on its links.
 func (r *run) watchCap(ctx context.Context) {
 	fleet := r.Scenario.Fleet
 	allowed := fleet.WANCapMbit * float64(len(fleet.Regions)-1)

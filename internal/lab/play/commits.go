@@ -20,9 +20,10 @@ import (
 
 const (
 	commitsPage = 500
-	// rolloutsPerWait allows for the rollout that a last commit just missed, its own, and a search for a culprit.
+	// rolloutsPerWait is how many rollouts a commit may have to wait for: the one that it just missed, its own, and a search
+	// for a culprit.
 	rolloutsPerWait = 3
-	// quiet is how long nothing must happen, after a stream that ends on a fault, for the step to be over.
+	// quiet is how long the fleet must be idle before a step whose last commit is bad counts as ended.
 	quiet = 3 * time.Second
 )
 
@@ -33,7 +34,7 @@ type commits struct {
 	mu     sync.Mutex
 	merges []*history.Merge
 	merged map[string]bool
-	// known is the fleet's account of the commits, by ID.
+	// known holds the commits as ListCommits last returned them, by ID.
 	known map[string]*api.Commit
 }
 
@@ -73,7 +74,7 @@ func (c *commits) settle(ctx context.Context) {
 	}
 }
 
-// await returns when every sound commit has shipped and the fleet has done with the others.
+// await returns when every sound commit has shipped and the fleet has finished building and trying the bad ones.
 func (c *commits) await(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.service.Build.Duration()+rolloutsPerWait*c.patience())
 	defer cancel()
@@ -118,8 +119,8 @@ func (c *commits) list(ctx context.Context) error {
 	}
 }
 
-// carriers returns, by position from 0, the first success that contained each commit. What a rollout contains is read
-// from the lab's own order of merges, and not from the fleet's account.
+// carriers returns, for each merged commit, the first successful rollout that contained it, or nil. What a rollout contains
+// is worked out from the lab's own order of merges, so that the product is not trusted for it.
 func (c *commits) carriers() []*testbed.Rollout {
 	c.mu.Lock()
 	merges := c.merges
@@ -192,7 +193,7 @@ func (c *commits) measure(record *result.Record, out *result.Step) {
 			sound = append(sound, took)
 		}
 	}
-	// Percentiles of only those that arrived would flatter.
+	// Percentiles that left out the commits that never shipped would look better than the truth.
 	if len(c.unshipped()) == 0 {
 		out.MergeToHealthy = result.SpreadOf(sound)
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 )
 
-// verdictTime is when the leader decided on an ending. Nobody outside can see that, so it is the leader's word: by its
-// wall clock or, if that may be wrong, counted back from the ending.
+// verdictTime is when the leader decided on an ending, which only the leader's own timestamps show. It uses the leader's
+// wall clock or, if that may be wrong, counts back from when the lab saw the ending.
 func (st *step) verdictTime(record *result.Record, r testbed.Rollout) time.Duration {
 	decided := r.Ending.Decided.GetFleetMs()
 	back := r.EndSeen - fleet.Millis(r.Ending.Ended.GetFleetMs()-decided)
@@ -25,7 +25,7 @@ func (st *step) verdictTime(record *result.Record, r testbed.Rollout) time.Durat
 	return record.Began + fleet.Millis(r.Ending.Decided.GetWallUnixMs()-record.Begin.WallUnixMs)
 }
 
-// retried is when the build of a rollout was next rolled out. What happens to it from then on is another story.
+// retried returns when a rollout's build was next rolled out. Later starts of the build belong to that rollout.
 func (st *step) retried(r testbed.Rollout) time.Duration {
 	for _, later := range st.service.Rollouts(r.Seen + 1) {
 		if later.Release.GetBuild() == r.Release.GetBuild() {
@@ -35,7 +35,8 @@ func (st *step) retried(r testbed.Rollout) time.Duration {
 	return result.Forever
 }
 
-// endings sums up what some rollouts did to the hosts, and says how many the worst of them exposed.
+// endings sums up what some rollouts did to the hosts. It also returns the most hosts that any one rolled-back build started
+// on.
 func (st *step) endings(record *result.Record, rollouts []testbed.Rollout) (out *result.Ending, mostExposed int) {
 	out = &result.Ending{Rollback: result.Of(0), MissingHosts: []string{}}
 	for _, r := range rollouts {

@@ -28,7 +28,7 @@ func (r *run) takeFootprints(ctx context.Context) {
 	}
 }
 
-// diskBytes passes over whatever is removed while it looks.
+// diskBytes returns the space that a folder uses. It skips files that are removed during the walk.
 func diskBytes(dir string) (total int64) {
 	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		if err != nil {

@@ -20,8 +20,8 @@ const (
 	listPoll  = 200 * time.Millisecond
 )
 
-// A meter counts a step's bytes until the last reachable host holds its build, and CPU time until its ending too. It
-// stops sooner if the next step starts.
+// A meter measures one step's traffic and CPU time, until the last reachable host holds the step's build. It stops sooner if
+// the next step starts.
 type meter struct {
 	*step
 	ctx    context.Context
@@ -74,7 +74,7 @@ func (m *meter) run() {
 	m.cpu = m.Usage().CPU - m.cpu
 }
 
-// stop ends the counting, if it has not ended by itself after a grace.
+// stop gives the meter the time grace to finish by itself, and then ends it.
 func (m *meter) stop(grace time.Duration) {
 	if m == nil || m.stopped > 0 {
 		return
@@ -105,7 +105,7 @@ func (m *meter) reachable() (hosts []string) {
 // stopped first.
 func (m *meter) awaitAllStaged() (at time.Duration, hosts []string) {
 	for since, more := m.allStaged, true; more; {
-		// News that came just before the stop still counts.
+		// Look once more after the meter is stopped, so that a count that arrived just before is included.
 		more = wait.Sleep(m.ctx, meterPoll)
 		hosts = m.reachable()
 		holdings := m.holdings()

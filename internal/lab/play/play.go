@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// slack is how long past a deadline the lab goes on waiting. What has not happened by then is left for when the
-	// faults have been undone.
+	// slack is how long past a deadline a step goes on waiting. After that it waits again only once the faults have been
+	// undone.
 	slack = 15 * time.Second
 	// A payload of up to this size is checked whole at every start, since that takes a few milliseconds.
 	cheapCheckBytes = 20e6
@@ -32,7 +32,7 @@ const (
 type run struct {
 	*testbed.Bed
 	faults *fault.Injector
-	// zero is when the clock started.
+	// zero is when the scenario's clock started, on the boot clock.
 	zero     time.Duration
 	steps    []*step
 	triggers []*trigger

@@ -29,7 +29,7 @@ type rollback struct {
 	thawed    bool
 }
 
-// act lasts until the hosts are back: a next step that overtook them would leave nothing to measure.
+// act waits until the hosts are back on the previous build. If the next step overtook them, the rollback could not be timed.
 func (s *rollback) act(ctx context.Context) {
 	limited, cancel := context.WithTimeout(ctx, s.service.RollbackDeadline.Duration()+slack)
 	defer cancel()
@@ -67,7 +67,8 @@ func (s *rollback) order(ctx context.Context, rollout string) (undone string, re
 	})
 }
 
-// inForce returns the running rollout, or else that of the stable release. It returns nothing if no controller will say.
+// inForce returns the ID of the running rollout, or else of the one that made the stable release. It returns "" if no
+// controller answers in time.
 func (s *rollback) inForce(ctx context.Context) (rollout string) {
 	testbed.Await(ctx, func() bool {
 		found, err := s.API.GetService(ctx, &api.GetServiceRequest{Service: s.service.Name})

@@ -14,18 +14,18 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// A kind is what one kind of step does.
+// A kind implements one kind of step.
 type kind interface {
 	// act does the step, and returns when it has ended or the lab has waited long enough.
 	act(ctx context.Context)
-	// settle waits, once the faults are undone, for whatever act gave up on.
+	// finish is called once the faults are undone, and waits for whatever act gave up on.
 	settle(ctx context.Context)
 	// rollouts are those that the step has brought about so far, and builds are what it is bringing to the hosts.
 	rollouts() []testbed.Rollout
 	builds() []string
 	// outcome is empty for a kind that has none.
 	outcome() string
-	// measure fills in the step's figures, and judges it.
+	// measure fills in the step's figures, and reports a violation if its outcome is not the expected one.
 	measure(*result.Record, *result.Step)
 }
 
@@ -72,7 +72,7 @@ func (r *run) prepare() error {
 	return testbed.Each(packs, func(pack func() error) error { return pack() })
 }
 
-// began is 0 until the step has, and so is ended.
+// began and ended return when the step began and ended, or 0 if it has not yet.
 func (st *step) began() time.Duration { return time.Duration(st.beganAt.Load()) }
 func (st *step) ended() time.Duration { return time.Duration(st.endedAt.Load()) }
 

@@ -18,7 +18,7 @@ import (
 
 const (
 	readyPoll = 20 * time.Millisecond
-	// newsLag is how far what the clients and the status say can trail an ending.
+	// observationLag is how long after a rollout's ending the probes and the status may still be catching up.
 	newsLag = 500 * time.Millisecond
 )
 
@@ -94,7 +94,7 @@ func (t *trigger) due() bool {
 	})
 }
 
-// awaitReady asks after the step's first build, since the status does not say when that is ready.
+// awaitReady polls the step's first build until it is ready, since the status does not show that.
 func (t *trigger) awaitReady(ctx context.Context) {
 	st := t.r.steps[t.spec.When.Step-1]
 	for !t.buildReady.Load() && wait.Sleep(ctx, readyPoll) {
@@ -105,7 +105,7 @@ func (t *trigger) awaitReady(ctx context.Context) {
 	}
 }
 
-// fireFirst returns once the fault is in place, whoever put it there.
+// fireFirst injects the fault's first firing, or waits for the goroutine that is already doing so.
 func (t *trigger) fireFirst(ctx context.Context) {
 	t.first.Do(func() {
 		t.firstAt = clock.Boot()
@@ -157,7 +157,7 @@ func (r *run) fireDue(ctx context.Context) {
 	all.Wait()
 }
 
-// lastCall gives the faults that wait for news of the last step a moment for it to arrive.
+// fireRemaining briefly waits for the faults that depend on observing the last step, and injects those that become due.
 func (r *run) lastCall(ctx context.Context) {
 	awaitFor(ctx, newsLag, func() bool {
 		return !slices.ContainsFunc(r.triggers, func(t *trigger) bool {

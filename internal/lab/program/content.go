@@ -35,7 +35,8 @@ func (n noise) Read(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// skip is an empty reader that, when its turn comes, discards bytes of another.
+// skip is a reader that returns nothing, but discards bytes of another reader when it is read. It makes a gap in an
+// io.MultiReader.
 type skip struct {
 	from  io.Reader
 	bytes int64
@@ -55,7 +56,7 @@ func (p Payload) edit(n int, c scenario.Content, old io.Reader, size int64) (io.
 		old = &relinker{from: old, stride: c.EveryBytes, raise: 8 * (1 + rng.Uint32N(31)), rng: rand.NewPCG(rng.Uint64(), 0)}
 	}
 	each := int64(float64(size) * c.Percent / 100 / float64(c.Spots))
-	// Drawn among the bytes that are kept, the spots cannot overlap.
+	// The positions are drawn among the bytes that are kept, so the edited spots cannot overlap.
 	keptBefore := make([]int64, c.Spots)
 	for i := range keptBefore {
 		keptBefore[i] = rng.Int64N(size - each*int64(c.Spots) + 1)
@@ -74,8 +75,8 @@ func (p Payload) edit(n int, c scenario.Content, old io.Reader, size int64) (io.
 	return io.MultiReader(append(parts, old)...), size
 }
 
-// A relinker raises one word in every stride. Which one is drawn each time: addresses in real code keep no rhythm, and
-// one that did would compress to nothing.
+// A relinker imitates shifted addresses by incrementing one word in every stride. It picks the word at random, because a
+// regular pattern would compress far better than real code does.
 type relinker struct {
 	from   io.Reader
 	stride int

@@ -31,7 +31,7 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A card is what a build knows about itself.
+// A metadata is the content of a build's program.json.
 type card struct {
 	ID        string             `json:"id"`
 	Behaviour scenario.Behaviour `json:"behaviour"`
@@ -131,7 +131,7 @@ func sample(file *os.File, size int64) (sum uint32, err error) {
 	return sum, nil
 }
 
-// check compares an open payload with the card: all of it, or its size and a sample.
+// check compares an open payload with the metadata: every byte if whole is set, and otherwise its size and a sample.
 func (c *card) check(file *os.File, whole bool) error {
 	info, err := file.Stat()
 	if err != nil {

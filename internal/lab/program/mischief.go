@@ -14,13 +14,13 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
-// This file has what a program does to the host that runs it.
+// This file has the behaviours in which a program misbehaves towards its host.
 
 // envParent is set in a child that has forked away. It holds the history.Process of the parent, as whom the child logs.
 const envParent = "LAB_PARENT"
 
 // forkAway runs the server again in a session of its own, with no output, as a daemon would. The parent stays in the
-// foreground until it is told to stop, and then exits without a word to its child.
+// foreground until it is told to stop, and then exits without signalling its child.
 func (s *server) forkAway(term <-chan os.Signal) error {
 	self, err := os.Executable()
 	if err != nil {

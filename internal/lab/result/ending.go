@@ -5,11 +5,12 @@ import (
 	"time"
 )
 
-// An Undoing is a build that was taken back. Its times are on the history's clock.
+// An Undoing describes a build that was rolled back. Its times are on the history's clock.
 type Undoing struct {
 	Service string `json:"service"`
 	Build   string `json:"build"`
-	// Starts of the build count from Since, and the way back from Verdict. After Until it is in another rollout.
+	// Starts of the build count from Since until Until, when another rollout took the build up again. The rollback is timed
+	// from Verdict.
 	Since   time.Duration `json:"since"`
 	Verdict time.Duration `json:"verdict"`
 	Until   time.Duration `json:"until"`
@@ -20,7 +21,8 @@ func (u *Undoing) Shift(by time.Duration) {
 	u.Since, u.Verdict, u.Until = u.Since+by, u.Verdict+by, min(u.Until, Forever-by)+by
 }
 
-// Measure works out what an ending's undoings did to the hosts, and says how many the worst of them exposed.
+// Measure fills in an ending's exposed hosts and rollback time from e.Undone. It returns the most hosts that any one of
+// those builds started on.
 func (r *Record) Measure(e *Ending) (mostExposed int) {
 	var exposed []string
 	for i, u := range e.Undone {

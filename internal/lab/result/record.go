@@ -85,8 +85,9 @@ func (r *Record) Exposed(service, build string, from, until time.Duration) []str
 	return slices.Sorted(maps.Keys(hosts))
 }
 
-// RollbackTime is from an order or a verdict until the last reachable host that served the build was answered well by
-// another. A host that was cut off at any time on its way back is not reachable. It is nil if one never got back.
+// RollbackTime returns the time from an order or a verdict until the last reachable host that served the build answered
+// successfully with another. A host that was cut off at any time meanwhile is left out. The result is nil if some host never
+// got back.
 func (r *Record) RollbackTime(service, build string, from, until time.Duration) Number {
 	last := from
 	for c, events := range r.probes {

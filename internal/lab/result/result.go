@@ -17,7 +17,7 @@ const FileName = "result.json"
 // A Number is a figure, or null if it could not be measured or its moment never came.
 type Number = *float64
 
-// Of returns a figure, to the precision that any of them has.
+// Of rounds a figure to four decimals. It returns nil for NaN and infinity.
 func Of(v float64) Number {
 	if math.IsNaN(v) || math.IsInf(v, 0) {
 		return nil
@@ -67,7 +67,7 @@ type Footprint struct {
 	DiskMB map[string]float64 `json:"disk_mb"`
 }
 
-// Checked is how much the checker had to judge.
+// Checked counts what the checker examined.
 type Checked struct {
 	Rollouts int `json:"rollouts"`
 	Faults   int `json:"faults"`
@@ -75,18 +75,18 @@ type Checked struct {
 	Calls    int `json:"calls"`
 	Readings int `json:"readings"`
 	Starts   int `json:"starts"`
-	// Chores counts the steps of upkeep, by kind.
+	// Maintenance counts the maintenance steps, by kind.
 	Chores map[string]int `json:"chores,omitempty"`
 }
 
-// Readers is how the people who watched were served.
+// Readers sums up the requests of the simulated users who polled the status.
 type Readers struct {
 	Requests int    `json:"requests"`
 	Failures int    `json:"failures"`
 	Seconds  Spread `json:"seconds"`
 }
 
-// A Step has the parts that its kind has.
+// A Step holds one step's figures. The embedded parts are nil where they do not apply to its kind.
 type Step struct {
 	Kind    string `json:"kind"`
 	Service string `json:"service,omitempty"`
@@ -124,7 +124,7 @@ type Ending struct {
 	// Rollback is 0 if no host had to go back. Of several rollbacks it is the slowest.
 	Rollback     Number   `json:"rollback_s"`
 	MissingHosts []string `json:"missing_hosts"`
-	// Undone is what the first two are measured from.
+	// Undone lists the rolled-back builds from which HostsExposed and Rollback are measured.
 	Undone []Undoing `json:"undone,omitempty"`
 }
 
@@ -136,7 +136,7 @@ type Commits struct {
 	// MostExposed is the most hosts that any one rolled-back build started on.
 	MostExposed    int    `json:"hosts_exposed_max"`
 	MergeToHealthy Spread `json:"merge_to_healthy_s"`
-	// Each is by position, for every commit: the time until a success contained it, sound or not.
+	// Each holds, for every commit in order, the time until a success contained it, whether or not the commit was sound.
 	Each []Number `json:"each_commit_s"`
 }
 

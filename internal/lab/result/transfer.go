@@ -9,7 +9,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
-// SetFinished takes when each host came to hold the build, in order, out of so many.
+// SetFinished records when each host came to hold the build. The times are sorted, and hosts is the size of the service.
 func (t *Transfer) SetFinished(finished []time.Duration, hosts int) {
 	t.Finished = nil
 	for _, d := range finished {
@@ -45,7 +45,7 @@ func (t *Transfer) copies(bytes map[string]int64, among int) (mean, most Number)
 	return Of(float64(sum) / size / float64(among)), Of(float64(slices.Max(append(slices.Collect(maps.Values(bytes)), 0))) / size)
 }
 
-// SetCPU takes the time that was spent on bringing the build to so many hosts.
+// SetCPU records the CPU time that was spent on bringing the build to hostsReached hosts.
 func (t *Transfer) SetCPU(cpu time.Duration, hostsReached int) {
 	t.CPUPerGB = Of(cpu.Seconds() / (float64(t.SizeBytes) / 1e9 * float64(hostsReached)))
 }

@@ -1,6 +1,6 @@
-// Package rival moves a scenario's payload over the same network with plain HTTP or with libtorrent, so that Fleetwave
-// has something to be compared with. Every doubt goes the rival's way: it uses no TLS, its origin has the payload and
-// its hashes before the clock starts, every host is told at the same instant, and nothing is synced or started.
+// Package rival moves a scenario's payload over the same network with plain HTTP or with libtorrent, as a baseline for
+// Fleetwave. The set-up favours the rival: it uses no TLS, its origin has the payload and its hashes before the clock
+// starts, every host starts at the same instant, and nothing is synced to disk or run.
 package rival
 
 import (
@@ -47,8 +47,8 @@ type Config struct {
 	Torrent Tuning
 }
 
-// A job is what one worker is told. Workers append a line to Ready when they are, start on SIGUSR1, and append the boot
-// clock to Done once they hold the verified payload.
+// A job is the configuration of one worker process. A worker appends a line to the file Ready when it is ready, starts on
+// SIGUSR1, and appends the boot clock to the file Done once it holds the verified payload.
 type job struct {
 	Listen  netip.AddrPort   `json:"listen"`
 	Origin  bool             `json:"origin"`

@@ -16,12 +16,12 @@ const python = "/usr/bin/python3"
 //go:embed torrent.py
 var torrentScript []byte
 
-// Tuning is what was found to matter for libtorrent. No tracker knows about racks, so the lab plays a perfect one: each
-// host calls all its rack mates, and a few others.
+// Tuning holds the parameters that matter for libtorrent's speed. Real trackers know nothing of racks, so the lab acts as an
+// ideal one: each host connects to all the others in its rack, and to a few elsewhere.
 type Tuning struct {
 	PieceKiB int
-	// OtherRacks and OtherRegions are how many calls a rack makes there. It takes as many. Each of its hosts fetches
-	// without regard to the others, so more calls mean more copies.
+	// OtherRacks and OtherRegions are how many connections each rack opens to other racks of its region and to other
+	// regions. Hosts fetch independently, so more connections bring more duplicate copies into a rack.
 	OtherRacks, OtherRegions int
 	// PerOrigin is how many peers each store has, spread over the regions.
 	PerOrigin int

@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// Bounds on what a file may ask for, so that a slip of the finger is an error and not a hang.
+// These bounds make a typing mistake in a scenario an error and not a hang.
 const (
 	maxRegions = 64
 	maxHosts   = 2_000_000
@@ -214,7 +214,8 @@ func (c *completion) step(s Step) {
 	}
 }
 
-// behaviourBefore is that of the service's build before a ship, so that `same` alone gives the very same build.
+// behaviourBefore returns the behaviour of the service's previous build. A ship of the content `same` inherits it, so that
+// the build is identical.
 func (c *completion) behaviourBefore(ship Step) (b Behaviour) {
 	for _, s := range c.Steps[:slices.Index(c.Steps, ship)] {
 		switch {

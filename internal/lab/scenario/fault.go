@@ -57,7 +57,7 @@ type Fault struct {
 	Count  int        `json:"count,omitempty"`
 	Region string     `json:"region,omitempty"`
 
-	// These belong under when, and are moved there.
+	// A file may give these two beside `when`. Complete moves them into When.
 	Every Seconds `json:"every_s,omitempty"`
 	Times int     `json:"times,omitempty"`
 }
@@ -97,12 +97,12 @@ func (t Target) Matches(n Node) bool {
 		(t.Rack == nil || n.Role == Host && *t.Rack == n.Rack)
 }
 
-// A Situation is what a draw depends on beyond the file.
+// A Situation is the state of the running fleet that the choice of a fault's nodes can depend on.
 type Situation struct {
 	Leader string
 	// SentBytes is needed for busiest only.
 	SentBytes func(name string) int64
-	// Struck, if set, tells the nodes that are under a fault already. They are drawn last, since killing the dead
+	// Struck, if set, reports whether a node is already under a fault. Such nodes are drawn last, since killing a dead node
 	// tests nothing.
 	Struck func(name string) bool
 }

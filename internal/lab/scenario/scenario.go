@@ -17,7 +17,7 @@ import (
 // Seconds is a time as scenario files give it.
 type Seconds float64
 
-// Duration converts.
+// Duration converts the seconds to a time.Duration.
 func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
 
 // A Scenario is one file, with its defaults filled in.
@@ -102,7 +102,8 @@ type Step struct {
 	Wait     *Wait     `json:"wait,omitempty"`
 }
 
-// Head returns what all kinds of step have. A wait has no service, and at is nil for a step that waits its turn.
+// Head returns the fields that all kinds of step have. A wait has no service, and at is nil for a step that starts when the
+// earlier steps have ended.
 func (s Step) Head() (kind, service string, at *Seconds) {
 	switch {
 	case s.Ship != nil:
@@ -162,8 +163,8 @@ type Commits struct {
 	FixedAfter int               `json:"fixed_after"`
 }
 
-// BehaviourAt returns what the tree does at a position, from 1. Where two faults overlap, one that fails the build
-// hides the other; otherwise the later one shows.
+// BehaviourAt returns the behaviour of the commit at a position, from 1. A bad commit affects FixedAfter commits, starting
+// with itself. Where two overlap, a failing build takes precedence, and otherwise the later one does.
 func (c *Commits) BehaviourAt(position int) Behaviour {
 	shown := c.Behaviour
 	for p := max(1, position-c.FixedAfter+1); p <= position; p++ {

@@ -22,11 +22,12 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// labHere is a script on every host's PATH. One service's spec cannot name the lab's files on every machine.
+// labWrapper is the name of a script on every host's PATH that runs the lab's binary. A service has one spec for all
+// machines, so the spec cannot hold a path that differs between them.
 const labHere = "fleetwave-lab-here"
 
-// Apart is how a bed differs when the fleet is on separate machines. It is then either one machine's share, which runs
-// nodes and gives no orders, or the driver's, which gives the orders and runs no node.
+// Multihost configures a testbed whose fleet runs on separate machines. Such a testbed is either one machine's share, which
+// runs nodes and gives no orders, or the driver, which gives the orders and runs no node.
 type Apart struct {
 	Plan *network.Plan
 	// Credentials is the folder that Prepare made.
@@ -34,7 +35,7 @@ type Apart struct {
 	// Share is nil for the driver.
 	Share   *network.Share
 	Machine int
-	// Resumed says that the share's disk has been used before.
+	// Resumed is true if the share starts from the data that an earlier start left on its disk.
 	Resumed bool
 }
 
@@ -59,7 +60,8 @@ func Prepare(f *scenario.Fleet, plan *network.Plan, dir string) error {
 	})
 }
 
-// install copies the prepared credentials of a node that has none yet. A node changes its own as it runs.
+// install copies a node's prepared credentials into its identity folder. It overwrites nothing, because a node renews its
+// own credentials as it runs.
 func (b *Bed) install(name string) error {
 	from, to := filepath.Join(b.Apart.Credentials, name), b.scratch("id", name)
 	files, err := os.ReadDir(from)
@@ -84,7 +86,7 @@ func (b *Bed) install(name string) error {
 	return nil
 }
 
-// findServers is the driver's startServers.
+// findServers connects the driver to the servers that the shares have started.
 func (b *Bed) findServers(ctx context.Context) (err error) {
 	if err := b.install(identity.FirstAdmin); err != nil {
 		return err
@@ -102,7 +104,8 @@ func (b *Bed) findServers(ctx context.Context) (err error) {
 	return b.awaitServers(ctx)
 }
 
-// allReport is the driver's allAnswerWith. It has only the fleet's word, and the merged history has the programs'.
+// allReport checks that the status shows every host serving a build. The driver cannot probe the programs itself; the shares
+// do, and their probes are checked after the histories are merged.
 func (s *Service) allReport(ctx context.Context, build string) error {
 	answer, err := s.bed.API.GetStatus(ctx, &api.StatusRequest{Service: s.Name})
 	for _, status := range answer.GetServices() {
@@ -113,8 +116,8 @@ func (s *Service) allReport(ctx context.Context, build string) error {
 	return err
 }
 
-// startShare starts the nodes that have their certificates, and leaves the others to start once the controllers are there
-// to give tokens. So a machine that has lost its power comes back with no majority.
+// startShare starts the enrolled nodes at once, and the others in the background as soon as the controllers can issue
+// tokens. A machine that lost power can therefore come back while the controllers have no majority.
 func (b *Bed) startShare(context.Context) error {
 	script := fmt.Sprintf("#!/bin/sh\nexport %s=%s\nexec %s \"$@\"\n", program.EnvLog, quote(b.processLog()), quote(b.lab))
 	if err := errors.Join(os.MkdirAll(b.scratch("bin"), 0o755),
@@ -156,7 +159,8 @@ func (b *Bed) startShare(context.Context) error {
 	return nil
 }
 
-// tokenFor asks for a token from where the node is. One cannot be made beforehand, since it is an entry in the log.
+// tokenFor requests an enrolment token from inside the node's network, and returns "" if that fails. Tokens cannot be
+// prepared beforehand, because each is an entry in the controllers' log.
 func (b *Bed) tokenFor(n *Node) string {
 	var token, complaint bytes.Buffer
 	cmd := exec.CommandContext(b.life, b.Fleetwave, "token", "create", "--identity", b.scratch("id", identity.FirstAdmin),
@@ -173,7 +177,7 @@ func (b *Bed) tokenFor(n *Node) string {
 	return strings.TrimSpace(token.String())
 }
 
-// LastAnswers records what each host of a share answers, after checking every byte of its payload.
+// RecordFinalProbes has each program on this machine verify its whole payload, and records the answers.
 func (b *Bed) LastAnswers(ctx context.Context) {
 	for _, s := range b.services {
 		s.lastAnswers(ctx)

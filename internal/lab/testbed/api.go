@@ -34,7 +34,7 @@ func (b *Bed) Pinned(name string, n *Node) *client.Client {
 	return recorded(client.Pinned(b.Admin, n.API()), name, b.Recorder.Record)
 }
 
-// API is the node as the product knows it.
+// API returns the node's description in the product's API.
 func (n *Node) API() *api.Node {
 	return &api.Node{Name: n.Name, Role: apiRoles[n.Role], Region: n.Region, Address: n.Address.String()}
 }
@@ -103,8 +103,8 @@ func (b *Bed) describeLeader(ctx context.Context) (leader *Node, says *api.Descr
 	return leader, says, nil
 }
 
-// openWindow gives the lab a way to look at a controller as someone on that very machine would, which neither distance
-// nor a fault in the network can blur. No order goes through it.
+// forwardLocalPort forwards a loopback port of the lab to a controller, from inside that controller's own network namespace.
+// Calls through it are not affected by distance or by network faults.
 func (n *Node) openWindow() error {
 	l, err := net.Listen("tcp4", "127.0.0.1:0")
 	if err != nil {

@@ -77,7 +77,7 @@ func (s *Service) Merge(recipe program.Recipe, step, position int) (*history.Mer
 	return merge, nil
 }
 
-// Place is a commit's position on the branch, from 1, or 0 if the lab did not merge it.
+// Position returns a commit's position on the branch, from 1, or 0 if the lab did not merge it.
 func (s *Service) Place(commit string) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -18,15 +18,15 @@ import (
 )
 
 const (
-	// A swarm connection that carries pieces opens with this byte. It is all that the liar knows of the protocol.
+	// A swarm connection that carries pieces opens with this byte. The proxy knows nothing else of the protocol.
 	carriesPieces = 1
-	// Anything shorter is a greeting or a refusal.
+	// Shorter writes are greetings or refusals, and are left intact.
 	minLieBytes = 64
 )
 
-// A liar sits in every swarm connection of one node, whichever end called, holding the keys of both. To the peers, what
-// it alters comes from that node, under that node's certificate. The node itself stays honest and goes on working, and
-// the product needs no lying mode.
+// A tamperProxy implements the "lie" fault. It intercepts every swarm connection of one node, in both directions, using the
+// keys of both ends. Peers receive the altered bytes under that node's certificate, so the product needs no test mode in
+// which it serves wrong bytes.
 type liar struct {
 	node  *Node
 	lying atomic.Int32
@@ -44,7 +44,7 @@ func newLiar(n *Node) (*liar, error) {
 	return l, nil
 }
 
-// listenAddress is where the node's own process listens, which is behind the liar if it has one.
+// listenAddress is where the node's own process listens: behind its tamperProxy, if it has one.
 func (n *Node) listenAddress() netip.AddrPort {
 	if n.liar != nil {
 		return netip.AddrPortFrom(n.IP, n.bed.Network.Port(innerPort))
@@ -106,7 +106,7 @@ func (l *liar) serve(caller net.Conn) {
 	splice(near, far, fromCaller, fromCallee)
 }
 
-// open shakes hands with each end in the name of the other. The ends do the checking, of each other.
+// open completes a TLS handshake with each end, using the other end's certificate. It verifies nothing itself.
 func (l *liar) open(ctx context.Context, caller, callee net.Conn, target *Node) (near, far *tls.Conn, err error) {
 	as := func(n *Node) (*tls.Config, error) {
 		id, err := identity.Load(n.IdentityDir)
@@ -164,7 +164,7 @@ func (a altered) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// A detour is a connection that reads from and writes to somewhere else.
+// A redirectedConn is a connection whose reads come from r and whose writes go to w.
 type detour struct {
 	net.Conn
 	r io.Reader

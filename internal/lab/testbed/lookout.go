@@ -12,15 +12,16 @@ import (
 
 const lookoutPeriod = time.Second
 
-// A lookout follows the processes that programs have logged, so that the history shows those which outstay their time.
+// A processTracker follows the processes that programs have logged, so that the history shows any that are still alive after
+// they should have been stopped.
 type lookout struct {
-	// followed has the processes that were alive at the last look, by host and service.
+	// followed holds the processes that were alive at the last poll, by host and service.
 	followed map[[2]string][]followed
 	lastLook time.Duration
 }
 
 type followed struct {
-	// program is what it logs as. A child logs as its parent.
+	// program identifies the process in the history. A forked child has its parent's identity.
 	program history.Process
 	alive   func() bool
 }
@@ -32,7 +33,8 @@ func (l *lookout) heard(p *history.Process) {
 	}
 }
 
-// look records the living processes of each host that has more than one program of a service, if a look is due.
+// poll records the live processes of each host that has more than one program of a service. It does so at most once every
+// trackerPeriod.
 func (l *lookout) look(record func(history.Event)) {
 	now := clock.Boot()
 	if now-l.lastLook < lookoutPeriod {

@@ -23,8 +23,8 @@ import (
 
 const (
 	restartDelay = time.Second
-	// hostsPerCore is how many hosts may each believe that they have a given core. Hundreds that each believed they had
-	// the whole computer would use up its 32,768 process IDs on threads.
+	// hostsPerCore is how many hosts share a core when their GOMAXPROCS is worked out. If hundreds of agents each started
+	// threads for every core, they would use up the computer's 32,768 process IDs.
 	hostsPerCore               = 18
 	minHostCores, maxHostCores = 2, 4
 
@@ -48,16 +48,16 @@ var commands = map[scenario.Role]string{
 	scenario.Host:       "agent",
 }
 
-// Gear is what some faults need to be in place before a node starts. Each piece costs time, so only the nodes that may
-// need it get it.
+// FaultSupport is what must be set up before a node starts for some faults to be possible. Each item slows the node, so only
+// nodes that such a fault may hit get it.
 type Gear struct {
 	// Disk is a file system of the node's own, for power_loss, slow_disk and disk_full.
 	Disk bool
 	// Clock is a wall clock that can be set.
 	Clock bool
-	// Past is how far back the disk can be rewound. Snapshots are taken for it, each freezing the node for a moment.
+	// SnapshotAge is how far back the disk can be rewound. Each snapshot freezes the node for a moment.
 	Past time.Duration
-	// Liar is a go-between on the node's port, which can alter what it serves.
+	// Tamper puts a proxy on the node's port that can alter the bytes that it serves.
 	Liar bool
 }
 
@@ -67,14 +67,14 @@ type Node struct {
 	network.Endpoint
 	// Address is where the fleet finds it.
 	Address netip.AddrPort
-	// DataDir is what a disk fault strikes. Credentials are apart from it, in IdentityDir.
+	// Disk faults affect DataDir only, and leave the credentials in IdentityDir intact.
 	DataDir, IdentityDir string
-	// Disk is nil without the gear, and DiskTrouble then says why.
+	// Disk is nil if the node has no file system of its own. DiskErr then says why.
 	Disk        *machine.Disk
 	DiskTrouble error
-	// ClockFile is empty without the gear.
+	// ClockFile holds the offset of the node's wall clock. It is "" unless FaultSupport.Clock is set.
 	ClockFile string
-	// Near asks a controller from its own machine. It is for looking, not for orders.
+	// Local calls a controller from that controller's own machine. The lab uses it to observe, never to give orders.
 	Near *client.Client
 
 	bed    *Bed
@@ -84,17 +84,18 @@ type Node struct {
 	liar   *liar
 	window *api.Node // where Near connects
 
-	// dismissed keeps it out of the bed's list, and stopping says that its main process has been asked to end.
+	// decommissioned hides the node from Bed.Nodes. stopping is set while the lab waits for the main process to exit after
+	// SIGTERM.
 	dismissed, stopping atomic.Bool
 
 	mu      sync.Mutex
 	machine *machine.Machine
-	// How many faults hold the node, or its main process, down or frozen.
+	// downs and pauses count the active faults that keep each scope of processes killed or frozen.
 	downs, pauses map[machine.Scope]int
 	past          []snapshot
 }
 
-// add makes machines, in order, so that a node has the same address in every run.
+// add creates the nodes without starting them. It attaches them in order, so that a node has the same address in every run.
 func (b *Bed) add(specs []scenario.Node) ([]*Node, error) {
 	var nodes []*Node
 	for _, spec := range specs {
@@ -160,7 +161,7 @@ func (n *Node) equip() (err error) {
 	return os.MkdirAll(n.DataDir, 0o755)
 }
 
-// diskBytes is room for all that a run may keep. Only what is used is taken from the computer.
+// diskBytes is the size of a node's disk: enough for every build that a run may keep. The image is sparse.
 func (b *Bed) diskBytes() int64 {
 	const base, buildsKept = 8 << 30, 100
 	size := int64(base)
@@ -221,7 +222,8 @@ func (n *Node) exited(status string) {
 	}
 }
 
-// change alters what holds the node, and then starts, freezes or thaws its processes to match.
+// change calls alter, which updates the counts of faults, and then starts, freezes or thaws the node's processes to match
+// them.
 func (n *Node) change(alter func() error) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -24,14 +24,14 @@ const (
 	largeFileBytes = 4 << 20
 )
 
-// A snapshot is a copy of a node's data folder. The first has none, and stands for the empty disk.
+// A snapshot is a copy of a node's data folder. The first snapshot has no folder, and represents the empty disk.
 type snapshot struct {
 	at    time.Duration
 	dir   string
 	large map[string]fs.FileInfo
 }
 
-// remember takes snapshots of the node's disk, far enough back for Rewind.
+// takeSnapshots copies the node's disk periodically, and keeps enough copies for Rewind to go back by age.
 func (n *Node) remember(age time.Duration) {
 	n.Locked(func(*machine.Machine) error {
 		n.past = []snapshot{{at: clock.Boot()}}
@@ -63,8 +63,8 @@ func (n *Node) remember(age time.Duration) {
 	}
 }
 
-// copyFrom fills the snapshot's folder, but for the large files that have changed since the last, whose copying it
-// returns.
+// copyFrom copies dir into the snapshot's folder. Large files that are unchanged since the last snapshot are linked. Those
+// that changed are only opened: the caller copies them by calling the returned functions.
 func (s snapshot) copyFrom(dir string, last snapshot) (later []func() error, err error) {
 	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
@@ -112,7 +112,7 @@ func (s snapshot) copyFrom(dir string, last snapshot) (later []func() error, err
 	return later, err
 }
 
-// Wipe empties the node's disk. It is for the after function of Kill.
+// Wipe empties the node's disk. Pass it to Kill as the after function.
 func (n *Node) Wipe() error {
 	return errors.Join(machine.RemoveAll(n.DataDir), os.MkdirAll(n.DataDir, 0o755), n.syncDisk())
 }

@@ -25,14 +25,14 @@ import (
 const (
 	// probePeriod leaves room for late timers within ten requests a second.
 	probePeriod = 90 * time.Millisecond
-	// probeTimeout is long, because a slow answer from a crowded computer is no failure of the switch.
+	// probeTimeout is long, so that a slow answer on an overloaded computer is not counted as a failed request.
 	probeTimeout = 10 * time.Second
 	// checkTimeout is for reading a whole payload.
 	checkTimeout   = 10 * time.Minute
 	processLogPoll = 100 * time.Millisecond
 )
 
-// ProbeRequests counts the requests of the hosts' clients, from each host's first answer.
+// ProbeRequests counts the probes sent so far. A host's probes count from its first answer.
 func (b *Bed) ProbeRequests() int64 { return b.probeRequests.Load() }
 
 func (b *Bed) startProbes(host *Node) {
@@ -43,13 +43,14 @@ func (b *Bed) startProbes(host *Node) {
 	}
 }
 
-// probe is a host's client. Each request has a connection of its own, so each one finds out whether the port is open.
+// probe sends requests to the service on one host until the context ends. Each request opens a new connection, so that it
+// fails if the port is closed even briefly.
 func (s *Service) probe(ctx context.Context, host *Node, requests *atomic.Int64) {
-	// Real clients do not keep step.
+	// Start at a random moment, so that the hosts' probes are not synchronised.
 	wait.Sleep(ctx, rand.N(probePeriod))
 	var last *history.Probe
 	if s.bed.sharing() && s.bed.Apart.Resumed {
-		// Its first answer was before the machine stopped, so failures count from now.
+		// The host answered before the machine stopped, so failures count from the start.
 		last = new(history.Probe)
 	}
 	for ticks := time.Tick(probePeriod); ; {
@@ -117,7 +118,7 @@ func (s *Service) ask(ctx context.Context, host *Node, path string) *history.Pro
 	return p
 }
 
-// Serving lists the hosts whose client was last answered by one of these builds.
+// Serving lists the hosts whose latest probe was answered by one of these builds.
 func (s *Service) Serving(builds ...string) (hosts []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -131,7 +132,7 @@ func (s *Service) Serving(builds ...string) (hosts []string) {
 
 func (b *Bed) processLog() string { return b.scratch("processes.jsonl") }
 
-// followProcessLog copies what the programs log into the history, and looks out for their processes.
+// followProcessLog copies the events that programs log into the history, and tracks their processes.
 func (b *Bed) followProcessLog() error {
 	file, err := os.Create(b.processLog())
 	if err != nil {

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// The first build is no part of the scenario, so it has the longest deadline there is.
+	// The first build is set-up and is not measured, so it gets the longest deadline that the product allows.
 	firstDeadline = 45 * time.Minute
-	// firstTimeout is how long the lab waits for it, beyond what its bytes need.
+	// firstTimeout is how long the lab waits for the first build, in addition to the time for its transfer.
 	firstTimeout = 5 * time.Minute
 )
 
@@ -43,7 +43,7 @@ type Service struct {
 	told     map[string]time.Duration  // when a program last got SIGTERM, by host
 	rollouts map[string]*Rollout
 	holdings map[string][]Holding // by build
-	// era ends when the rollouts that are being followed are forgotten.
+	// following is cancelled by Forget, which ends the goroutines that wait for rollouts.
 	era    context.Context
 	endEra context.CancelFunc
 }
@@ -64,7 +64,8 @@ func (s *Service) Hosts() []*Node {
 	return slices.DeleteFunc(s.bed.Nodes(scenario.Host), func(n *Node) bool { return !s.Includes(n.Node) })
 }
 
-// Next returns the recipe of the service's next build. Content follows from the last recipe, whatever became of that.
+// Next returns the recipe of the service's next build. Its payload derives from that of the previous recipe, whether or not
+// that one was rolled out.
 func (s *Service) Next(content scenario.Content, behaviour scenario.Behaviour) program.Recipe {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -72,7 +73,7 @@ func (s *Service) Next(content scenario.Content, behaviour scenario.Behaviour) p
 	return program.Recipe{Payload: s.payload, Behaviour: behaviour, Hosts: s.bed.Scenario.Confined(s.Name, behaviour)}
 }
 
-// made records a program, before the fleet can know of it.
+// recordProgram adds a program to the history. Call it before the fleet can learn of the program.
 func (s *Service) made(r program.Recipe, step int, build string) {
 	s.bed.Recorder.Record(history.Event{Program: &history.Program{
 		ID: r.ID(), Service: s.Name, Step: step, Build: build, Behaviour: r.Behaviour, Hosts: r.Hosts,
@@ -92,7 +93,7 @@ func (s *Service) HasSource() bool {
 	})
 }
 
-// Spec is the service as the product is told of it.
+// Spec returns the service's definition for ApplyService.
 func (s *Service) Spec() *api.Service {
 	b := s.bed
 	env := map[string]string{program.EnvLab: b.lab, program.EnvLog: b.processLog(), "GOMAXPROCS": "1"}
@@ -103,8 +104,8 @@ func (s *Service) Spec() *api.Service {
 	if b.WholeChecks {
 		env[program.EnvCheck] = "whole"
 	}
-	// The scenario's deadlines stand for 45 and 10 minutes, and the other times shrink with them. The least values are
-	// for a computer that is running hundreds of hosts.
+	// A scenario's deadlines are scaled-down versions of 45 and 10 minutes, and the other timeouts scale with them. The
+	// lower bounds allow for a computer that runs hundreds of hosts.
 	startTimeout := min(max(s.Deadline/9, 10), 60) + s.longestStart()
 	spec := &api.Service{
 		Name: s.Name,
@@ -164,7 +165,7 @@ func (s *Service) start(ctx context.Context) error {
 	began := clock.Boot()
 	var err error
 	if s.HasSource() {
-		// Shipped by hand, it would be rolled out again when the builders found the first commit.
+		// Merge the first build. If it were shipped by hand, the first commit would roll it out a second time.
 		err = s.createRepository(recipe)
 	}
 	if err == nil {
@@ -205,7 +206,7 @@ func (s *Service) shipFirst(ctx context.Context, recipe program.Recipe) error {
 	return ctx.Err()
 }
 
-// lastWord is the fleet's own account of a rollout.
+// explain returns the reason for a rollout's ending or, if there is none yet, what the status says it is waiting for.
 func (s *Service) lastWord(ending *api.Ending) string {
 	if ending != nil {
 		return ending.Reason
@@ -217,7 +218,7 @@ func (s *Service) lastWord(ending *api.Ending) string {
 	return fmt.Sprintf("waiting for %s (%v)", status.Services[0].WaitingFor, status.Services[0].Counts)
 }
 
-// Converge waits until no rollout runs, and every host's program has itself said that it is the goal's.
+// Converge waits until no rollout is running and every host answers probes with the goal's program.
 func (s *Service) Converge(ctx context.Context, timeout time.Duration) error {
 	return Retry(ctx, timeout, "every host of "+s.Name+" to be on its goal", func() error {
 		answer, err := s.bed.API.GetService(ctx, &api.GetServiceRequest{Service: s.Name})

@@ -27,7 +27,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// A Parcel is a finished program, ready to be handed over.
+// A Bundle is a program that has been written to disk and is ready to ship.
 type Parcel struct {
 	program.Recipe
 	SizeBytes int64
@@ -53,14 +53,14 @@ type ShipState struct {
 	// Refused means that there is no rollout, and never will be.
 	Refused bool   `json:"refused,omitempty"`
 	Error   string `json:"error,omitempty"`
-	// Over means that the shipper has ended.
+	// Over is true once the shipper's process has exited.
 	Over bool `json:"-"`
 }
 
 // Decided reports whether there is no more to learn about the order.
 func (s ShipState) Decided() bool { return s.Rollout != "" || s.Refused || s.Over }
 
-// A Shipment is a parcel on its way.
+// A Shipment is a running or finished attempt to ship a Bundle.
 type Shipment struct {
 	// Stop ends the shipper. It ends by itself when the build is ready, or the rollout is over.
 	Stop func()
@@ -76,7 +76,7 @@ func (s *Shipment) State() ShipState {
 	return s.state
 }
 
-// A shipReport is a line from the shipper.
+// A shipReport is one line of the shipper's output: a new state, or an event for the history.
 type shipReport struct {
 	State *ShipState     `json:"state,omitempty"`
 	Event *history.Event `json:"event,omitempty"`
@@ -209,11 +209,11 @@ func ship(identityDir, name, service, dir string, shipper scenario.Shipper) erro
 	return nil
 }
 
-// Order gives an order about a rollout and, while its fate is unknown, gives it again with the same key.
+// Order submits an order about a rollout, and repeats it with the same key until it is known to be accepted or refused.
 func Order(ctx context.Context, give func(key string) (*api.Rollout, error)) (rollout string, refused bool, err error) {
 	for key, inDoubt := client.NewKey(), false; ; inDoubt = true {
 		r, err := give(key)
-		// Finding no majority now says nothing of an attempt before.
+		// A refusal for lack of a majority does not show that an earlier attempt had no effect.
 		refused := client.Refused(err) && !(inDoubt && connect.CodeOf(err) == connect.CodeUnavailable)
 		if err == nil || refused || !wait.Sleep(ctx, apiPoll) {
 			return r.GetId(), refused, err

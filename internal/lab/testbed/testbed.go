@@ -1,6 +1,6 @@
-// Package testbed runs a scenario's fleet as real processes, and records what can be seen of it from outside. It acts
-// on the fleet as a user would, through the command line, the public API and git. It knows nothing of steps, and of
-// faults only what can be done to one node.
+// Package testbed runs a scenario's fleet as real processes, and records what can be seen of it from outside. It acts on the
+// fleet as a user would, through the command line, the public API and git. It offers the operations on one node that faults
+// are made of; packages play, chaos and fault decide what happens when.
 package testbed
 
 import (
@@ -50,17 +50,17 @@ type Config struct {
 	Upgrade string
 	// WarmUpSpeed multiplies the links' rates until the first builds have landed. The default is 1.
 	WarmUpSpeed float64
-	// Gear says what a node must be fitted with for the faults that may strike it. The default is nothing.
+	// FaultSupport says what each node needs for the faults that may hit it. If it is nil, no node needs anything.
 	Gear func(scenario.Node) Gear
 	// WholeChecks has programs check every byte of their payload at each start. Otherwise they check a sample, which
 	// does not disturb a timing, and every byte only at the end of the run.
 	WholeChecks bool
-	// Apart is nil if the whole fleet is on this machine.
+	// Multihost is nil if the whole fleet is on this machine.
 	Apart *Apart
 	Log   *slog.Logger
 }
 
-// A Bed is a running fleet. It is safe for concurrent use.
+// A Bed is a testbed: a running fleet and its recorder. It is safe for concurrent use.
 type Bed struct {
 	Config
 	Network  network.Network
@@ -79,7 +79,7 @@ type Bed struct {
 	life    context.Context
 	end     context.CancelFunc
 	workers sync.WaitGroup
-	// abandon makes Open fail, if it has not returned yet.
+	// abandon makes Open fail with the given cause. It has no effect once Open has returned.
 	abandon context.CancelCauseFunc
 
 	probeRequests atomic.Int64
@@ -268,7 +268,7 @@ func (b *Bed) startServices(ctx context.Context) error {
 	return Each(all, func(s *Service) error { return s.start(ctx) })
 }
 
-// awaitIdle waits for what the first builds set off to die down, or for long enough to show that it will not.
+// awaitIdle waits until the traffic caused by the first builds has stopped, but for ten seconds at most.
 func (b *Bed) awaitIdle(ctx context.Context) error {
 	const look, most = 250 * time.Millisecond, 10 * time.Second
 	const idleBytesPerNode = 20_000
@@ -310,7 +310,7 @@ func (b *Bed) Join(region string, count int) ([]*Node, error) {
 	})
 }
 
-// Nodes lists the nodes of some roles, or all of them, without those that have been dismissed.
+// Nodes lists the nodes that have one of the roles, or all nodes if none is given. It omits decommissioned nodes.
 func (b *Bed) Nodes(roles ...scenario.Role) []*Node {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -332,8 +332,8 @@ func (b *Bed) Node(name string) *Node {
 // Service returns one of the scenario's services.
 func (b *Bed) Service(name string) *Service { return b.services[name] }
 
-// Usage returns the CPU time of all Fleetwave's processes so far, the shipper's among them, and the peak memory of the
-// hungriest agent.
+// Usage returns the CPU time of all Fleetwave's processes so far, shippers included, and the highest peak memory of any
+// agent.
 func (b *Bed) Usage() (total machine.Usage) {
 	Each(b.Nodes(), func(n *Node) error {
 		u := n.Usage()

@@ -19,7 +19,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// This file has what the fleet's upkeep needs: the command line, and machines that come, go and are reinstalled.
+// This file has what maintenance tasks need: running the command line, and adding, removing and reinstalling nodes.
 
 // commandTimeout is longer than any command that does not wait for a rollout should take.
 const commandTimeout = time.Minute
@@ -27,7 +27,8 @@ const commandTimeout = time.Minute
 // Scratch is a path for the caller's own files, which goes with the run.
 func (b *Bed) Scratch(name string) string { return b.scratch(name) }
 
-// Command runs the binary under test, and returns its stdout and its exit code. logs/commands.log has all that it said.
+// Command runs the binary under test, and returns its stdout and exit code. The output is also appended to
+// logs/commands.log.
 func (b *Bed) Command(ctx context.Context, args ...string) (stdout string, code int, err error) {
 	return b.command(ctx, network.Endpoint{}, args)
 }
@@ -55,13 +56,13 @@ func (b *Bed) command(ctx context.Context, at network.Endpoint, args []string) (
 	return out.String(), code, errors.Join(err, failed)
 }
 
-// As returns a recorded client with other credentials than the lab's, which asks one controller from its own machine.
+// LocalClientAs is like LocalClient, with other credentials than the lab's.
 func (b *Bed) As(name string, id *identity.Identity, n *Node) *client.Client {
 	return recorded(client.Pinned(id, n.window), name, b.Recorder.Record)
 }
 
-// Recruit makes a machine for another controller, has credentials put in its IdentityDir, and starts it. Only then is it
-// listed.
+// AddController creates a controller's node, calls credentials to fill its IdentityDir, and starts it. The node appears in
+// Nodes only once it has started.
 func (b *Bed) Recruit(name, region string, credentials func(*Node) error) (*Node, error) {
 	n, err := b.attach(scenario.Node{Name: name, Role: scenario.Controller, Region: region})
 	if err != nil {
@@ -80,14 +81,14 @@ func (b *Bed) Recruit(name, region string, credentials func(*Node) error) (*Node
 	return n, nil
 }
 
-// Dismiss switches a machine off for good.
+// Decommission switches a node off for the rest of the run.
 func (n *Node) Dismiss() error {
 	n.dismissed.Store(true)
 	_, err := n.Kill(machine.Everything, nil, nil)
 	return err
 }
 
-// Install has the main process run another binary from its next start. The bed must have an Upgrade.
+// Install makes the main process run another binary from its next start. Config.Upgrade must be set.
 func (n *Node) Install(binary string) error {
 	binary, err := filepath.Abs(binary)
 	return errors.Join(err, os.Symlink(binary, n.binary+".new"), os.Rename(n.binary+".new", n.binary))
@@ -115,7 +116,7 @@ func (n *Node) Restart(ctx context.Context, timeout time.Duration) error {
 	})
 }
 
-// EnrolAgain empties the node's identity folder, and fills it with a token. Its main process must be down.
+// EnrolAgain empties the node's identity folder, and enrols the node with a token. Its main process must be down.
 func (n *Node) EnrolAgain(ctx context.Context, timeout time.Duration, token string) error {
 	if err := machine.RemoveAll(n.IdentityDir); err != nil {
 		return err

@@ -10,8 +10,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// viewPoll is the pause between looks at what the lab already knows. Times come from the observations themselves, so
-// this delays reactions only.
+// viewPoll is how often Await tests its condition. Measured times come from the observations themselves, so this delays only
+// the lab's reactions.
 const viewPoll = 5 * time.Millisecond
 
 // Await reports whether a condition, which must be cheap, came to hold before the context ended.
@@ -24,7 +24,7 @@ func Await(ctx context.Context, holds func() bool) bool {
 	return true
 }
 
-// Retry calls try until it succeeds. Its error says what was waited for, and what stood in the way.
+// Retry calls try until it succeeds or the timeout passes. Its error names what was awaited, and wraps try's last error.
 func Retry(ctx context.Context, timeout time.Duration, what string, try func() error) error {
 	for began := time.Now(); ; {
 		err := try()

@@ -19,18 +19,18 @@ import (
 )
 
 const (
-	// A status stream speaks every second, so one that says nothing for longer is dead.
+	// A live status stream sends a message every second, so one that is silent for longer is dead.
 	streamSilence = 1500 * time.Millisecond
 	rewatchDelay  = 50 * time.Millisecond
 	endingWait    = 30 * time.Second
 	readerTimeout = 5 * time.Second
-	// sweepLimit is how many rollouts are listed, to find any that began and ended between two statuses.
+	// refreshLimit is how many rollouts are listed, to find any that began and ended between two statuses.
 	sweepLimit = 8
-	// busiestShare of the readers watch the busiest service.
+	// busiestShare is the fraction of the readers that watch the busiest service.
 	busiestShare = 0.8
 )
 
-// A Rollout is one that the lab has heard of. Its message is nil until the first answer about it.
+// A Rollout is a rollout that the lab has observed. The embedded message is nil until the first answer about it arrives.
 type Rollout struct {
 	*api.Rollout
 	// Seen is when the lab first heard of it, and EndSeen when it first heard of its ending.
@@ -48,7 +48,7 @@ func Outcome(r *api.Rollout) string {
 	return ""
 }
 
-// A Holding is the fleet's word on how many hosts hold a verified build, with the time at which the lab heard it.
+// A Holding is the number of hosts that held a verified build according to the status, and when the lab received that.
 type Holding struct {
 	At    time.Duration
 	Hosts int
@@ -74,7 +74,8 @@ func (s *Service) Rollouts(since time.Duration) (found []Rollout) {
 	return found
 }
 
-// Holdings lists what was heard of a build since a time. Its sources lag by different amounts, so counts can dip.
+// Holdings lists the counts received for a build since a time. They come from controllers that lag by different amounts, so
+// a later count can be lower.
 func (s *Service) Holdings(build string, since time.Duration) []Holding {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -109,7 +110,7 @@ func (s *Service) Follow(id string) (isNew bool) {
 	return true
 }
 
-// Saw takes note of a rollout, from any answer. It reports whether the rollout is new to the lab.
+// Observe records a rollout that appeared in any answer. It reports whether the rollout is new to the lab.
 func (s *Service) Saw(r *api.Rollout) (isNew bool) {
 	isNew = s.Follow(r.Id)
 	s.mu.Lock()
@@ -118,7 +119,7 @@ func (s *Service) Saw(r *api.Rollout) (isNew bool) {
 	if known.GetEnding() == nil && r.Ending != nil {
 		known.EndSeen = clock.Boot()
 	}
-	// A stale answer must not take an ending or a withdrawal back, nor a status the names that it leaves out.
+	// Answers can arrive out of order, and a status omits the names of missing hosts. Keep the fullest version.
 	if (known.GetEnding() == nil || r.Ending != nil) && (known.GetWithdrawal() == nil || r.Withdrawal != nil) &&
 		len(r.Ending.GetMissing()) >= len(known.GetEnding().GetMissing()) {
 		known.Rollout = r
@@ -126,7 +127,8 @@ func (s *Service) Saw(r *api.Rollout) (isNew bool) {
 	return isNew
 }
 
-// Forget drops what was heard since a time, as a restore does. No controller may be running.
+// Forget drops the rollouts that had not ended by a time, because a restore is about to undo them. No controller may be
+// running.
 func (s *Service) Forget(since time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -135,7 +137,7 @@ func (s *Service) Forget(since time.Duration) {
 	maps.DeleteFunc(s.rollouts, func(_ string, r *Rollout) bool { return r.EndSeen == 0 || r.EndSeen >= since })
 }
 
-// Sweep asks for the latest rollouts.
+// RefreshRollouts lists the latest rollouts, and observes each.
 func (s *Service) Sweep(ctx context.Context) error {
 	answer, err := s.bed.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.Name, Limit: sweepLimit})
 	for _, r := range answer.GetRollouts() {
@@ -144,12 +146,13 @@ func (s *Service) Sweep(ctx context.Context) error {
 	return err
 }
 
-// nearServers lists where someone who sits with the shipper would ask for status.
+// nearServers lists the relays in the shipper's region, which readers ask first.
 func (b *Bed) nearServers() []*Node {
 	return slices.DeleteFunc(b.Nodes(scenario.Relay), func(n *Node) bool { return n.Region != b.Scenario.Fleet.Stores[0] })
 }
 
-// startWatchers listens to whichever controllers lead, so that the lab hears as early as any outsider could.
+// startWatchers streams the status from whichever controller leads, so that the lab learns of changes as early as any client
+// could.
 func (b *Bed) startWatchers() {
 	for _, n := range b.Nodes(scenario.Controller) {
 		b.workers.Go(n.watch)
@@ -169,7 +172,7 @@ func (n *Node) watch() {
 	}
 }
 
-// leads asks a controller about itself. That comes many times a second, and is left out of the history.
+// leads asks a controller whether it is the leader. The call is made many times a second, so it is not recorded.
 func leads(ctx context.Context, c *client.Client) bool {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
@@ -238,8 +241,8 @@ func (w *watcher) record(invoked time.Duration, from *Node, ageMs int64, status 
 	return true
 }
 
-// Read plays people who ask for the status until the context ends, each on a connection of their own, and returns how
-// long the answers took and how many requests failed. They ask a relay nearby, and move on from one that fails.
+// Read simulates users who poll the status until the context ends, and returns the latencies and the number of failures.
+// Each user has a connection of their own to a nearby relay, and moves to the next server after a failure.
 func (b *Bed) Read(ctx context.Context, people scenario.Readers) (took []time.Duration, failures int) {
 	var mu sync.Mutex
 	var all sync.WaitGroup

@@ -20,33 +20,34 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
-// This file asks the questions whose only use is that the checker reads the answers.
+// This file makes the calls and observations whose only purpose is to give the checker evidence.
 
 const (
 	// registers is how many services the writers write to. No host runs them.
 	registers = 2
 	// writerTimeout is longer than a refusal may take.
 	writerTimeout = 8 * time.Second
-	// keptWrites is how many of its writes a writer may repeat.
+	// keptWrites is how many of its recent writes a writer remembers, in order to repeat them.
 	keptWrites = 4
 	hostsPage  = 500
 	readyPoll  = 100 * time.Millisecond
 )
 
-// Beside returns a recorded client that asks one controller from its own machine, and so reaches it in any partition.
+// LocalClient returns a recorded client that calls one controller from that controller's own machine, and so reaches it
+// during any partition.
 func (b *Bed) Beside(name string, n *Node) *client.Client {
 	return recorded(client.Pinned(b.Admin, n.window), name, b.Recorder.Record)
 }
 
-// Write plays operators who write and read through every controller until the context ends. They repeat writes, in
-// doubt or not, at other controllers, and read the real services too.
+// Write simulates operators who write and read through every controller until the context ends. They repeat earlier writes
+// at other controllers, whatever the first outcome was, and also read the real services.
 func (b *Bed) Write(ctx context.Context, people scenario.Readers) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	period := scenario.Seconds(1 / max(people.PerS, 1e-6)).Duration()
 	prefix := history.WriterPrefix
 	if b.driving() {
-		// The network can keep the answer from these.
+		// The driver is not on a controller's machine, so its writers cannot demand a prompt refusal.
 		prefix = "distant-" + prefix
 	}
 	for i := range people.Count {
@@ -94,14 +95,14 @@ func RegisterWrite(register, mark string) *api.ApplyServiceRequest {
 	}}
 }
 
-// readGoal records a goal that a leader has just announced, for the hosts of its waves.
+// readGoal reads the goal that a leader has just announced, so that the history shows which hosts its waves include.
 func (s *Service) readGoal(leader *Node) {
 	ctx, cancel := context.WithTimeout(s.bed.life, describeTimeout)
 	defer cancel()
 	leader.Near.GetService(ctx, &api.GetServiceRequest{Service: s.Name})
 }
 
-// witnessReady looks at the stores' disks as soon as a rollout's build is shown as ready.
+// recordCopiesWhenReady inspects the stores' disks as soon as a rollout's build is shown as ready.
 func (s *Service) witnessReady(ctx context.Context, rollout string) {
 	for ; s.Rollout(rollout).GetEnding() == nil && ctx.Err() == nil; wait.Sleep(ctx, readyPoll) {
 		id := s.Rollout(rollout).GetRelease().GetBuild()
@@ -115,7 +116,7 @@ func (s *Service) witnessReady(ctx context.Context, rollout string) {
 	}
 }
 
-// copies finds the stores on whose disks a build is whole, in a folder that is named after it.
+// copies lists the stores that have an intact copy of a build. It looks in folders whose path contains the build's ID.
 func (b *Bed) copies(build string) *history.Copies {
 	found := &history.Copies{Build: build}
 	for _, n := range b.Nodes(scenario.Store) {
@@ -136,8 +137,8 @@ func (b *Bed) copies(build string) *history.Copies {
 // killedWithin is how long after its drain a supervisor may take to kill a program, and a second to spare.
 const killedWithin = 3 * time.Second
 
-// Survey records how a service has ended up: the hosts' numbers, every rollout, the stores' copies of the goal, which
-// they are given some time to repair, and each host's answer after checking every byte of its payload.
+// RecordFinalState records how a service has ended up: its hosts' numbers, every rollout, each host's answer after verifying
+// its whole payload, and the stores' copies of the goal. The stores get the time repair to restore lost copies.
 func (s *Service) Survey(ctx context.Context, repair time.Duration) {
 	b := s.bed
 	for after, more := uint32(0), true; more; {
