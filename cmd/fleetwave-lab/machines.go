@@ -94,7 +94,7 @@ func shareCommand() *cobra.Command {
 	c.Flags().IntVar(&f.config.Apart.Machine, "index", 0, "this machine's place among the addresses, from 0")
 	c.MarkFlagRequired("index")
 	c.Flags().StringVar(&f.config.Fleetwave, "fleetwave", "", "the `BINARY` to test (default: the one beside this one)")
-	rackGateway := c.Flags().Bool("rack gateway", false, "let this machine's own processes, such as the driver, reach the fleet")
+	door := c.Flags().Bool("door", false, "let this machine's own processes, such as the driver, reach the fleet")
 	c.RunE = func(c *cobra.Command, args []string) error {
 		peers, err := f.load(args[0])
 		if err != nil {
@@ -102,13 +102,13 @@ func shareCommand() *cobra.Command {
 		}
 		ctx, stop := signal.NotifyContext(c.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
-		return multihost.Share(ctx, f.config, peers, *rackGateway)
+		return multihost.Share(ctx, f.config, peers, *door)
 	}
 	return c
 }
 
 func driveCommand() *cobra.Command {
-	c := &cobra.Command{Use: "drive FILE", Short: "Play the steps, beside a share that has a rack gateway", Args: cobra.ExactArgs(1)}
+	c := &cobra.Command{Use: "drive FILE", Short: "Play the steps, beside a share that was started with --door", Args: cobra.ExactArgs(1)}
 	f := addApartFlags(c)
 	c.Flags().BoolVar(&f.config.WholeChecks, "whole-checks", false,
 		"have programs check every byte at each start, as power cuts call for")

@@ -22,7 +22,7 @@ import (
 func TestSeparateMachines(t *testing.T) {
 	needRoot(t)
 	lab, dir := buildLab(t), t.TempDir()
-	// The thread, which ends with the test, gives what it starts a network in which fixed ports and a rack gateway are harmless.
+	// The thread, which ends with the test, gives what it starts a network in which fixed ports and --door are harmless.
 	runtime.LockOSThread()
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 		t.Skip("needs network namespaces: ", err)
@@ -50,7 +50,7 @@ func TestSeparateMachines(t *testing.T) {
 	}
 	share := func(index int) *exec.Cmd {
 		return start("share", "--addresses", in("addresses"), "--out", in("shares"), "--index", strconv.Itoa(index),
-			"--data", in("data"+strconv.Itoa(index)), "--rack gateway="+strconv.FormatBool(index == 0))
+			"--data", in("data"+strconv.Itoa(index)), "--door="+strconv.FormatBool(index == 0))
 	}
 
 	wait(start("prepare"))
