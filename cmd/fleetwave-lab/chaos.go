@@ -9,22 +9,23 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/internal/lab/chaos"
+	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 )
 
 func chaosCommand() *cobra.Command {
 	c := &cobra.Command{
-		Use: "chaos --out DIR", Short: "Strike real processes with random faults under load, and check the history",
+		Use: "chaos --out DIR", Short: "Inject random faults into real processes under load, and check the history",
 		Args: cobra.NoArgs,
 	}
 	flags := addBedFlags(c)
 	minutes := c.Flags().Float64("minutes", 5, "how long the faults go on")
-	seed := c.Flags().Uint64("seed", 1, "draws the faults and the orders; their timing is the computer's")
+	seed := c.Flags().Uint64("seed", 1, "selects the faults and the orders; their exact timing still varies")
 	hosts := c.Flags().Int("hosts-per-region", 4, "the size of each of the three regions")
-	controllers := c.Flags().Int("controllers", 3, "how many there are, dealt over the regions")
-	chores := c.Flags().StringSlice("chores", nil, "upkeep to do meanwhile: all, or some of "+strings.Join(chaos.Chores(), ","))
+	controllers := c.Flags().Int("controllers", 3, "how many controllers, spread over the regions")
+	chores := c.Flags().StringSlice("chores", nil, "maintenance tasks to perform meanwhile: all, or some of "+strings.Join(chaos.Chores(), ","))
 	slowShippers := c.Flags().Bool("slow-shippers", false, "make the shippers read their programs slowly, and kill some meanwhile")
-	upgrade := c.Flags().String("upgrade-to", "", "the `binary` that the chore upgrade installs (default: the one under test)")
+	upgrade := c.Flags().String("upgrade-to", "", "the `binary` that the upgrade task installs (default: the one under test)")
 	c.RunE = func(*cobra.Command, []string) error {
 		s, err := chaos.Scenario(*seed, *hosts, *controllers)
 		if err != nil {
@@ -33,13 +34,9 @@ func chaosCommand() *cobra.Command {
 		if slices.Contains(*chores, "all") {
 			*chores = chaos.Chores()
 		}
-		return flags.sandboxed(s, func(ctx context.Context, config testbed.Config) error {
+		return flags.sandboxed(s, func(ctx context.Context, config testbed.Config) (*result.Result, error) {
 			config.Upgrade = *upgrade
-			r, err := chaos.Run(ctx, config, time.Duration(*minutes*float64(time.Minute)), *chores, *slowShippers)
-			if err != nil {
-				return err
-			}
-			return report(r, config.Out)
+			return chaos.Run(ctx, config, time.Duration(*minutes*float64(time.Minute)), *chores, *slowShippers)
 		})
 	}
 	return c

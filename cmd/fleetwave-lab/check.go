@@ -22,7 +22,8 @@ func checkCommand() *cobra.Command {
 			var r result.Result
 			check.Judge(events, &r)
 			r.OK = len(r.Violations) == 0
-			if fmt.Print(r.Verdict()); !r.OK {
+			fmt.Print(r.Verdict())
+			if !r.OK {
 				return machine.ExitError(1)
 			}
 			return nil

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fleetwave/fleetwave/internal/lab/pairs"
+	"github.com/fleetwave/fleetwave/internal/lab/delta"
 )
 
 func deltaCommand() *cobra.Command {
@@ -13,6 +13,6 @@ func deltaCommand() *cobra.Command {
 		Use:   "delta OLD NEW",
 		Short: "Measure how much of a real program must be sent to a fleet that holds an earlier one",
 		Args:  cobra.ExactArgs(2),
-		RunE:  func(_ *cobra.Command, args []string) error { return pairs.Report(os.Stdout, args[0], args[1]) },
+		RunE:  func(_ *cobra.Command, args []string) error { return delta.Report(os.Stdout, args[0], args[1]) },
 	}
 }

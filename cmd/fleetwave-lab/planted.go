@@ -44,7 +44,8 @@ func plantedCommand() *cobra.Command {
 			})
 		}
 		_ = runs.Wait() // A miss is counted, and does not stop the rest.
-		if fmt.Printf("%d of %d caught\n", caught.Load(), tried.Load()); tried.Load() == 0 || caught.Load() < tried.Load() {
+		fmt.Printf("%d of %d caught\n", caught.Load(), tried.Load())
+		if tried.Load() == 0 || caught.Load() < tried.Load() {
 			return fmt.Errorf("not every bug was caught")
 		}
 		return nil

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fleetwave/fleetwave/internal/lab/plot"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/rival"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
@@ -43,13 +42,9 @@ func rivalCommand() *cobra.Command {
 		for i := range s.Services {
 			s.Services[i].SizeMB = cmp.Or(*sizeMB, s.Services[i].SizeMB)
 		}
-		return bed.sandboxed(s, func(ctx context.Context, b testbed.Config) error {
+		return bed.sandboxed(s, func(ctx context.Context, b testbed.Config) (*result.Result, error) {
 			config.System, config.Scenario, config.Sandbox, config.Out, config.Log = args[0], s, b.Sandbox, b.Out, b.Log
-			r, err := rival.Run(ctx, config)
-			if err != nil {
-				return err
-			}
-			return report(r, b.Out)
+			return rival.Run(ctx, config)
 		})
 	}
 	return c
@@ -68,7 +63,7 @@ func plotCommand() *cobra.Command {
 		Short: "Draw hosts finished over time, for the runs in some folders",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			var runs []plot.Run
+			var runs []result.Series
 			for _, arg := range args {
 				label, dir, labelled := strings.Cut(arg, "=")
 				if !labelled {
@@ -78,9 +73,9 @@ func plotCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				runs = append(runs, plot.Run{Label: cmp.Or(label, r.System, "Fleetwave"), Result: r})
+				runs = append(runs, result.Series{Label: cmp.Or(label, r.System, "Fleetwave"), Result: r})
 			}
-			svg, err := plot.Finished(runs)
+			svg, err := result.Plot(runs)
 			fmt.Print(svg)
 			return err
 		},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/play"
+	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 )
@@ -35,8 +36,8 @@ func addBedFlags(c *cobra.Command) *bedFlags {
 	return f
 }
 
-// sandboxed calls run in a process of its own, with a config for the scenario.
-func (f *bedFlags) sandboxed(s *scenario.Scenario, run func(context.Context, testbed.Config) error) error {
+// sandboxed calls run in a process of its own, with a config for the scenario, and reports its result.
+func (f *bedFlags) sandboxed(s *scenario.Scenario, run func(context.Context, testbed.Config) (*result.Result, error)) error {
 	if err := os.MkdirAll(f.Out, 0o755); err != nil {
 		return err
 	}
@@ -50,7 +51,11 @@ func (f *bedFlags) sandboxed(s *scenario.Scenario, run func(context.Context, tes
 			defer machine.RemoveAll(dir)
 			f.HostData = dir
 		}
-		return run(ctx, f.Config)
+		r, err := run(ctx, f.Config)
+		if err != nil {
+			return err
+		}
+		return report(r, f.Out)
 	})
 }
 
@@ -62,13 +67,7 @@ func runCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return flags.sandboxed(s, func(ctx context.Context, config testbed.Config) error {
-			r, err := play.Run(ctx, config)
-			if err != nil {
-				return err
-			}
-			return report(r, config.Out)
-		})
+		return flags.sandboxed(s, play.Run)
 	}
 	return c
 }

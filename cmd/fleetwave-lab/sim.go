@@ -51,14 +51,7 @@ func simCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		recorder, err := history.Create(out)
-		if err != nil {
-			return err
-		}
-		for _, e := range events {
-			recorder.Record(e)
-		}
-		if err := recorder.Close(); err != nil {
+		if err := history.Write(out, events); err != nil {
 			return err
 		}
 		return report(r, out)

@@ -29,7 +29,7 @@ func swellCommand() *cobra.Command {
 	flags.IntVar(&config.Watchers, "watchers", 2000, "how many people watch")
 	flags.DurationVar(&config.RoundTrip, "round-trip", 80*time.Millisecond, "the delay between regions")
 	flags.DurationVar(&config.Bake, "bake", 2*time.Second, "the bake after each of the three waves")
-	flags.BoolVar(&config.Plain, "plain", false, "let hosts and relays take the controllers' cores, and stall for their garbage")
+	flags.BoolVar(&config.Plain, "plain", false, "give all processes the same priority, and let hosts collect garbage during the phases")
 	flags.StringSliceVar(&config.Phases, "phases", nil, "run only these of "+strings.Join(load.AllPhases, ","))
 	flags.StringVar(&config.Fleetwave, "fleetwave", filepath.Join(filepath.Dir(self), "fleetwave"), "the `BINARY` to test")
 	flags.StringVar(&config.Logs, "out", filepath.Join("out", "swell"), "the `DIR` for result.json and the logs")
@@ -50,7 +50,8 @@ func swellCommand() *cobra.Command {
 			if err := errors.Join(err, os.WriteFile(filepath.Join(config.Logs, "result.json"), text, 0o644)); err != nil {
 				return err
 			}
-			if fmt.Println("\nok:", result.OK); !result.OK {
+			fmt.Println("\nok:", result.OK)
+			if !result.OK {
 				return machine.ExitError(1)
 			}
 			return nil

@@ -11,10 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fleetwave/fleetwave/internal/lab/check"
-	"github.com/fleetwave/fleetwave/internal/lab/fault"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
+	"github.com/fleetwave/fleetwave/internal/lab/play"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
@@ -46,53 +45,28 @@ func Scenario(seed uint64, hostsPerRegion, controllers int) (*scenario.Scenario,
 // shippers take seconds to read their programs and some are killed meanwhile. Whatever goes wrong once the network is up is
 // a violation in the result.
 func Run(ctx context.Context, c testbed.Config, length time.Duration, chores []string, slowShippers bool) (*result.Result, error) {
-	s := c.Scenario
 	for _, name := range chores {
 		if !slices.Contains(Chores(), name) {
 			return nil, fmt.Errorf("there is no chore %q: choose from %v", name, Chores())
 		}
 	}
 	c.Gear, c.WholeChecks = gear, true
-	r := &result.Result{Scenario: s.Name, Mode: "real", Shaped: c.Sandbox.UnshapedBecause == "", Hosts: len(s.Fleet.Hosts())}
-	if !r.Shaped {
-		r.Notes = append(r.Notes, "there were no faults of the network or the disks, because "+c.Sandbox.UnshapedBecause)
-	}
-	bed, err := testbed.Open(ctx, c)
-	if errors.Is(err, machine.ErrNoNamespaces) {
-		return nil, err
-	} else if err != nil {
-		r.Violations = append(r.Violations, fmt.Sprintf("the fleet did not start: %v", err))
-		return r, nil
-	}
-	if err := errors.Join(play(ctx, bed, length, chores, slowShippers, r), context.Cause(ctx)); err != nil {
-		r.Violations = append(r.Violations, err.Error())
-	}
-	r.AgentPeakRSSMB, r.ProbeRequests = *result.Of(float64(bed.Usage().PeakRSSBytes) / 1e6), bed.ProbeRequests()
-	bed.Mark(history.Finished)
-	if err := bed.Close(); err != nil {
-		return nil, err
-	}
-	events, err := history.Read(c.Out)
-	if err != nil {
-		return nil, err
-	}
-	check.Judge(events, r)
-	r.FaultsApplied = r.Checked.Faults
-	return r, nil
+	return play.Conduct(ctx, c, func(e *play.Experiment) {
+		if err := errors.Join(act(ctx, e, length, chores, slowShippers), context.Cause(ctx)); err != nil {
+			e.Violation("%v", err)
+		}
+	}, nil)
 }
 
-func play(ctx context.Context, bed *testbed.Bed, length time.Duration, chores []string, slowShippers bool, r *result.Result) error {
+func act(ctx context.Context, e *play.Experiment, length time.Duration, chores []string, slowShippers bool) error {
+	bed := e.Bed
 	bed.Mark(history.ClockStarted)
 	busy := machine.MeterCores()
 	during, cancel := context.WithTimeout(ctx, length)
 	defer cancel()
 
 	var people sync.WaitGroup
-	people.Go(func() { bed.Write(during, bed.Scenario.Writers) })
-	people.Go(func() {
-		took, failures := bed.Read(during, bed.Scenario.Readers)
-		r.Readers = &result.Readers{Requests: len(took), Failures: failures, Seconds: result.SpreadOf(took)}
-	})
+	people.Go(func() { e.RunClients(during) })
 	errs := make([]error, len(bed.Scenario.Services))
 	healed := make(chan struct{})
 	var desk sync.RWMutex
@@ -108,7 +82,7 @@ func play(ctx context.Context, bed *testbed.Bed, length time.Duration, chores []
 		})
 	}
 
-	w := &weather{bed: bed, faults: fault.New(bed), rng: bed.Scenario.Rand("weather"), losing: make(chan struct{}, 1)}
+	w := &weather{bed: bed, faults: e.Faults, rng: bed.Scenario.Rand("weather"), losing: make(chan struct{}, 1)}
 	if len(chores) > 0 {
 		w.joins = maxJoins // A chore may void the token that a new host has.
 	}
@@ -118,7 +92,7 @@ func play(ctx context.Context, bed *testbed.Bed, length time.Duration, chores []
 	err := w.blow(during)
 	cancel()
 	err = errors.Join(err, <-cared, w.faults.UndoAll())
-	r.CPUBusyPercent = result.Of(busy())
+	e.Result.CPUBusyPercent = result.Of(busy())
 	bed.Mark(history.Healed)
 	close(healed)
 	people.Wait()

@@ -138,13 +138,7 @@ func (o *operator) rollBack(ctx context.Context) error {
 	if last.Previous == nil || last.Release.Build == all[0].Release.Build {
 		return nil
 	}
-	testbed.Order(ctx, func(key string) (*api.Rollout, error) {
-		r, err := o.bed.API.Rollback(ctx, &api.RollbackRequest{Key: key, Service: o.Name, Rollout: last.Id, Reason: "chaos"})
-		if err == nil {
-			o.Saw(r)
-		}
-		return r, err
-	})
+	o.RollBack(ctx, last.Id, "chaos")
 	if !o.HasSource() {
 		return nil
 	}
@@ -213,12 +207,8 @@ func (o *operator) finish(ctx context.Context) error {
 	if err = errors.Join(err, o.Converge(ctx, recoveryTimeout)); err != nil {
 		return fmt.Errorf("P10: %w", err)
 	}
-	for after := uint64(0); o.HasSource(); {
-		page, err := o.bed.API.ListCommits(ctx, &api.ListCommitsRequest{Service: o.Name, AfterSeq: after})
-		if len(page.GetCommits()) == 0 {
-			return err
-		}
-		after = page.Commits[len(page.Commits)-1].Seq
+	if o.HasSource() {
+		_, err = o.Commits(ctx) // The checker reads the recorded answers.
 	}
-	return nil
+	return err
 }

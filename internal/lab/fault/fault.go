@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
@@ -19,10 +20,11 @@ import (
 
 // An Injector is safe for concurrent use.
 type Injector struct {
-	bed *testbed.Bed
+	bed      *testbed.Bed
+	injected atomic.Int32
 
 	mu       sync.Mutex
-	applied  int
+	lastID   int
 	active   []*Active
 	settings map[setting][]*scenario.Fault
 }
@@ -85,8 +87,8 @@ func (in *Injector) Place(ctx context.Context, spec scenario.Fault) (scenario.Fa
 // Inject applies a fault to all its nodes at once. If it fails, it undoes the part that was applied.
 func (in *Injector) Strike(spec scenario.Fault, nodes []scenario.Node) (*Active, error) {
 	in.mu.Lock()
-	in.applied++
-	a := &Active{Fault: history.Fault{ID: in.applied, Began: clock.Boot(), Spec: spec}}
+	in.lastID++
+	a := &Active{Fault: history.Fault{ID: in.lastID, Began: clock.Boot(), Spec: spec}}
 	in.mu.Unlock()
 	for _, n := range nodes {
 		a.Nodes = append(a.Nodes, n.Name)
@@ -101,6 +103,7 @@ func (in *Injector) Strike(spec scenario.Fault, nodes []scenario.Node) (*Active,
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", spec.Do, err), a.Undo())
 	}
+	in.injected.Add(1)
 	in.bed.Log.Info("fault", "do", spec.Do, "on", a.where())
 	return a, nil
 }
@@ -139,6 +142,9 @@ func (in *Injector) undo(a *Active) error {
 	}
 	return nil
 }
+
+// Injected counts the faults that have been injected successfully.
+func (in *Injector) Injected() int { return int(in.injected.Load()) }
 
 // UndoAll ends every active fault.
 func (in *Injector) UndoAll() error {

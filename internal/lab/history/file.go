@@ -95,3 +95,18 @@ func Decode(r io.Reader) ([]Event, error) {
 	}
 	return events, nil
 }
+
+// Write saves a complete history in a run's folder, which it creates if necessary.
+func Write(dir string, events []Event) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	r, err := Create(dir)
+	if err != nil {
+		return err
+	}
+	for _, e := range events {
+		r.Record(e)
+	}
+	return r.Close()
+}

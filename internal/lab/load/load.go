@@ -122,7 +122,8 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 		p.Load = w.measure(ctx, &t.watchers, func() { err = phase.run(ctx, p) })
 		p.Seconds = time.Since(began).Seconds()
 		p.print(cfg.Progress)
-		if result.Phases = append(result.Phases, p); err != nil {
+		result.Phases = append(result.Phases, p)
+		if err != nil {
 			return result, fmt.Errorf("%s: %w", p.Name, err)
 		}
 		met = met && !slices.ContainsFunc(p.Figures, Figure.missed)
@@ -148,7 +149,7 @@ func (p *Phase) print(out io.Writer) {
 	l := p.Load
 	fmt.Fprintf(out, "  busiest controller %v; busiest relay %v; all hosts %.1f cores; machine %.0f%% busy\n",
 		l.Controller, l.Relay, l.HostCores, l.BusyPercent)
-	fmt.Fprintf(out, "  controllers hear %.0f records/s (%.1f Mbit/s) and say %.0f (%.1f Mbit/s); status p99 %.0f ms of %d\n",
+	fmt.Fprintf(out, "  controllers receive %.0f records/s (%.1f Mbit/s) and send %.0f (%.1f Mbit/s); status p99 %.0f ms of %d\n",
 		l.RecordsIn, l.MbitIn, l.RecordsOut, l.MbitOut, l.StatusP99Ms, l.StatusRequests)
 }
 

@@ -2,9 +2,8 @@ package load
 
 import (
 	"context"
-	"fmt"
+	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -54,7 +53,7 @@ func (w *world) measure(ctx context.Context, watchers *watchers, phase func()) (
 	sampling.Go(func() { load.Relay, _ = sample(ctx, w.relays) })
 	sampling.Go(func() { _, load.HostCores = sample(ctx, w.crowds) })
 	began := time.Now()
-	busyBefore, allBefore := machineTicks()
+	busy := machine.MeterCores()
 	watchers.take()
 	w.wan.up.take()
 	w.wan.down.take()
@@ -64,8 +63,9 @@ func (w *world) measure(ctx context.Context, watchers *watchers, phase func()) (
 	done()
 	sampling.Wait()
 	seconds := time.Since(began).Seconds()
-	busy, all := machineTicks()
-	load.BusyPercent = 100 * (busy - busyBefore) / max(all-allBefore, 1)
+	if percent := busy(); !math.IsNaN(percent) {
+		load.BusyPercent = percent
+	}
 	in, inBytes := w.wan.up.take()
 	out, outBytes := w.wan.down.take()
 	load.RecordsIn, load.RecordsOut = in/seconds, out/seconds
@@ -107,16 +107,6 @@ func sample(ctx context.Context, processes []*process) (busiest Usage, totalCore
 		busiest.MeanCores, totalCores = max(busiest.MeanCores, cores), totalCores+cores
 	}
 	return busiest, totalCores
-}
-
-// machineTicks are summed over all cores.
-func machineTicks() (busy, all float64) {
-	var name string
-	var user, nice, system, idle, disk, hard, soft float64
-	text, _ := os.ReadFile("/proc/stat")
-	fmt.Sscan(string(text), &name, &user, &nice, &system, &idle, &disk, &hard, &soft)
-	busy = user + nice + system + hard + soft
-	return busy, busy + idle + disk
 }
 
 // watchers simulate the users who watch the status. Each streams a service's status as `fleetwave watch` does. A stream has

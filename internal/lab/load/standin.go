@@ -151,7 +151,8 @@ func (k *supervisor) change(how func(nowNs int64)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	how(int64(clock.Boot()))
-	if k.untold = true; !k.telling {
+	k.untold = true
+	if !k.telling {
 		k.telling = true
 		go k.tellAll()
 	}

@@ -342,7 +342,7 @@ func (t *trial) awaitStatus(ctx context.Context, what string, done func(*api.Ser
 		return err == nil && done(last)
 	})
 	if err != nil {
-		return fmt.Errorf("%w; the last word was %v, waiting for %q", err, last.GetCounts(), last.GetWaitingFor())
+		return fmt.Errorf("%w; the last counts were %v, waiting for %q", err, last.GetCounts(), last.GetWaitingFor())
 	}
 	return nil
 }

@@ -19,8 +19,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -118,21 +118,6 @@ func (w *world) newLog(name string) string {
 	return path
 }
 
-// raiseLoopback brings up the loopback interface of a new network namespace. Anywhere else it is already up, so errors are
-// ignored.
-func raiseLoopback() {
-	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
-	if err != nil {
-		return
-	}
-	defer unix.Close(socket)
-	if lo, err := unix.NewIfreq("lo"); err == nil && unix.IoctlIfreq(socket, unix.SIOCGIFFLAGS, lo) == nil &&
-		lo.Uint16()&unix.IFF_UP == 0 {
-		lo.SetUint16(lo.Uint16() | unix.IFF_UP)
-		_ = unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, lo)
-	}
-}
-
 func (w *world) newAddress() string {
 	w.addresses++
 	return fmt.Sprintf("127.%s.%d", w.subnet, w.addresses)
@@ -162,7 +147,10 @@ func (w *world) server(role, name string, cores int, far bool) (*process, string
 }
 
 func (w *world) startControllers() (err error) {
-	raiseLoopback()
+	// A new network namespace starts with its loopback interface down. Anywhere else it is up, and an error is harmless.
+	if lo, err := netlink.LinkByName("lo"); err == nil && lo.Attrs().Flags&net.FlagUp == 0 {
+		_ = netlink.LinkSetUp(lo)
+	}
 	w.subnet = fmt.Sprintf("%d.%d", 128+rand.N(100), rand.N(256))
 	var nodes []*api.Node
 	for i := range controllers {
@@ -326,7 +314,8 @@ func (w *world) leader(ctx context.Context) (leader *process, says *api.Describe
 		for _, node := range w.admin.Servers(api.Role_ROLE_CONTROLLER) {
 			c := client.Pinned(w.admin, node)
 			says, _ = c.Describe(ctx, &api.DescribeRequest{})
-			if c.Close(); says.GetIsLeader() {
+			c.Close()
+			if says.GetIsLeader() {
 				leader = w.controllers[slices.IndexFunc(w.controllers, func(p *process) bool { return p.name == node.Name })]
 				return true
 			}

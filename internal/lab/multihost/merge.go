@@ -109,7 +109,7 @@ func (m *merger) readShares(driver, shares string) error {
 		}
 		var heard bool
 		if l.offset, heard = offsets[l.last().Life]; !heard || uint(l.last().Machine) >= uint(len(m.lives)) {
-			m.violation("the driver never heard the share of %s, so its record cannot be placed in time", filepath.Dir(path))
+			m.violation("the driver never got a time reply from the share of %s, so its record cannot be placed in time", filepath.Dir(path))
 			return nil
 		}
 		m.addLife(l)
@@ -223,7 +223,8 @@ func (m *merger) addFault(spec scenario.Fault, machines []int, at [4]time.Durati
 	var roles []scenario.Role
 	for _, index := range machines {
 		for _, n := range m.plan.Machines[index].Nodes {
-			if struck[n.Role] = append(struck[n.Role], n.Name); !slices.Contains(roles, n.Role) {
+			struck[n.Role] = append(struck[n.Role], n.Name)
+			if !slices.Contains(roles, n.Role) {
 				roles = append(roles, n.Role)
 			}
 		}
@@ -264,7 +265,7 @@ func (m *merger) addOperatorsFaults(path string) error {
 		if f.Do == "" || from < m.begin.At || until < from+2*within ||
 			slices.ContainsFunc(f.Machines, func(index int) bool { return uint(index) >= uint(len(m.lives)) }) {
 			return fmt.Errorf(
-				"%s: line %d: give a do, a from and a later until within the run, and machines that there are", path, i+1)
+				"%s: line %d: a fault needs `do`, a `from` and a later `until` within the run, and only machines that exist", path, i+1)
 		}
 		m.addFault(f.Fault, f.Machines, [4]time.Duration{from - within, from + within, until - within, until + within})
 	}
@@ -272,24 +273,14 @@ func (m *merger) addOperatorsFaults(path string) error {
 }
 
 func (m *merger) write(dir string) error {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	recorder, err := history.Create(dir)
-	if err != nil {
-		return err
-	}
 	slices.SortStableFunc(m.events, func(a, b history.Event) int { return cmp.Compare(a.At, b.At) })
 	// Shares start before the driver does.
 	begin := *m.begin.Begin
 	early := max(m.begin.At-m.events[0].At, 0).Truncate(time.Millisecond) + time.Millisecond
 	begin.Shaped, begin.WallUnixMs = true, begin.WallUnixMs-early.Milliseconds()
-	recorder.Record(history.Event{At: m.begin.At - early, Begin: &begin})
-	for _, e := range m.events {
-		recorder.Record(e)
-	}
-	recorder.Record(history.Event{At: m.events[len(m.events)-1].At + 1, Phase: history.Finished})
-	return recorder.Close()
+	first := history.Event{At: m.begin.At - early, Begin: &begin}
+	last := history.Event{At: m.events[len(m.events)-1].At + 1, Phase: history.Finished}
+	return history.Write(dir, slices.Concat([]history.Event{first}, m.events, []history.Event{last}))
 }
 
 func (m *merger) violation(format string, args ...any) {

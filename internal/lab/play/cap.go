@@ -40,13 +40,13 @@ func (r *run) watchCap(ctx context.Context) {
 		for region, bytes := range before.Since(earlier).IntoRegion {
 			mbit := float64(bytes) * 8 / 1e6 / (since - from).Seconds()
 			if most = max(most, mbit); mbit > allowed*capAllowance {
-				r.violation("the caps allow %.1f Mbit/s into %s, and it got %.1f from %.1f s to %.1f s",
+				r.Violation("the caps allow %.1f Mbit/s into %s, and it got %.1f from %.1f s to %.1f s",
 					allowed, region, mbit, (from - r.zero).Seconds(), (since - r.zero).Seconds())
 			}
 		}
 	}
 	if err != nil {
-		r.violation("the cap on the links between regions cannot be watched: %v", err)
+		r.Violation("the cap on the links between regions cannot be watched: %v", err)
 	}
 	r.note("the caps allow %.1f Mbit/s into a region, and the most in any %v was %.1f", allowed, capWindow, most)
 }

@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	commitsPage = 500
 	// rolloutsPerWait is how many rollouts a commit may have to wait for: the one that it just missed, its own, and a search
 	// for a culprit.
 	rolloutsPerWait = 3
@@ -70,7 +69,7 @@ func (c *commits) settle(ctx context.Context) {
 		c.await(ctx)
 	}
 	if err := testbed.Retry(ctx, c.patience(), "the list of commits", func() error { return c.list(ctx) }); err != nil {
-		c.violation("step %d: %v", c.number, err)
+		c.Violation("step %d: %v", c.number, err)
 	}
 }
 
@@ -85,7 +84,7 @@ func (c *commits) await(ctx context.Context) error {
 		return nil
 	}
 	busy := time.Now()
-	return testbed.Retry(ctx, result.Forever, "the last commits to be judged", func() error {
+	return testbed.Retry(ctx, result.Forever, "the last commits to be built and tried", func() error {
 		err := c.list(ctx)
 		last := c.known[c.merges[len(c.merges)-1].Commit]
 		running := slices.ContainsFunc(c.rollouts(), func(r testbed.Rollout) bool { return r.Ending == nil })
@@ -103,20 +102,11 @@ func (c *commits) await(ctx context.Context) error {
 }
 
 func (c *commits) list(ctx context.Context) error {
-	known := map[string]*api.Commit{}
-	for after := uint64(0); ; {
-		page, err := c.API.ListCommits(ctx, &api.ListCommitsRequest{Service: c.service.Name, AfterSeq: after, Limit: commitsPage})
-		if err != nil {
-			return err
-		}
-		for _, commit := range page.Commits {
-			known[commit.Id], after = commit, commit.Seq
-		}
-		if len(page.Commits) == 0 {
-			c.known = known
-			return nil
-		}
+	known, err := c.service.Commits(ctx)
+	if err == nil {
+		c.known = known
 	}
+	return err
 }
 
 // carriers returns, for each merged commit, the first successful rollout that contained it, or nil. What a rollout contains
@@ -185,11 +175,13 @@ func (c *commits) measure(record *result.Record, out *result.Step) {
 		if c.known[merge.Commit].GetCulpritBecause() != "" {
 			out.Culprits = append(out.Culprits, merge.Position)
 		}
-		if out.Each = append(out.Each, nil); r == nil {
+		out.Each = append(out.Each, nil)
+		if r == nil {
 			continue
 		}
 		took := r.EndSeen - merge.Began
-		if out.Each[i] = result.Seconds(took); merge.Sound {
+		out.Each[i] = result.Seconds(took)
+		if merge.Sound {
 			sound = append(sound, took)
 		}
 	}

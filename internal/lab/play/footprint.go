@@ -24,7 +24,7 @@ func (r *run) takeFootprints(ctx context.Context) {
 			f.RSSMB[role] = max(f.RSSMB[role], float64(n.Usage().RSSBytes/1e5)/10)
 			f.DiskMB[role] = max(f.DiskMB[role], float64(diskBytes(n.DataDir)/1e5)/10)
 		}
-		r.result.Footprints = append(r.result.Footprints, f)
+		r.Result.Footprints = append(r.Result.Footprints, f)
 	}
 }
 

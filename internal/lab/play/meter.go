@@ -94,7 +94,7 @@ func (m *meter) holdings() []testbed.Holding {
 
 func (m *meter) reachable() (hosts []string) {
 	for _, n := range m.service.Hosts() {
-		if !m.faults.CutOff(n.Node) {
+		if !m.Faults.CutOff(n.Node) {
 			hosts = append(hosts, n.Name)
 		}
 	}

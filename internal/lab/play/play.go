@@ -4,12 +4,10 @@ package play
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/fleetwave/fleetwave/internal/lab/check"
 	"github.com/fleetwave/fleetwave/internal/lab/fault"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
@@ -30,17 +28,13 @@ const (
 
 // A run is one playing of a scenario.
 type run struct {
-	*testbed.Bed
-	faults *fault.Injector
+	*Experiment
 	// zero is when the scenario's clock started, on the boot clock.
 	zero     time.Duration
 	steps    []*step
 	triggers []*trigger
 	// abort ends the run, when the lab cannot do what the scenario says.
 	abort context.CancelCauseFunc
-
-	mu     sync.Mutex
-	result *result.Result
 }
 
 // Run plays the scenario of the config. Whatever goes wrong once the network is up is a violation in the result, which
@@ -50,48 +44,25 @@ func Run(ctx context.Context, c testbed.Config) (*result.Result, error) {
 	c.Gear = fault.Gear(s)
 	c.WholeChecks = c.WholeChecks || slices.ContainsFunc(s.Faults, fault.Damages) ||
 		!slices.ContainsFunc(s.Services, func(v scenario.Service) bool { return v.SizeBytes() > cheapCheckBytes })
-	r := &run{result: &result.Result{
-		Scenario: s.Name, Mode: "real", Shaped: c.Sandbox.UnshapedBecause == "", Hosts: len(s.Fleet.Hosts()),
-	}}
-	if !r.result.Shaped {
-		r.note("links were not limited or delayed, because %s", c.Sandbox.UnshapedBecause)
-	}
-	var err error
-	if r.Bed, err = testbed.Open(ctx, c); errors.Is(err, machine.ErrNoNamespaces) {
-		return nil, err
-	} else if err != nil {
-		r.violation("the fleet did not start: %v", err)
-		return r.result, nil
-	}
-	r.faults = fault.New(r.Bed)
-
-	ctx, r.abort = context.WithCancelCause(ctx)
-	defer r.abort(nil)
-	r.play(ctx)
-	if err := context.Cause(ctx); err != nil {
-		r.violation("the run was cut short: %v", err)
-	}
-	r.result.AgentPeakRSSMB = *result.Of(float64(r.Usage().PeakRSSBytes) / 1e6)
-	r.result.ProbeRequests = r.ProbeRequests()
-	r.Mark(history.Finished)
-	if err := r.Close(); err != nil {
-		return nil, err
-	}
-	events, err := history.Read(c.Out)
-	if err != nil {
-		return nil, err
-	}
-	record := result.NewRecord(events)
-	for _, st := range r.steps {
-		if st.began() > 0 {
-			r.result.Steps = append(r.result.Steps, st.figures(record))
+	r := new(run)
+	act := func(e *Experiment) {
+		r.Experiment = e
+		ctx, r.abort = context.WithCancelCause(ctx)
+		defer r.abort(nil)
+		r.play(ctx)
+		if err := context.Cause(ctx); err != nil {
+			r.Violation("the run was cut short: %v", err)
 		}
 	}
-	// On separate machines this is only the driver's part of the history.
-	if c.Apart == nil {
-		check.Judge(events, r.result)
+	return Conduct(ctx, c, act, r.measureSteps)
+}
+
+func (r *run) measureSteps(record *result.Record) {
+	for _, st := range r.steps {
+		if st.began() > 0 {
+			r.Result.Steps = append(r.Result.Steps, st.figures(record))
+		}
 	}
-	return r.result, nil
 }
 
 func (r *run) play(ctx context.Context) {
@@ -105,20 +76,20 @@ func (r *run) play(ctx context.Context) {
 
 	during, stepsEnded := context.WithCancel(ctx)
 	var background sync.WaitGroup
-	background.Go(func() { r.read(during) })
+	background.Go(func() { r.RunClients(during) })
 	background.Go(func() { r.watchCap(during) })
 	background.Go(func() { r.takeFootprints(during) })
-	background.Go(func() { r.Write(during, r.Scenario.Writers) })
+
 	for _, t := range r.triggers {
 		background.Go(func() { t.run(during) })
 	}
 	var meters sync.WaitGroup
 	r.playSteps(ctx, during, &meters)
 	r.lastCall(during)
-	r.result.CPUBusyPercent = result.Of(busy())
+	r.Result.CPUBusyPercent = result.Of(busy())
 	stepsEnded()
 	background.Wait()
-	if err := r.faults.UndoAll(); err != nil {
+	if err := r.Faults.UndoAll(); err != nil {
 		r.abort(err)
 	}
 	r.Mark(history.Healed)
@@ -172,28 +143,9 @@ func (r *run) converge(ctx context.Context) {
 			}
 			err := service.Converge(ctx, (s.Deadline + s.RollbackDeadline).Duration())
 			if err = errors.Join(err, service.Sweep(ctx)); err != nil && ctx.Err() == nil {
-				r.note("%v", err) // The checker judges it.
+				r.note("%v", err) // The checker decides whether that is a violation.
 			}
 		})
 	}
 	all.Wait()
-}
-
-func (r *run) read(ctx context.Context) {
-	if people := r.Scenario.Readers; people.Count > 0 {
-		took, failures := r.Read(ctx, people)
-		r.result.Readers = &result.Readers{Requests: len(took), Failures: failures, Seconds: result.SpreadOf(took)}
-	}
-}
-
-func (r *run) violation(format string, args ...any) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.result.Violations = append(r.result.Violations, fmt.Sprintf(format, args...))
-}
-
-func (r *run) note(format string, args ...any) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.result.Notes = append(r.result.Notes, fmt.Sprintf(format, args...))
 }

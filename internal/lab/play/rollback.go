@@ -33,15 +33,17 @@ type rollback struct {
 func (s *rollback) act(ctx context.Context) {
 	limited, cancel := context.WithTimeout(ctx, s.service.RollbackDeadline.Duration()+slack)
 	defer cancel()
-	id, refused, err := s.order(limited, "")
+	const reason = "the scenario says so"
+	id, refused, err := s.service.RollBack(limited, "", reason)
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		// After a rollout that was rolled back, the success before it is withdrawn only if the order names it.
 		if meant := s.inForce(limited); meant != "" {
-			id, refused, err = s.order(limited, meant)
+			id, refused, err = s.service.RollBack(limited, meant, reason)
 		}
 	}
 	s.mu.Lock()
-	if s.undone, s.refused = id, refused; err != nil {
+	s.undone, s.refused = id, refused
+	if err != nil {
 		s.reason = client.Message(err)
 	}
 	s.mu.Unlock()
@@ -49,22 +51,11 @@ func (s *rollback) act(ctx context.Context) {
 		s.committed = clock.Boot()
 		testbed.Await(limited, func() bool {
 			return !slices.ContainsFunc(s.service.Serving(s.rollout().Release.GetBuild()), func(host string) bool {
-				return !s.faults.CutOff(s.Node(host).Node)
+				return !s.Faults.CutOff(s.Node(host).Node)
 			})
 		})
 	}
 	s.thaw(ctx)
-}
-
-func (s *rollback) order(ctx context.Context, rollout string) (undone string, refused bool, err error) {
-	return testbed.Order(ctx, func(key string) (*api.Rollout, error) {
-		r, err := s.API.Rollback(ctx,
-			&api.RollbackRequest{Key: key, Service: s.service.Name, Rollout: rollout, Reason: "the scenario says so"})
-		if err == nil {
-			s.service.Saw(r)
-		}
-		return r, err
-	})
 }
 
 // inForce returns the ID of the running rollout, or else of the one that made the stable release. It returns "" if no
@@ -88,7 +79,7 @@ func (s *rollback) thaw(ctx context.Context) (err error) {
 
 func (s *rollback) settle(ctx context.Context) {
 	if err := testbed.Retry(ctx, s.patience(), "a thaw", func() error { return s.thaw(ctx) }); err != nil {
-		s.violation("step %d: %v", s.number, err)
+		s.Violation("step %d: %v", s.number, err)
 	}
 }
 

@@ -105,7 +105,7 @@ func (st *step) figures(record *result.Record) *result.Step {
 
 func (st *step) expect(expect, reason string) {
 	if !scenario.Meets(st.outcome(), expect) {
-		st.violation("step %d: expected %s, but got %s: %s", st.number, expect, st.outcome(), reason)
+		st.Violation("step %d: expected %s, but got %s: %s", st.number, expect, st.outcome(), reason)
 	}
 }
 

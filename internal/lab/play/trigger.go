@@ -52,7 +52,7 @@ func (t *trigger) run(ctx context.Context) {
 	t.first.Do(func() {})
 	switch fired := int(t.fired.Load()); {
 	case fired == 0:
-		t.r.violation("fault %d (%s) never fired", t.index+1, t.spec.Do)
+		t.r.Violation("fault %d (%s) never fired", t.index+1, t.spec.Do)
 	case fired < w.Times:
 		t.r.note("fault %d (%s) fired %d times of %d before the steps ended", t.index+1, t.spec.Do, fired, w.Times)
 	}
@@ -116,25 +116,22 @@ func (t *trigger) fireFirst(ctx context.Context) {
 func (t *trigger) fire(ctx context.Context, firing int) {
 	r := t.r
 	nodes, foreseen := fault.Foreseen(r.Scenario, t.index, firing)
-	spec, err := r.faults.Place(ctx, t.spec)
+	spec, err := r.Faults.Place(ctx, t.spec)
 	if err == nil && !foreseen {
-		nodes, err = r.faults.Draw(ctx, t.spec, r.Scenario.Rand("fault", t.index, firing))
+		nodes, err = r.Faults.Draw(ctx, t.spec, r.Scenario.Rand("fault", t.index, firing))
 	}
 	if err != nil && ctx.Err() != nil {
 		return
 	}
 	var active *fault.Active
 	if err == nil {
-		active, err = r.faults.Strike(spec, nodes)
+		active, err = r.Faults.Strike(spec, nodes)
 	}
 	if err != nil {
 		r.abort(fmt.Errorf("fault %d cannot be applied: %w", t.index+1, err))
 		return
 	}
 	t.fired.Add(1)
-	r.mu.Lock()
-	r.result.FaultsApplied++
-	r.mu.Unlock()
 	if t.spec.For != nil {
 		go func() {
 			if wait.Sleep(ctx, t.spec.For.Duration()) {

@@ -19,10 +19,10 @@ type Record struct {
 	// Began is the time of Begin.
 	Began time.Duration
 
-	nodes     map[string]scenario.Node
-	faults    []*span
-	probes    map[client][]history.Event
-	processes map[client][]history.Event
+	nodes  map[string]scenario.Node
+	faults []*span
+	probes map[client][]history.Event
+	starts []history.Event
 }
 
 type client struct{ host, service string }
@@ -38,7 +38,7 @@ func NewRecord(events []history.Event) *Record {
 	r := &Record{
 		Begin: events[0].Begin, Began: events[0].At,
 		nodes:  map[string]scenario.Node{},
-		probes: map[client][]history.Event{}, processes: map[client][]history.Event{},
+		probes: map[client][]history.Event{},
 	}
 	spans := map[int]*span{}
 	for _, e := range events {
@@ -55,30 +55,18 @@ func NewRecord(events []history.Event) *Record {
 		case e.Probe != nil:
 			c := client{e.Probe.Host, e.Probe.Service}
 			r.probes[c] = append(r.probes[c], e)
-		case e.Process != nil:
-			c := client{e.Process.Host, e.Process.Service}
-			r.processes[c] = append(r.processes[c], e)
+		case e.Process != nil && e.Process.What == history.Started:
+			r.starts = append(r.starts, e)
 		}
 	}
 	return r
 }
 
-func compareClients(a, b client) int {
-	return slices.Compare([]string{a.host, a.service}, []string{b.host, b.service})
-}
-
-func (r *Record) allProcesses() (all []history.Event) {
-	for _, c := range slices.SortedFunc(maps.Keys(r.processes), compareClients) {
-		all = append(all, r.processes[c]...)
-	}
-	return all
-}
-
 // Exposed lists the hosts that started a build within a range of time.
 func (r *Record) Exposed(service, build string, from, until time.Duration) []string {
 	hosts := map[string]bool{}
-	for _, e := range r.allProcesses() {
-		if p := e.Process; p.What == history.Started && p.Service == service && p.Build == build && from <= e.At && e.At < until {
+	for _, e := range r.starts {
+		if p := e.Process; p.Service == service && p.Build == build && from <= e.At && e.At < until {
 			hosts[p.Host] = true
 		}
 	}

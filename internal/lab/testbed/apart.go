@@ -63,7 +63,7 @@ func Prepare(f *scenario.Fleet, plan *network.Plan, dir string) error {
 // install copies a node's prepared credentials into its identity folder. It overwrites nothing, because a node renews its
 // own credentials as it runs.
 func (b *Bed) install(name string) error {
-	from, to := filepath.Join(b.Apart.Credentials, name), b.scratch("id", name)
+	from, to := filepath.Join(b.Apart.Credentials, name), b.Scratch("id", name)
 	files, err := os.ReadDir(from)
 	if err != nil {
 		return fmt.Errorf("%w: make the credentials with `fleetwave-lab machines prepare`, from this scenario", err)
@@ -91,13 +91,14 @@ func (b *Bed) findServers(ctx context.Context) (err error) {
 	if err := b.install(identity.FirstAdmin); err != nil {
 		return err
 	}
-	if b.Admin, err = identity.Load(b.scratch("id", identity.FirstAdmin)); err != nil {
+	if b.Admin, err = identity.Load(b.Scratch("id", identity.FirstAdmin)); err != nil {
 		return err
 	}
 	b.API = b.Client("lab")
 	for _, spec := range b.Scenario.Fleet.Nodes() {
 		n := &Node{Node: spec, Address: b.Apart.Plan.Address(spec.Name), bed: b}
-		if b.nodes = append(b.nodes, n); n.Role == scenario.Controller {
+		b.nodes = append(b.nodes, n)
+		if n.Role == scenario.Controller {
 			n.window, n.Near = n.API(), b.Pinned("lab", n)
 		}
 	}
@@ -120,8 +121,8 @@ func (s *Service) allReport(ctx context.Context, build string) error {
 // tokens. A machine that lost power can therefore come back while the controllers have no majority.
 func (b *Bed) startShare(context.Context) error {
 	script := fmt.Sprintf("#!/bin/sh\nexport %s=%s\nexec %s \"$@\"\n", program.EnvLog, quote(b.processLog()), quote(b.lab))
-	if err := errors.Join(os.MkdirAll(b.scratch("bin"), 0o755),
-		os.WriteFile(b.scratch("bin", labHere), []byte(script), 0o755)); err != nil {
+	if err := errors.Join(os.MkdirAll(b.Scratch("bin"), 0o755),
+		os.WriteFile(b.Scratch("bin", labHere), []byte(script), 0o755)); err != nil {
 		return err
 	}
 	nodes, err := b.add(b.Apart.Plan.Machines[b.Apart.Machine].Nodes)
@@ -163,7 +164,7 @@ func (b *Bed) startShare(context.Context) error {
 // prepared beforehand, because each is an entry in the controllers' log.
 func (b *Bed) tokenFor(n *Node) string {
 	var token, complaint bytes.Buffer
-	cmd := exec.CommandContext(b.life, b.Fleetwave, "token", "create", "--identity", b.scratch("id", identity.FirstAdmin),
+	cmd := exec.CommandContext(b.life, b.Fleetwave, "token", "create", "--identity", b.Scratch("id", identity.FirstAdmin),
 		"--role", fleet.RoleName(apiRoles[n.Role]))
 	cmd.Stdout, cmd.Stderr = &token, &complaint
 	err := n.Do(cmd.Start)
@@ -171,7 +172,7 @@ func (b *Bed) tokenFor(n *Node) string {
 		err = cmd.Wait()
 	}
 	if err != nil {
-		b.Log.Info("no token yet", "error", err, "said", strings.TrimSpace(complaint.String()))
+		b.Log.Info("no token yet", "error", err, "stderr", strings.TrimSpace(complaint.String()))
 		return ""
 	}
 	return strings.TrimSpace(token.String())

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
@@ -18,7 +20,7 @@ const (
 	sourceFile = "source.json"
 )
 
-func (s *Service) repository() string { return s.bed.scratch(s.Name + ".git") }
+func (s *Service) repository() string { return s.bed.Scratch(s.Name + ".git") }
 
 func (s *Service) git(input string, args ...string) (string, error) {
 	cmd := exec.Command("git", append([]string{"--git-dir", s.repository()}, args...)...)
@@ -82,4 +84,19 @@ func (s *Service) Place(commit string) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.places[commit]
+}
+
+// Commits lists all the commits of the service that the fleet knows, by ID.
+func (s *Service) Commits(ctx context.Context) (map[string]*api.Commit, error) {
+	const pageSize = 500
+	known := map[string]*api.Commit{}
+	for after := uint64(0); ; {
+		page, err := s.bed.API.ListCommits(ctx, &api.ListCommitsRequest{Service: s.Name, AfterSeq: after, Limit: pageSize})
+		if err != nil || len(page.Commits) == 0 {
+			return known, err
+		}
+		for _, commit := range page.Commits {
+			known[commit.Id], after = commit, commit.Seq
+		}
+	}
 }

@@ -58,7 +58,7 @@ func (n *Node) Lie() (stop func() (lies int64), err error) {
 	case !n.bed.Network.Shaped():
 		return nil, network.ErrUnshaped
 	case n.liar == nil:
-		return nil, errors.New(n.Name + " was not given a liar")
+		return nil, errors.New(n.Name + " has no proxy that can alter its traffic")
 	}
 	before := n.liar.lies.Load()
 	n.liar.lying.Add(1)

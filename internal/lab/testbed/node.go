@@ -116,7 +116,7 @@ func (b *Bed) attach(spec scenario.Node) (*Node, error) {
 	endpoint, err := b.Network.Attach(spec)
 	return &Node{
 		Node: spec, Endpoint: endpoint, Address: netip.AddrPortFrom(endpoint.IP, b.Network.Port(mainPort)),
-		DataDir: b.dataDir(spec), IdentityDir: b.scratch("id", spec.Name), binary: b.Fleetwave,
+		DataDir: b.dataDir(spec), IdentityDir: b.Scratch("id", spec.Name), binary: b.Fleetwave,
 		bed: b, downs: map[machine.Scope]int{}, pauses: map[machine.Scope]int{},
 	}, err
 }
@@ -125,7 +125,7 @@ func (b *Bed) dataDir(spec scenario.Node) string {
 	if spec.Role == scenario.Host && b.HostData != "" {
 		return filepath.Join(b.HostData, spec.Name, "data")
 	}
-	return b.scratch(spec.Name, "data")
+	return b.Scratch(spec.Name, "data")
 }
 
 func (n *Node) equip() (err error) {
@@ -147,13 +147,13 @@ func (n *Node) equip() (err error) {
 		}
 	}
 	if b.Upgrade != "" {
-		n.binary = b.scratch(n.Name + ".fleetwave")
+		n.binary = b.Scratch(n.Name + ".fleetwave")
 		if err := n.Install(b.Fleetwave); err != nil {
 			return err
 		}
 	}
 	if n.gear.Clock {
-		n.ClockFile = b.scratch(n.Name + ".clock")
+		n.ClockFile = b.Scratch(n.Name + ".clock")
 	}
 	if n.log, err = os.Create(filepath.Join(b.Out, "logs", n.Name+".log")); err != nil {
 		return err
@@ -187,7 +187,7 @@ func (n *Node) command() (args, env []string) {
 		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(share, maxHostCores, runtime.NumCPU())))
 	}
 	if b.sharing() {
-		env = append(env, "PATH="+b.scratch("bin")+":"+os.Getenv("PATH"))
+		env = append(env, "PATH="+b.Scratch("bin")+":"+os.Getenv("PATH"))
 	}
 	if n.ClockFile != "" {
 		env = append(env, clock.OffsetFileEnv+"="+n.ClockFile)

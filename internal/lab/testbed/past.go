@@ -38,7 +38,7 @@ func (n *Node) remember(age time.Duration) {
 		return nil
 	})
 	for i, last := 0, (snapshot{}); wait.Sleep(n.bed.life, max(age/snapshotsPerAge, minSnapshotPeriod)); i++ {
-		s := snapshot{dir: n.bed.scratch(fmt.Sprintf("%s.past%d", n.Name, i)), large: map[string]fs.FileInfo{}}
+		s := snapshot{dir: n.bed.Scratch(fmt.Sprintf("%s.past%d", n.Name, i)), large: map[string]fs.FileInfo{}}
 		var later []func() error
 		err := n.Frozen(func() (err error) {
 			s.at = clock.Boot()

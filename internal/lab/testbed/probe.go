@@ -130,7 +130,7 @@ func (s *Service) Serving(builds ...string) (hosts []string) {
 	return hosts
 }
 
-func (b *Bed) processLog() string { return b.scratch("processes.jsonl") }
+func (b *Bed) processLog() string { return b.Scratch("processes.jsonl") }
 
 // followProcessLog copies the events that programs log into the history, and tracks their processes.
 func (b *Bed) followProcessLog() error {
@@ -151,7 +151,8 @@ func (b *Bed) followProcessLog() error {
 					b.Log.Error("a program's log is damaged", "line", string(line))
 					continue
 				}
-				if b.Recorder.Record(e); e.Process == nil {
+				b.Recorder.Record(e)
+				if e.Process == nil {
 					continue
 				}
 				lookout.heard(e.Process)

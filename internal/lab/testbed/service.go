@@ -122,7 +122,7 @@ func (s *Service) Spec() *api.Service {
 	if s.HasSource() {
 		spec.Source = &api.Source{
 			Repository: s.repository(), Branch: branch, Output: "out",
-			BuildCommand:  strings.Join([]string{quote(b.lab), buildCommand, sourceFile, "out", quote(b.scratch("cache"))}, " "),
+			BuildCommand:  strings.Join([]string{quote(b.lab), buildCommand, sourceFile, "out", quote(b.Scratch("cache"))}, " "),
 			VerifyCommand: strings.Join([]string{quote(b.lab), verifyCommand, "out"}, " "),
 		}
 	}

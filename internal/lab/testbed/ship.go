@@ -39,10 +39,10 @@ type Parcel struct {
 // Pack makes a recipe's files. That is no work of Fleetwave's, so it is done before a step's clock starts.
 func (s *Service) Pack(r program.Recipe, step int) (p *Parcel, err error) {
 	p = &Parcel{Recipe: r, step: step}
-	if p.dir, err = os.MkdirTemp(s.bed.scratch(), "parcel"); err != nil {
+	if p.dir, err = os.MkdirTemp(s.bed.Scratch(), "parcel"); err != nil {
 		return nil, err
 	}
-	p.SizeBytes, err = r.Make(p.dir, s.bed.scratch("cache"))
+	p.SizeBytes, err = r.Make(p.dir, s.bed.Scratch("cache"))
 	return p, err
 }
 

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -177,7 +176,8 @@ func OpenNetwork(s *scenario.Scenario, box machine.Sandbox, speed float64) (netw
 	return n, nil
 }
 
-func (b *Bed) scratch(parts ...string) string {
+// Scratch returns a path in the folder that is removed after the run.
+func (b *Bed) Scratch(parts ...string) string {
 	return filepath.Join(append([]string{b.Sandbox.Scratch}, parts...)...)
 }
 
@@ -187,15 +187,15 @@ func (b *Bed) startServers(ctx context.Context) error {
 	if _, err := b.add(specs); err != nil {
 		return err
 	}
-	create := []string{"fleet", "create", "--dir", b.scratch("id")}
+	create := []string{"fleet", "create", "--dir", b.Scratch("id")}
 	for _, n := range b.Nodes(scenario.Controller) {
 		create = append(create, "--controller", fmt.Sprintf("%s=%s=%s", n.Name, n.Region, n.Address))
 	}
-	out, err := exec.CommandContext(ctx, b.Fleetwave, create...).CombinedOutput()
+	_, _, err := b.Command(ctx, create...)
 	if err != nil {
-		return fmt.Errorf("fleetwave fleet create: %w: %s", err, out)
+		return fmt.Errorf("fleetwave fleet create: %w", err)
 	}
-	if b.Admin, err = identity.Load(b.scratch("id", identity.FirstAdmin)); err != nil {
+	if b.Admin, err = identity.Load(b.Scratch("id", identity.FirstAdmin)); err != nil {
 		return err
 	}
 	b.API = b.Client("lab")

@@ -24,9 +24,6 @@ import (
 // commandTimeout is longer than any command that does not wait for a rollout should take.
 const commandTimeout = time.Minute
 
-// Scratch is a path for the caller's own files, which goes with the run.
-func (b *Bed) Scratch(name string) string { return b.scratch(name) }
-
 // Command runs the binary under test, and returns its stdout and exit code. The output is also appended to
 // logs/commands.log.
 func (b *Bed) Command(ctx context.Context, args ...string) (stdout string, code int, err error) {

@@ -203,7 +203,8 @@ func (w *watcher) stream(c *client.Client, from *Node) {
 		for _, status := range stream.Msg().Services {
 			s, epoch := w.bed.Service(status.Service), w.last[status.Service].Epoch
 			if s != nil && w.record(invoked, from, stream.Msg().AgeMs, status, nil) {
-				if s.heard(status); status.Epoch != epoch {
+				s.heard(status)
+				if status.Epoch != epoch {
 					w.bed.workers.Go(func() { s.readGoal(from) })
 				}
 			}
@@ -266,7 +267,8 @@ func (b *Bed) Read(ctx context.Context, people scenario.Readers) (took []time.Du
 					return
 				}
 				mu.Lock()
-				if took = append(took, d); err != nil {
+				took = append(took, d)
+				if err != nil {
 					failures++
 					c.Close()
 					at = (at + 1) % len(servers)
@@ -300,9 +302,21 @@ func (b *Bed) busiestService() string {
 	builds := map[string]int{}
 	for _, step := range b.Scenario.Steps {
 		_, service, _ := step.Head()
-		if builds[service]++; step.Commits != nil {
+		builds[service]++
+		if step.Commits != nil {
 			builds[service] += step.Commits.Count
 		}
 	}
 	return slices.MaxFunc(b.Scenario.Services, func(x, y scenario.Service) int { return builds[x.Name] - builds[y.Name] }).Name
+}
+
+// RollBack orders a rollback of a rollout, or of the latest if that is "", and returns what Order does.
+func (s *Service) RollBack(ctx context.Context, rollout, reason string) (undone string, refused bool, err error) {
+	return Order(ctx, func(key string) (*api.Rollout, error) {
+		r, err := s.bed.API.Rollback(ctx, &api.RollbackRequest{Key: key, Service: s.Name, Rollout: rollout, Reason: reason})
+		if err == nil {
+			s.Saw(r)
+		}
+		return r, err
+	})
 }

@@ -36,7 +36,7 @@ const (
 // LocalClient returns a recorded client that calls one controller from that controller's own machine, and so reaches it
 // during any partition.
 func (b *Bed) Beside(name string, n *Node) *client.Client {
-	return recorded(client.Pinned(b.Admin, n.window), name, b.Recorder.Record)
+	return b.As(name, b.Admin, n)
 }
 
 // Write simulates operators who write and read through every controller until the context ends. They repeat earlier writes

@@ -1,5 +1,5 @@
-// Package pairs measures how much of one real build must be sent to a host that holds another.
-package pairs
+// Package delta measures how much of one real build must be sent to a host that holds another.
+package delta
 
 import (
 	"bytes"

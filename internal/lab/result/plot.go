@@ -1,5 +1,4 @@
-// Package plot draws hosts finished over time, for several runs, as SVG.
-package plot
+package result
 
 import (
 	"errors"
@@ -8,8 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-
-	"github.com/fleetwave/fleetwave/internal/lab/result"
 )
 
 const (
@@ -18,23 +15,24 @@ const (
 	mostTicks                = 10
 )
 
-// These are Okabe and Ito's, which people who are colour-blind can tell apart.
+// colours is the Okabe-Ito palette, whose colours people who are colour-blind can tell apart.
 var colours = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"}
 
-// A Run is one result, with the name to show. Runs of one name share a colour.
-type Run struct {
+// A Series is one run in a plot. Series with the same label share a colour.
+type Series struct {
 	Label string
-	*result.Result
+	*Result
 }
 
-// Finished draws each run's first ship. Time is in multiples of that run's floor, so that payloads of different sizes
+// Plot draws the hosts that hold the build over time, for each run's first ship, as SVG.
+// Time is in multiples of that run's floor, so that payloads of different sizes
 // can share a plot, and on a logarithmic scale if some runs are far slower than others.
-func Finished(runs []Run) (string, error) {
-	var steps []*result.Step
+func Plot(runs []Series) (string, error) {
+	var steps []*Step
 	longest := 1.0
 	for _, r := range runs {
 		i := slices.IndexFunc(r.Steps,
-			func(s *result.Step) bool { return s.Transfer != nil && len(s.Finished) > 0 && s.Floor != nil })
+			func(s *Step) bool { return s.Transfer != nil && len(s.Finished) > 0 && s.Floor != nil })
 		if i < 0 || !r.Shaped {
 			return "", fmt.Errorf("%s has no shaped ship to draw", r.Label)
 		}
