@@ -7,7 +7,7 @@
  *
  * Each leader writes one entry, named by its term. So a log is a set of terms, and its position is its highest member.
  *
- * Left out: changes of membership and of the memberList, snapshots, and a store whose disk is old rather than empty.
+ * Left out: changes of membership and of the member list, snapshots, and a store whose disk is old rather than empty.
  * Defining one of the names in model_test.go's table of flaws breaks a rule.
  */
 
@@ -56,8 +56,8 @@ mtype phase = running;
 byte floor, known, peersHeard, storesHeard;
 
 /*
- * History, as sets of terms. An entry is skipped if a later leader was elected without it. A leader commits and secures
- * only its own entry: those before it come along, as a term has one leader.
+ * History, as sets of terms. An entry is skipped if a later leader was elected without it. A leader commits, and makes
+ * durable, only its own entry: those before it come along, as a term has one leader.
  */
 int led, committed, durable, skipped, skippedInItsEra;
 byte campaigns, wipes, storeWipes;
@@ -73,7 +73,7 @@ inline raise(i, to) {
 
 inline check() {
 	assert((durable & skipped) == 0);          /* Nothing shown is lost. */
-	assert((committed & skippedInItsEra) == 0) /* A term that loses anything else knows that it is amnesic. */
+	assert((committed & skippedInItsEra) == 0) /* A term that loses anything else knows that it may have lost entries. */
 }
 
 #define REACHED(i, t) (i < N && RUNS(i) && term[i % N] >= t -> 1 : 0)

@@ -33,7 +33,7 @@
 #define BIT(i) (1 << (i))
 #define GRANT(nonce, epoch) BIT(2 * (nonce) + (epoch) - 1)
 
-/* The log. Epoch 0 is what is left if epoch 1, being notDurable, is lost. */
+/* The log. Epoch 0 is what is left if epoch 1, not being durable, is lost. */
 byte committed = 1, elected;
 bool durable, candidate;
 

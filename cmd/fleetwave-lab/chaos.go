@@ -23,7 +23,7 @@ func chaosCommand() *cobra.Command {
 	seed := c.Flags().Uint64("seed", 1, "selects the faults and the orders; their exact timing still varies")
 	hosts := c.Flags().Int("hosts-per-region", 4, "the size of each of the three regions")
 	controllers := c.Flags().Int("controllers", 3, "how many controllers, spread over the regions")
-	chores := c.Flags().StringSlice("chores", nil, "maintenance tasks to perform meanwhile: all, or some of "+strings.Join(chaos.Chores(), ","))
+	tasks := c.Flags().StringSlice("chores", nil, "maintenance tasks to perform meanwhile: all, or some of "+strings.Join(chaos.TaskNames(), ","))
 	slowShippers := c.Flags().Bool("slow-shippers", false, "make the shippers read their programs slowly, and kill some meanwhile")
 	upgrade := c.Flags().String("upgrade-to", "", "the `binary` that the upgrade task installs (default: the one under test)")
 	c.RunE = func(*cobra.Command, []string) error {
@@ -31,12 +31,12 @@ func chaosCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if slices.Contains(*chores, "all") {
-			*chores = chaos.Chores()
+		if slices.Contains(*tasks, "all") {
+			*tasks = chaos.TaskNames()
 		}
 		return flags.sandboxed(s, func(ctx context.Context, config testbed.Config) (*result.Result, error) {
 			config.Upgrade = *upgrade
-			return chaos.Run(ctx, config, time.Duration(*minutes*float64(time.Minute)), *chores, *slowShippers)
+			return chaos.Run(ctx, config, time.Duration(*minutes*float64(time.Minute)), *tasks, *slowShippers)
 		})
 	}
 	return c

@@ -13,7 +13,7 @@ import (
 
 func checkCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "check DIR", Short: "Judge the history in a run's folder against the promises", Args: cobra.ExactArgs(1),
+		Use: "check DIR", Short: "Check the history in a run's folder against the promises", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			events, err := history.Read(args[0])
 			if err != nil {

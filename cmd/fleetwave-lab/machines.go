@@ -59,39 +59,39 @@ func prepareCommand() *cobra.Command {
 }
 
 // multihostFlags are the flags that a share and the driver have in common.
-type apartFlags struct {
+type multihostFlags struct {
 	config          testbed.Config
 	addresses, data string
 }
 
-func addApartFlags(c *cobra.Command) *apartFlags {
-	f := &apartFlags{config: testbed.Config{Apart: new(testbed.Apart)}}
-	requiredFlag(c, &f.config.Apart.Credentials, "credentials", "the `DIR` that prepare made")
+func addMultihostFlags(c *cobra.Command) *multihostFlags {
+	f := &multihostFlags{config: testbed.Config{Multihost: new(testbed.Multihost)}}
+	requiredFlag(c, &f.config.Multihost.Credentials, "credentials", "the `DIR` that prepare made")
 	requiredFlag(c, &f.addresses, "addresses", "a `FILE` with each machine's HOST:PORT, in order; the port is UDP")
 	requiredFlag(c, &f.config.Out, "out", "the `DIR` for the record")
 	return f
 }
 
-func (f *apartFlags) load(path string) (peers []netip.AddrPort, err error) {
+func (f *multihostFlags) load(path string) (peers []netip.AddrPort, err error) {
 	c := &f.config
 	c.Log = progress()
 	if c.Scenario, err = scenario.Load(path); err != nil {
 		return nil, err
 	}
-	if c.Apart.Plan, err = multihost.NewPlan(c.Scenario); err != nil {
+	if c.Multihost.Plan, err = multihost.NewPlan(c.Scenario); err != nil {
 		return nil, err
 	}
 	if c.Sandbox.Scratch, err = filepath.Abs(f.data); err != nil {
 		return nil, err
 	}
-	return multihost.ReadAddresses(f.addresses, c.Apart.Plan)
+	return multihost.ReadAddresses(f.addresses, c.Multihost.Plan)
 }
 
 func shareCommand() *cobra.Command {
 	c := &cobra.Command{Use: "share FILE --index N", Short: "Run this machine's nodes, until SIGTERM", Args: cobra.ExactArgs(1)}
-	f := addApartFlags(c)
+	f := addMultihostFlags(c)
 	requiredFlag(c, &f.data, "data", "the `DIR` in which nodes keep their files, and from which they resume")
-	c.Flags().IntVar(&f.config.Apart.Machine, "index", 0, "this machine's place among the addresses, from 0")
+	c.Flags().IntVar(&f.config.Multihost.Machine, "index", 0, "this machine's place among the addresses, from 0")
 	c.MarkFlagRequired("index")
 	c.Flags().StringVar(&f.config.Fleetwave, "fleetwave", "", "the `BINARY` to test (default: the one beside this one)")
 	door := c.Flags().Bool("door", false, "let this machine's own processes, such as the driver, reach the fleet")
@@ -109,7 +109,7 @@ func shareCommand() *cobra.Command {
 
 func driveCommand() *cobra.Command {
 	c := &cobra.Command{Use: "drive FILE", Short: "Play the steps, beside a share that was started with --door", Args: cobra.ExactArgs(1)}
-	f := addApartFlags(c)
+	f := addMultihostFlags(c)
 	c.Flags().BoolVar(&f.config.WholeChecks, "whole-checks", false,
 		"have programs check every byte at each start, as power cuts call for")
 	c.RunE = func(c *cobra.Command, args []string) (err error) {
@@ -134,7 +134,7 @@ func driveCommand() *cobra.Command {
 
 func mergeCommand() *cobra.Command {
 	c := &cobra.Command{
-		Use: "merge DRIVER SHARES --out DIR", Short: "Make one history and one result of the records, and judge them",
+		Use: "merge DRIVER SHARES --out DIR", Short: "Make one history and one result of the records, and check them",
 		Args: cobra.ExactArgs(2),
 	}
 	var out string

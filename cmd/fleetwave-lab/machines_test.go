@@ -22,7 +22,7 @@ import (
 func TestSeparateMachines(t *testing.T) {
 	needRoot(t)
 	lab, dir := buildLab(t), t.TempDir()
-	// The thread, which ends with the test, gives what it starts a network in which fixed ports and --door are harmless.
+	// Processes started from this thread get a network namespace of their own, so fixed ports and --door are harmless.
 	runtime.LockOSThread()
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 		t.Skip("needs network namespaces: ", err)

@@ -17,7 +17,7 @@ import (
 )
 
 func main() {
-	load.BeCrowd()
+	load.ServeWorker()
 	handled, err := testbed.Internal(os.Args[1:])
 	if !handled {
 		root := &cobra.Command{
@@ -32,9 +32,9 @@ func main() {
 			simCommand(),
 			checkCommand(),
 			chaosCommand(),
-			plantedCommand(),
+			mutationCommand(),
 			machinesCommand(),
-			swellCommand(),
+			loadTestCommand(),
 			exploreCommand(),
 			deltaCommand(),
 			rivalCommand(),

@@ -1,4 +1,4 @@
-# Bits flip on some host four times a second, so that many fall between a reading ahead and the start that it is for.
+# Bits flip on some host four times a second, so that many fall between a host's early verification of a build and its start.
 name: damage-before-a-wave
 seed: 1
 fleet:

@@ -44,7 +44,7 @@ faults:
   - {when: {step: 4, hosts_switched_percent: 10}, do: partition, sides: [[leader], [others]], for_s: 4}
   # The last wave.
   - {when: {step: 5, hosts_switched_percent: 60}, do: partition, sides: [[leader], [others]], for_s: 4}
-  # The roll call and the ending, which follow the last switch at once.
+  # The attestation and the ending, which follow the last switch at once.
   - {when: {step: 6, hosts_switched_percent: 100}, do: partition, sides: [[leader], [others]], for_s: 4}
   # Just after the ending.
   - {when: {step: 8, "on": terminal}, do: partition, sides: [[leader], [others]], for_s: 4}

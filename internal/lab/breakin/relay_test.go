@@ -99,7 +99,7 @@ func TestAStolenRelayReplaysThePastToANewHostInVain(t *testing.T) {
 	place := &api.Neighbourhood{Service: service, Neighbours: f.Of(store), RackGateways: slices.Repeat([]string{victim.Name}, 8)}
 	conn.Send(&api.RelayToHost{MemberList: past.MemberList, Goals: past.Goals, Neighbourhoods: []*api.Neighbourhood{place}})
 	conn.SetDeadline(time.Now().Add(patience))
-	// A host asks twice a second, and only once it holds the build.
+	// A host requests a permit twice a second, and only once it holds the build.
 	for asks := 0; asks < 2*int(fleet.CutOffAfter.Seconds())+6 && f.timesStarted(victim.Name, "bad") == 1; {
 		m, reply := new(api.HostToRelay), new(api.RelayToHost)
 		must(0, conn.Receive(m, fleet.MaxHostToRelayBytes))(t)

@@ -98,7 +98,7 @@ func (f *target) timesStarted(host, version string) int {
 	return strings.Count(string(lines), host+" "+version+"\n")
 }
 
-// linkToLeader connects as a relay or a store would. It returns the leader's first word, and beats until the test ends.
+// linkToLeader connects as a relay or a store would. It returns the leader's first message, and sends heartbeats until the test ends.
 func (f *target) linkToLeader(id *identity.Identity) (conn *wire.Conn, first *api.FromLeader) {
 	f.eventually("a leader", func() bool {
 		for _, n := range f.Of(controller) {

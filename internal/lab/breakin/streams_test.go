@@ -84,7 +84,7 @@ func (f *target) makeNoise(thief *identity.Identity, n *api.Node, protocol strin
 	return err == nil || !strings.Contains(err.Error(), "tls: bad certificate")
 }
 
-// pester joins the swarm, and says well-formed things that make no sense.
+// pester joins the swarm, and sends well-formed messages with nonsensical content.
 func (f *target) pester(thief *identity.Identity, n *api.Node, build string) {
 	var conns [2]*wire.Conn
 	for purpose := range conns {

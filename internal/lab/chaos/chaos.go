@@ -44,57 +44,57 @@ func Scenario(seed uint64, hostsPerRegion, controllers int) (*scenario.Scenario,
 // Run injects faults for the given length of time, while the named maintenance tasks are performed. With slowShippers,
 // shippers take seconds to read their programs and some are killed meanwhile. Whatever goes wrong once the network is up is
 // a violation in the result.
-func Run(ctx context.Context, c testbed.Config, length time.Duration, chores []string, slowShippers bool) (*result.Result, error) {
-	for _, name := range chores {
-		if !slices.Contains(Chores(), name) {
-			return nil, fmt.Errorf("there is no chore %q: choose from %v", name, Chores())
+func Run(ctx context.Context, c testbed.Config, length time.Duration, tasks []string, slowShippers bool) (*result.Result, error) {
+	for _, name := range tasks {
+		if !slices.Contains(TaskNames(), name) {
+			return nil, fmt.Errorf("there is no maintenance task %q: choose from %v", name, TaskNames())
 		}
 	}
-	c.Gear, c.WholeChecks = gear, true
+	c.FaultSupport, c.WholeChecks = faultSupport, true
 	return play.Conduct(ctx, c, func(e *play.Experiment) {
-		if err := errors.Join(act(ctx, e, length, chores, slowShippers), context.Cause(ctx)); err != nil {
+		if err := errors.Join(act(ctx, e, length, tasks, slowShippers), context.Cause(ctx)); err != nil {
 			e.Violation("%v", err)
 		}
 	}, nil)
 }
 
-func act(ctx context.Context, e *play.Experiment, length time.Duration, chores []string, slowShippers bool) error {
+func act(ctx context.Context, e *play.Experiment, length time.Duration, tasks []string, slowShippers bool) error {
 	bed := e.Bed
 	bed.Mark(history.ClockStarted)
 	busy := machine.MeterCores()
 	during, cancel := context.WithTimeout(ctx, length)
 	defer cancel()
 
-	var people sync.WaitGroup
-	people.Go(func() { e.RunClients(during) })
+	var clients sync.WaitGroup
+	clients.Go(func() { e.RunClients(during) })
 	errs := make([]error, len(bed.Scenario.Services))
 	healed := make(chan struct{})
-	var desk sync.RWMutex
+	var orders sync.RWMutex
 	for i, s := range bed.Scenario.Services {
-		o := &operator{Service: bed.Service(s.Name), bed: bed, desk: desk.RLocker(), rng: bed.Scenario.Rand("operator", s.Name)}
+		o := &operator{Service: bed.Service(s.Name), bed: bed, orders: orders.RLocker(), rng: bed.Scenario.Rand("operator", s.Name)}
 		if slowShippers {
 			o.shippers = bed.Scenario.Rand("shippers", s.Name)
 		}
-		people.Go(func() {
+		clients.Go(func() {
 			err := o.work(ctx, during)
 			<-healed
 			errs[i] = errors.Join(err, o.finish(ctx))
 		})
 	}
 
-	w := &weather{bed: bed, faults: e.Faults, rng: bed.Scenario.Rand("weather"), losing: make(chan struct{}, 1)}
-	if len(chores) > 0 {
-		w.joins = maxJoins // A chore may void the token that a new host has.
+	w := &generator{bed: bed, faults: e.Faults, rng: bed.Scenario.Rand("weather"), dataLoss: make(chan struct{}, 1)}
+	if len(tasks) > 0 {
+		w.joins = maxJoins // A record may void the token that a new host has.
 	}
-	c := &caretaker{bed: bed, faults: w.faults, losing: w.losing, desk: &desk, rng: bed.Scenario.Rand("caretaker")}
-	cared := make(chan error)
-	go func() { cared <- c.work(ctx, during, chores) }()
-	err := w.blow(during)
+	c := &maintainer{bed: bed, faults: w.faults, dataLoss: w.dataLoss, orders: &orders, rng: bed.Scenario.Rand("caretaker")}
+	maintained := make(chan error)
+	go func() { maintained <- c.work(ctx, during, tasks) }()
+	err := w.run(during)
 	cancel()
-	err = errors.Join(err, <-cared, w.faults.UndoAll())
+	err = errors.Join(err, <-maintained, w.faults.UndoAll())
 	e.Result.CPUBusyPercent = result.Of(busy())
 	bed.Mark(history.Healed)
 	close(healed)
-	people.Wait()
+	clients.Wait()
 	return errors.Join(append(errs, err)...)
 }

@@ -22,21 +22,21 @@ import (
 const overruleFor = 12 * time.Second
 
 // changeControllers replaces one controller, or goes from three to five, or from five to three.
-func (c *caretaker) changeControllers(ctx context.Context) error {
+func (c *maintainer) changeControllers(ctx context.Context) error {
 	switch count := len(c.bed.Nodes(controller)); {
 	case c.rng.IntN(3) > 0:
-		return c.recruit(ctx, c.anyController(ctx))
+		return c.addController(ctx, c.anyController(ctx))
 	case count == 3:
-		return both(func() error { return c.recruit(ctx, nil) })
+		return twice(func() error { return c.addController(ctx, nil) })
 	default:
-		return both(func() error {
+		return twice(func() error {
 			n := c.anyController(ctx)
-			return c.dismiss(ctx, n, c.order(ctx, history.Remove, []string{n.Name}, "controllers", "remove", n.Name))
+			return c.decommission(ctx, n, c.order(ctx, history.Remove, []string{n.Name}, "controllers", "remove", n.Name))
 		})
 	}
 }
 
-func both(do func() error) error {
+func twice(do func() error) error {
 	if err := do(); err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func both(do func() error) error {
 }
 
 // anyController picks a random controller, favouring the leader: it is picked at least half of the time.
-func (c *caretaker) anyController(ctx context.Context) *testbed.Node {
+func (c *maintainer) anyController(ctx context.Context) *testbed.Node {
 	n := pick(c.rng, c.bed.Nodes(controller))
 	if c.rng.IntN(2) == 0 {
 		if leader, err := c.bed.Leader(ctx); err == nil {
@@ -55,12 +55,12 @@ func (c *caretaker) anyController(ctx context.Context) *testbed.Node {
 }
 
 // addController adds a controller and promotes it to a voter. If old is not nil, the new one replaces it.
-func (c *caretaker) recruit(ctx context.Context, old *testbed.Node) error {
+func (c *maintainer) addController(ctx context.Context, old *testbed.Node) error {
 	name, region := c.name("controller-"), pick(c.rng, c.bed.Scenario.Fleet.Regions).Name
 	if old != nil {
 		region = old.Region
 	}
-	_, err := c.bed.Recruit(name, region, func(n *testbed.Node) error {
+	_, err := c.bed.AddController(name, region, func(n *testbed.Node) error {
 		return c.order(ctx, history.Add, []string{name}, "controllers", "add", fmt.Sprintf("%s=%s=%s", name, region, n.Address),
 			"--from", pick(c.rng, c.bed.Nodes(controller)).IdentityDir, "--dir", n.IdentityDir)
 	})
@@ -71,33 +71,33 @@ func (c *caretaker) recruit(ctx context.Context, old *testbed.Node) error {
 	if old == nil {
 		return c.order(ctx, history.Promote, []string{name}, "controllers", "promote", name)
 	}
-	return c.dismiss(ctx, old,
+	return c.decommission(ctx, old,
 		c.order(ctx, history.Replace, []string{name, old.Name}, "controllers", "promote", name, "--replacing", old.Name))
 }
 
 // decommission lets a removed controller run on for a while, and then switches it off. If its removal failed, it only
 // returns that error.
-func (c *caretaker) dismiss(ctx context.Context, n *testbed.Node, failed error) error {
+func (c *maintainer) decommission(ctx context.Context, n *testbed.Node, failed error) error {
 	if failed != nil {
 		return failed
 	}
 	c.linger(5)
-	if err := errors.Join(n.Dismiss(), c.catchUp(ctx)); err != nil {
+	if err := errors.Join(n.Decommission(), c.renewLabCredentials(ctx)); err != nil {
 		return err
 	}
 	// Wait for the new member list to spread. A node that was away while every controller that it knows was replaced would
 	// have to enrol again.
-	return c.awaitEveryNode(ctx, "to hear that "+n.Name+" is gone", c.bed.Nodes(), func(id *identity.Identity) bool {
+	return c.awaitEveryNode(ctx, "to learn that "+n.Name+" is gone", c.bed.Nodes(), func(id *identity.Identity) bool {
 		return id.MemberList().GetVersion() >= c.bed.Admin.MemberList().GetVersion()
 	})
 }
 
 // withoutDataLoss performs a task that is safe only while no server has lost data. It keeps the fault generator from causing
 // such a loss meanwhile.
-func (c *caretaker) withWholeDisks(ctx context.Context, do func() error) error {
+func (c *maintainer) withoutDataLoss(ctx context.Context, do func() error) error {
 	select {
-	case c.losing <- struct{}{}:
-		defer func() { <-c.losing }()
+	case c.dataLoss <- struct{}{}:
+		defer func() { <-c.dataLoss }()
 	case <-c.during.Done():
 		return nil
 	}
@@ -109,15 +109,15 @@ func (c *caretaker) withWholeDisks(ctx context.Context, do func() error) error {
 
 // awaitControllers waits until every controller is a voter, and has applied every entry that any of them had applied at the
 // start. The first pass finds the highest index, and the second waits for it.
-func (c *caretaker) awaitControllers(ctx context.Context) error {
+func (c *maintainer) awaitControllers(ctx context.Context) error {
 	all, want := c.bed.Nodes(controller), uint64(0)
 	for _, n := range slices.Concat(all, all) {
 		err := testbed.Retry(ctx, recoveryTimeout, n.Name+" to vote", func() error {
-			says := c.describe(ctx, n)
-			if says.GetLeader() == "" || says.WaitingBecause != "" || len(says.Voters) != len(all) || says.AppliedIndex < want {
-				return fmt.Errorf("it says {%v}", says)
+			description := c.describe(ctx, n)
+			if description.GetLeader() == "" || description.WaitingBecause != "" || len(description.Voters) != len(all) || description.AppliedIndex < want {
+				return fmt.Errorf("it says {%v}", description)
 			}
-			want = says.AppliedIndex
+			want = description.AppliedIndex
 			return nil
 		})
 		if err != nil {
@@ -127,32 +127,32 @@ func (c *caretaker) awaitControllers(ctx context.Context) error {
 	return nil
 }
 
-func (c *caretaker) describe(ctx context.Context, n *testbed.Node) *api.DescribeResponse {
+func (c *maintainer) describe(ctx context.Context, n *testbed.Node) *api.DescribeResponse {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	says, _ := n.Near.Describe(ctx, &api.DescribeRequest{})
-	return says
+	description, _ := n.Local.Describe(ctx, &api.DescribeRequest{})
+	return description
 }
 
 // overrule stops the stores and a minority of the controllers, and restarts some of the rest. It then runs `fleetwave
 // overrule` on those that wait, or cannot make their decisions durable. No disk has been rewound, so no decision may be
 // lost.
-func (c *caretaker) overrule(ctx context.Context) error {
-	return c.withWholeDisks(ctx, func() error {
+func (c *maintainer) overrule(ctx context.Context) error {
+	return c.withoutDataLoss(ctx, func() error {
 		all := c.bed.Nodes(controller)
 		c.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-		kill, rest := scenario.Fault{Do: scenario.Kill}, all[len(all)/2:]
-		startMinority, err1 := c.strike(kill, all[:len(all)/2]...)
-		startStores, err2 := c.strike(kill, c.bed.Nodes(store)...)
-		restart, err3 := c.strike(kill, rest[:1+c.rng.IntN(len(rest))]...)
+		kill, remaining := scenario.Fault{Do: scenario.Kill}, all[len(all)/2:]
+		startMinority, err1 := c.inject(kill, all[:len(all)/2]...)
+		startStores, err2 := c.inject(kill, c.bed.Nodes(store)...)
+		restart, err3 := c.inject(kill, remaining[:1+c.rng.IntN(len(remaining))]...)
 		if err := errors.Join(err1, err2, err3); err != nil {
 			return err
 		}
 		err := restart()
 		var reasons []string
 		for began := time.Now(); time.Since(began) < overruleFor && wait.Sleep(ctx, time.Second); {
-			n, reason := pick(c.rng, rest), c.name("overruling-")
-			if says := c.describe(ctx, n); says.GetWaitingBecause()+says.GetUnsecuredBecause() != "" {
+			n, reason := pick(c.rng, remaining), c.name("overruling-")
+			if description := c.describe(ctx, n); description.GetWaitingBecause()+description.GetUnsecuredBecause() != "" {
 				c.step(history.Overrule, []string{n.Name}, func() error {
 					_, _, err := c.once(ctx, "overrule", n.Name, "--reason", reason, "--accept-data-loss")
 					if err == nil {
@@ -164,15 +164,15 @@ func (c *caretaker) overrule(ctx context.Context) error {
 		}
 		err = errors.Join(err, startMinority(), startStores())
 		for _, reason := range reasons {
-			err = errors.Join(err, c.onRecord(ctx, reason))
+			err = errors.Join(err, c.awaitAudit(ctx, reason))
 		}
 		return err
 	})
 }
 
 // refound wipes every controller's disk except the leader's, and restores from the leader's log, which has every decision.
-func (c *caretaker) refound(ctx context.Context) error {
-	return c.withWholeDisks(ctx, func() error {
+func (c *maintainer) refound(ctx context.Context) error {
+	return c.withoutDataLoss(ctx, func() error {
 		var leader *testbed.Node
 		var start func() error
 		var others []*testbed.Node
@@ -182,11 +182,11 @@ func (c *caretaker) refound(ctx context.Context) error {
 				return err
 			}
 			others = slices.DeleteFunc(c.bed.Nodes(controller), func(n *testbed.Node) bool { return n == leader })
-			if _, err = leader.Near.ListServices(ctx, &api.ListServicesRequest{}); err != nil {
+			if _, err = leader.Local.ListServices(ctx, &api.ListServicesRequest{}); err != nil {
 				return err
 			}
 			began := time.Now()
-			if start, err = c.strike(scenario.Fault{Do: scenario.Kill}, others...); err != nil {
+			if start, err = c.inject(scenario.Fault{Do: scenario.Kill}, others...); err != nil {
 				return err
 			}
 			if !c.describe(ctx, leader).GetIsLeader() || time.Since(began) > 300*time.Millisecond {
@@ -201,14 +201,14 @@ func (c *caretaker) refound(ctx context.Context) error {
 		if err = errors.Join(err, start()); err != nil {
 			return err
 		}
-		return c.startAgain(ctx, history.Refound, leader, restart)
+		return c.restoreAt(ctx, history.Refound, leader, restart)
 	})
 }
 
 // restore takes a backup, lets the fleet go on, destroys every controller's disk, and restores the backup. The hosts must
 // then go back to what it names.
-func (c *caretaker) restore(ctx context.Context) error {
-	return c.withWholeDisks(ctx, func() error {
+func (c *maintainer) restore(ctx context.Context) error {
+	return c.withoutDataLoss(ctx, func() error {
 		file, began := c.bed.Scratch(c.name("backup-")), clock.Boot()
 		err := c.step(history.Backup, nil, func() error {
 			_, err := c.run(ctx, "backup", file)
@@ -225,8 +225,8 @@ func (c *caretaker) restore(ctx context.Context) error {
 			return err
 		}
 
-		c.desk.Lock()
-		defer c.desk.Unlock()
+		c.orders.Lock()
+		defer c.orders.Unlock()
 		all := c.bed.Nodes(controller)
 		restart, err := c.destroy(all)
 		if err != nil {
@@ -237,25 +237,25 @@ func (c *caretaker) restore(ctx context.Context) error {
 		for _, s := range c.bed.Scenario.Services {
 			c.bed.Service(s.Name).Forget(began)
 		}
-		err = errors.Join(restart(), c.startAgain(ctx, history.Restore, pick(c.rng, all), nil, "--backup", file))
+		err = errors.Join(restart(), c.restoreAt(ctx, history.Restore, pick(c.rng, all), nil, "--backup", file))
 		for _, s := range c.bed.Scenario.Services {
 			if err == nil {
 				o := &operator{Service: c.bed.Service(s.Name), bed: c.bed}
 				err = errors.Join(o.Converge(ctx, recoveryTimeout), o.thaw(ctx),
-					testbed.Retry(ctx, recoveryTimeout, "the rollouts", func() error { return o.Sweep(ctx) }))
+					testbed.Retry(ctx, recoveryTimeout, "the rollouts", func() error { return o.RefreshRollouts(ctx) }))
 			}
 		}
 		return err
 	})
 }
 
-func (c *caretaker) destroy(nodes []*testbed.Node) (restart func() error, err error) {
-	return c.strike(scenario.Fault{Do: scenario.Wipe}, nodes...)
+func (c *maintainer) destroy(nodes []*testbed.Node) (restart func() error, err error) {
+	return c.inject(scenario.Fault{Do: scenario.Wipe}, nodes...)
 }
 
 // restoreAt runs `fleetwave restore` at one controller, starts the others if they are down, and promotes each to a voter
 // again.
-func (c *caretaker) startAgain(ctx context.Context, what string, at *testbed.Node, startOthers func() error, flags ...string) error {
+func (c *maintainer) restoreAt(ctx context.Context, what string, at *testbed.Node, startOthers func() error, flags ...string) error {
 	reason, inDoubt := c.name("restoring-"), false
 	err := c.step(what, []string{at.Name}, func() error {
 		return testbed.Retry(ctx, recoveryTimeout, "a restore at "+at.Name, func() error {
@@ -281,5 +281,5 @@ func (c *caretaker) startAgain(ctx context.Context, what string, at *testbed.Nod
 	if err != nil {
 		return err
 	}
-	return c.onRecord(ctx, reason)
+	return c.awaitAudit(ctx, reason)
 }

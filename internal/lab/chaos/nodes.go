@@ -25,7 +25,7 @@ const (
 )
 
 // awaitEveryNode waits until the identity on each node's disk satisfies a condition.
-func (c *caretaker) awaitEveryNode(ctx context.Context, what string, nodes []*testbed.Node, shows func(*identity.Identity) bool) error {
+func (c *maintainer) awaitEveryNode(ctx context.Context, what string, nodes []*testbed.Node, shows func(*identity.Identity) bool) error {
 	return testbed.Each(nodes, func(n *testbed.Node) error {
 		return testbed.Retry(ctx, recoveryTimeout, n.Name+" "+what, func() error {
 			id, err := identity.Load(n.IdentityDir)
@@ -39,7 +39,7 @@ func (c *caretaker) awaitEveryNode(ctx context.Context, what string, nodes []*te
 
 // rotateKeys has the fleet's keys stolen, and then rotates and retires them. Every node must renew its certificate by
 // itself, even a host that is down throughout.
-func (c *caretaker) rotateKeys(ctx context.Context) error {
+func (c *maintainer) rotateKeys(ctx context.Context) error {
 	stolen, err := identity.Load(pick(c.rng, c.bed.Nodes(controller)).IdentityDir)
 	if err != nil {
 		return err
@@ -57,15 +57,15 @@ func (c *caretaker) rotateKeys(ctx context.Context) error {
 	c.steal(ctx, thieves[1], forged[1])
 	away := func() error { return nil }
 	if c.rng.IntN(3) == 0 {
-		if away, err = c.strike(c.outage(), pick(c.rng, c.bed.Nodes(host))); err != nil {
+		if away, err = c.inject(c.outage(), pick(c.rng, c.bed.Nodes(host))); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(c.order(ctx, history.Rotate, nil, "keys", "rotate"), c.catchUp(ctx)); err != nil {
+	if err := errors.Join(c.order(ctx, history.Rotate, nil, "keys", "rotate"), c.renewLabCredentials(ctx)); err != nil {
 		return err
 	}
 	c.linger(3)
-	if err := errors.Join(c.order(ctx, history.Retire, thieves, "keys", "retire"), away(), c.catchUp(ctx)); err != nil {
+	if err := errors.Join(c.order(ctx, history.Retire, thieves, "keys", "retire"), away(), c.renewLabCredentials(ctx)); err != nil {
 		return err
 	}
 	c.steal(ctx, thieves[2], forged[2])
@@ -77,9 +77,9 @@ func (c *caretaker) rotateKeys(ctx context.Context) error {
 // renew sets every clock forward by three months and restarts the nodes, each of which must renew its certificate. When the
 // clocks are put back, they must go on working with certificates dated in the future. Renewal without a restart is too slow
 // for a short run, and is tested in package client.
-func (c *caretaker) renew(ctx context.Context) error {
+func (c *maintainer) renew(ctx context.Context) error {
 	late := c.bed.Nodes()
-	putBack, err := c.strike(scenario.Fault{Do: scenario.ClockSkew, S: scenario.Seconds(renewalDue.Seconds())}, late...)
+	putBack, err := c.inject(scenario.Fault{Do: scenario.ClockSkew, S: scenario.Seconds(renewalDue.Seconds())}, late...)
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (c *caretaker) renew(ctx context.Context) error {
 }
 
 // revokeOperator enrols an admin, has its credentials stolen, and revokes them.
-func (c *caretaker) revokeOperator(ctx context.Context) error {
+func (c *maintainer) revokeOperator(ctx context.Context) error {
 	thief := c.name(history.ThiefPrefix)
 	folder, err := c.login(ctx, thief)
 	if err != nil {
@@ -113,16 +113,16 @@ func (c *caretaker) revokeOperator(ctx context.Context) error {
 	return c.changeNode(ctx, history.Revoke, thief)
 }
 
-func (c *caretaker) changeNode(ctx context.Context, what, name string) error {
-	reason := c.name("chore-")
+func (c *maintainer) changeNode(ctx context.Context, what, name string) error {
+	reason := c.name("maintenance-")
 	if err := c.order(ctx, what, []string{name}, "hosts", what, name, "--reason", reason); err != nil {
 		return err
 	}
-	return c.onRecord(ctx, reason)
+	return c.awaitAudit(ctx, reason)
 }
 
 // revokeNode revokes a node's key, leaves it running without one, and enrols it again.
-func (c *caretaker) revokeNode(ctx context.Context) error {
+func (c *maintainer) revokeNode(ctx context.Context) error {
 	role := pick(c.rng, []scenario.Role{host, host, store, relay, builder})
 	n, roleName := pick(c.rng, c.bed.Nodes(role)), string(role)
 	if role == relay {
@@ -139,7 +139,7 @@ func (c *caretaker) revokeNode(ctx context.Context) error {
 	if role == host {
 		role = agent
 	}
-	restart, err := c.strike(scenario.Fault{Do: scenario.Kill, Target: scenario.Target{Role: role}}, n)
+	restart, err := c.inject(scenario.Fault{Do: scenario.Kill, Target: scenario.Target{Role: role}}, n)
 	if err != nil {
 		return err
 	}
@@ -148,10 +148,10 @@ func (c *caretaker) revokeNode(ctx context.Context) error {
 }
 
 // exclude excludes a host from rollouts, and later includes it again. Meanwhile that host, another host or none is down.
-func (c *caretaker) exclude(ctx context.Context) (err error) {
+func (c *maintainer) exclude(ctx context.Context) (err error) {
 	n, revive := pick(c.rng, c.bed.Nodes(host)), func() error { return nil }
 	if dead := pick(c.rng, []*testbed.Node{n, n, pick(c.rng, c.bed.Nodes(host)), nil}); dead != nil {
-		if revive, err = c.strike(c.outage(), dead); err != nil {
+		if revive, err = c.inject(c.outage(), dead); err != nil {
 			return err
 		}
 	}
@@ -166,7 +166,7 @@ func (c *caretaker) exclude(ctx context.Context) (err error) {
 }
 
 // upgrade restarts every node in the runbook's order, on the other binary if there is one.
-func (c *caretaker) upgrade(ctx context.Context) error {
+func (c *maintainer) upgrade(ctx context.Context) error {
 	for _, n := range slices.Concat(c.bed.Nodes(controller), c.bed.Nodes(store, relay, builder), c.bed.Nodes(host)) {
 		if c.bed.Upgrade != "" {
 			if err := n.Install(c.bed.Upgrade); err != nil {
@@ -185,6 +185,6 @@ func (c *caretaker) upgrade(ctx context.Context) error {
 	return nil
 }
 
-func (c *caretaker) restart(ctx context.Context, n *testbed.Node) error {
+func (c *maintainer) restart(ctx context.Context, n *testbed.Node) error {
 	return c.step(history.Restart, []string{n.Name}, func() error { return n.Restart(ctx, recoveryTimeout) })
 }

@@ -22,7 +22,7 @@ type operator struct {
 	bed *testbed.Bed
 	rng *rand.Rand
 	// orders is held during each order. The restore task locks it to keep operators out while it runs.
-	desk sync.Locker
+	orders sync.Locker
 	// shippers draws the shippers' delays and deaths, or is nil for none. It is separate from rng so that a seed gives the
 	// same orders either way.
 	shippers *rand.Rand
@@ -61,7 +61,7 @@ func between(rng *rand.Rand, least, most float64) time.Duration {
 // work gives random orders until during ends. The last order may go on after that, until its outcome is known.
 func (o *operator) work(ctx, during context.Context) (err error) {
 	for during.Err() == nil && err == nil {
-		o.desk.Lock()
+		o.orders.Lock()
 		switch draw := o.rng.IntN(100); {
 		case draw < 12:
 			err = o.rollBack(ctx)
@@ -78,7 +78,7 @@ func (o *operator) work(ctx, during context.Context) (err error) {
 		default:
 			err = o.deliver(o.Next(pick(o.rng, contents), o.drawBehaviour(sound)))
 		}
-		o.desk.Unlock()
+		o.orders.Unlock()
 		// Mostly a rollout is left to end. Otherwise the next order falls into the middle of it.
 		if wait.Sleep(during, between(o.rng, 0.5, 5)) && o.rng.IntN(3) > 0 {
 			testbed.Await(during, func() bool { return o.running() == "" })
@@ -112,10 +112,10 @@ func (o *operator) deliver(recipe program.Recipe) error {
 		}
 		return err
 	}
-	parcel, err := o.Pack(recipe, len(o.recipes))
+	bundle, err := o.Pack(recipe, len(o.recipes))
 	if err == nil {
-		parcel.Shipper = o.drawShipper()
-		o.shipments = append(o.shipments, o.Ship(parcel))
+		bundle.Shipper = o.drawShipper()
+		o.shipments = append(o.shipments, o.Ship(bundle))
 	}
 	return err
 }
@@ -181,7 +181,7 @@ func (o *operator) steer(ctx, during context.Context) error {
 
 // finish demands that the healed fleet reaches its goal unprompted, and then that one more sound build succeeds.
 func (o *operator) finish(ctx context.Context) error {
-	defer o.Survey(ctx, o.Deadline.Duration())
+	defer o.RecordFinalState(ctx, o.Deadline.Duration())
 	err := testbed.Retry(ctx, recoveryTimeout, "the fate of every ship of "+o.Name, func() error {
 		if slices.ContainsFunc(o.shipments, func(s *testbed.Shipment) bool { return !s.State().Decided() }) {
 			return errors.New("one is in doubt")

@@ -10,11 +10,11 @@ import (
 
 const (
 	// cutOffMemory is how long after a fault a host may still believe that it is cut off.
-	loneliness = 15 * second
+	cutOffMemory = 15 * second
 	// propagationTime is how long a connected host may take to learn of a success.
-	settling = 3 * second
+	propagationTime = 3 * second
 	// recoveryTime is how long a host with no healthy program may take to serve again.
-	recovery = 30 * second
+	recoveryTime = 30 * second
 	// slowLinkAllowance is what a host under a delay is given to roll back, beyond the deadline. A lab's deadline is
 	// seconds where a real one is minutes, but round trips do not shrink with it.
 	slowLinkAllowance = 8 * longestRoundTrip
@@ -58,7 +58,7 @@ func (r *record) onlyGoalsAreActivated() {
 				}
 			}
 			if why != "" && !r.ofLostGoal(h, a) {
-				r.broken(promise, "%s %s build %s of %s between %v and %v, %s",
+				r.violation(promise, "%s %s build %s of %s between %v and %v, %s",
 					h.Name, a.verb, short(a.Build), h.service, a.from, a.until, why)
 			}
 		}
@@ -74,8 +74,8 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 		return "P4", "although it was in no open wave of rollout " + o.Id
 	case !o.succeeded():
 		return "", ""
-	case r.alone(h, a):
-		if a.from > o.recalled && r.knew(h, o, a.from) {
+	case r.mayBeIsolated(h, a):
+		if a.from > o.recalled && r.knewOfWithdrawal(h, o, a.from) {
 			return "P5", "cut off, but knowing that rollout " + o.Id + " was withdrawn"
 		}
 		return "", ""
@@ -133,12 +133,12 @@ func (r *record) outsideWaves(h *instance, o *rollout, by moment) bool {
 // mayHaveFailed reports whether a host may have been unable to keep a rollout's build alive, by some moment.
 func (r *record) mayHaveFailed(h *instance, o *rollout, by moment) bool {
 	tried := slices.IndexFunc(h.processes, func(p *process) bool { return p.Build == o.build() && p.started < by })
-	return tried >= 0 && (badOn(r.programOf(o.Release), h) || r.struck(h.Name, h.processes[tried].forked, by, upsets...))
+	return tried >= 0 && (badOn(r.programOf(o.Release), h) || r.affected(h.Name, h.processes[tried].forked, by, harmsPrograms...))
 }
 
 // mayBeIsolated reports whether P4's exception may apply: the host was cut off, and had no healthy program.
-func (r *record) alone(h *instance, a activation) bool {
-	if !r.mayBeCutOff(h, a.forked-loneliness, a.until) {
+func (r *record) mayBeIsolated(h *instance, a activation) bool {
+	if !r.mayBeCutOff(h, a.forked-cutOffMemory, a.until) {
 		return false
 	}
 	serving := h.seenAt(a.forked).by
@@ -148,15 +148,15 @@ func (r *record) alone(h *instance, a activation) bool {
 	// A healthy program was serving, so the start needed a permit. The switch needs none if that program has failed since,
 	// and the host is still cut off.
 	last := h.seenAt(a.from).by
-	return serving.failed <= a.until && (last == nil || last.failed <= a.until) && r.mayBeCutOff(h, a.from-loneliness, a.until)
+	return serving.failed <= a.until && (last == nil || last.failed <= a.until) && r.mayBeCutOff(h, a.from-cutOffMemory, a.until)
 }
 
 // knewOfWithdrawal reports whether the host must have known that o was withdrawn. It must if it started another build
 // afterwards at a time when that took a permit, and has not lost its disk since.
-func (r *record) knew(h *instance, o *rollout, by moment) bool {
+func (r *record) knewOfWithdrawal(h *instance, o *rollout, by moment) bool {
 	return slices.ContainsFunc(h.processes, func(p *process) bool {
 		return p.forked > o.recalled && p.started < by && p.Build != o.build() &&
-			!r.alone(h, activation{process: p, until: p.started}) && !r.struck(h.Name, p.forked, by, damages...)
+			!r.mayBeIsolated(h, activation{process: p, until: p.started}) && !r.affected(h.Name, p.forked, by, damages...)
 	})
 }
 
@@ -168,16 +168,16 @@ func (r *record) hostsDoNotFlip() {
 			for _, p := range h.processes {
 				switch {
 				case r.lostAfter(o.ordered) <= p.started, p.forked < o.seen || p.started > o.running ||
-					r.mayBeCutOff(h, p.forked-loneliness, p.started) && p.Build != o.build():
-				case tried != nil && r.struck(h.Name, tried.forked, p.started, damages...):
+					r.mayBeCutOff(h, p.forked-cutOffMemory, p.started) && p.Build != o.build():
+				case tried != nil && r.affected(h.Name, tried.forked, p.started, damages...):
 					tried, left = nil, nil
 				case p.Build == o.build() && left != nil:
-					r.broken("P4", "%s gave up on rollout %s at %v, and started its build again at %v",
+					r.violation("P4", "%s gave up on rollout %s at %v, and started its build again at %v",
 						h.Name, o.Id, left.started, p.started)
 				case p.Build == o.build():
 					tried = p
 				case tried != nil && !r.mayHaveFailed(h, o, p.started):
-					r.broken("P4", "%s left the sound build of rollout %s for %s at %v",
+					r.violation("P4", "%s left the sound build of rollout %s for %s at %v",
 						h.Name, o.Id, short(p.Build), p.started)
 				case tried != nil:
 					left = p
@@ -204,7 +204,7 @@ func (r *record) rollbacksAreFast() {
 			}
 			// The build had succeeded before. Unless it is barred, it is the goal once more when its successor is withdrawn.
 			if again.Previous.GetBuild() == o.build() && o.undone() < again.withdrawn && again.withdrawn < o.recalled {
-				until = min(until, again.withdrawalOrdered()-hearing)
+				until = min(until, again.withdrawalOrdered()-observationLag)
 			}
 		}
 		for _, h := range r.hostsOf(o.Service) {
@@ -212,18 +212,18 @@ func (r *record) rollbacksAreFast() {
 			if back < from || badOn(r.programOf(o.Previous), h) {
 				continue
 			}
-			needsDownload := r.struck(h.Name, 0, back, damages...) ||
+			needsDownload := r.affected(h.Name, 0, back, damages...) ||
 				!slices.ContainsFunc(h.processes, func(p *process) bool {
 					return p.Build == o.Previous.Build && p.started < from
 				})
 			limit := millis(o.Policy.GetRollbackDeadlineMs())
-			able := func(t moment) bool { return r.inTouch(h, t) && (!needsDownload || len(r.tickAt(t).faults) == 0) }
+			able := func(t moment) bool { return r.connected(h, t) && (!needsDownload || len(r.tickAt(t).faults) == 0) }
 			undelayed := func(t moment) bool { return able(t) && r.tickAt(t).roundTrip(h.node) == 0 }
 			if due := min(
-				r.stretch(from, min(back, until), limit, undelayed),
-				r.stretch(from, min(back, until), limit+slowLinkAllowance, able),
+				r.heldFor(from, min(back, until), limit, undelayed),
+				r.heldFor(from, min(back, until), limit+slowLinkAllowance, able),
 			); due != never {
-				r.broken("P5", "rollout %s was undone at %v, and %s was due back by %v, but got there at %v",
+				r.violation("P5", "rollout %s was undone at %v, and %s was due back by %v, but got there at %v",
 					o.Id, from, h.Name, due, back)
 			}
 		}
@@ -257,13 +257,13 @@ func (r *record) hostsRecover() {
 				back = h.probes[i+j].at
 			}
 			since := moment(p.Sent)
-			due := r.stretch(since, back, recovery, func(t moment) bool {
+			due := r.heldFor(since, back, recoveryTime, func(t moment) bool {
 				return !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool {
-					return f.on(h.Name) && f.is(upsets) && !(f.ofSupervisors() && f.placed < t)
+					return f.on(h.Name) && f.is(harmsPrograms) && !(f.ofSupervisors() && f.placed < t)
 				})
 			})
-			if due != never && r.hasGoodBuild(h, p.at) && !r.struck(h.Name, 0, due, damages...) {
-				r.broken("P8", "%s had nothing healthy of %s from %v, and was due to serve again by %v, but did so at %v",
+			if due != never && r.hasGoodBuild(h, p.at) && !r.affected(h.Name, 0, due, damages...) {
+				r.violation("P8", "%s had nothing healthy of %s from %v, and was due to serve again by %v, but did so at %v",
 					h.Name, h.service, since, due, back)
 			}
 		}
@@ -276,8 +276,8 @@ func (r *record) hasGoodBuild(h *instance, t moment) bool {
 	var newest *api.Release
 	for _, o := range r.rolloutsOf(h.service) {
 		if o.succeeded() && o.ordered < t {
-			if newest = o.Release; o.recalled != never || o.ended+settling > t ||
-				r.mayBeCutOff(h, o.ended, o.ended+settling) {
+			if newest = o.Release; o.recalled != never || o.ended+propagationTime > t ||
+				r.mayBeCutOff(h, o.ended, o.ended+propagationTime) {
 				newest = nil
 			}
 		}

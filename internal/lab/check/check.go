@@ -20,24 +20,24 @@ import (
 const shownPerRule = 5
 
 var rules = []func(*record){
-	(*record).endingsNeverChange,       // P1
-	(*record).endingsComeInTime,        // P1
-	(*record).onlyGoalsAreActivated,    // P4, P5
-	(*record).hostsDoNotFlip,           // P4
-	(*record).rollbacksAreFast,         // P5
-	(*record).rejectedBuildsStayBarred, // P5
-	(*record).crashingBuildsAreJudged,  // P5
-	(*record).successesAreExact,        // P6
-	(*record).frozenHostsAreNotHealthy, // P6
-	(*record).hostsReachTheGoal,        // P6
-	(*record).readyMeansTwoRegions,     // P7
-	(*record).onlyOrdersAreCarriedOut,  // P8
-	(*record).noMajorityNoChange,       // P8
-	(*record).hostsRecover,             // P8
-	(*record).commitsArrive,            // P9
-	(*record).confirmedFactsStay,       // P10
-	(*record).writesAreLinearizable,    // P10
-	(*record).onlyBadBuildsAreBlamed,   // P10
+	(*record).endingsNeverChange,        // P1
+	(*record).endingsComeInTime,         // P1
+	(*record).onlyGoalsAreActivated,     // P4, P5
+	(*record).hostsDoNotFlip,            // P4
+	(*record).rollbacksAreFast,          // P5
+	(*record).rejectedBuildsStayBarred,  // P5
+	(*record).crashingBuildsGetAVerdict, // P5
+	(*record).successesAreExact,         // P6
+	(*record).frozenHostsAreNotHealthy,  // P6
+	(*record).hostsReachTheGoal,         // P6
+	(*record).readyMeansTwoRegions,      // P7
+	(*record).onlyOrdersAreCarriedOut,   // P8
+	(*record).noMajorityNoChange,        // P8
+	(*record).hostsRecover,              // P8
+	(*record).commitsArrive,             // P9
+	(*record).confirmedFactsStay,        // P10
+	(*record).writesAreLinearizable,     // P10
+	(*record).onlyBadBuildsAreBlamed,    // P10
 }
 
 // lastingRules apply to the whole history. The other rules are about decisions that a restore undoes, so they apply to each
@@ -78,13 +78,13 @@ func Judge(events []history.Event, into *result.Result) {
 	}
 	into.Checked = &result.Checked{
 		Rollouts: len(r.rollouts), Calls: len(r.calls), Readings: len(r.readings),
-		Commits: len(r.merges), Chores: map[string]int{},
+		Commits: len(r.merges), Maintenance: map[string]int{},
 	}
 	for _, f := range r.faults {
-		into.Checked.Faults += count(f.ID != ofChore)
+		into.Checked.Faults += count(f.ID != ofTask)
 	}
-	for _, c := range r.chores {
-		into.Checked.Chores[c.What]++
+	for _, c := range r.tasks {
+		into.Checked.Maintenance[c.What]++
 	}
 	for _, h := range r.instances {
 		into.Checked.Starts += len(h.processes)
@@ -104,7 +104,7 @@ func (r *record) apply(rules []func(*record)) {
 }
 
 // violation reports that a promise was broken. It prints each moment as seconds since the history began.
-func (r *record) broken(promise, format string, args ...any) {
+func (r *record) violation(promise, format string, args ...any) {
 	if r.counts[promise]++; r.counts[promise] > shownPerRule {
 		return
 	}

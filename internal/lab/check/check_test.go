@@ -14,7 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
-// Most broken stories stand beside the nearest one that is fine.
+// Most histories with a violation are listed beside a similar one that has none.
 func TestStories(t *testing.T) {
 	const ok, refused, unknown = history.OK, history.Refused, history.Unknown
 	const host, kill, isolate = scenario.Host, scenario.Kill, scenario.Isolate
@@ -69,7 +69,7 @@ func TestStories(t *testing.T) {
 		}
 		return st
 	}
-	anew := func(st *story, t float64, fate history.Fate) *story {
+	restoredEpoch := func(st *story, t float64, fate history.Fate) *story {
 		return followed(st, t-1).call(t, "RegisterBuild", fate, &api.RegisterBuildRequest{Service: "web", Build: "new"}, nil)
 	}
 	read := func(st *story, t float64, ready *api.Stamp) *story {
@@ -192,15 +192,15 @@ func TestStories(t *testing.T) {
 		"ready in one":                   {shipped().copies(10.5, "new", false, 0), "P7.*shown as ready"},
 		"no repair":                      {shipped().fault(16, 17, scenario.Wipe, scenario.Store, "store-1").heals(20, "new").copies(90, "new", true, 0), "P7.*not repaired"},
 		"run before ready":               {shipped().call(12, "GetBuild", ok, &api.GetBuildRequest{}, &api.Build{Id: "new"}), "P7.*not ready"},
-		"a forgotten build made anew":    {read(anew(timedOut(), 20, ok), 21, nil), ""},
-		"unready before it is made anew": {read(anew(timedOut(), 21, ok), 20, nil), "P7.*not ready"},
+		"a forgotten build made anew":    {read(restoredEpoch(timedOut(), 20, ok), 21, nil), ""},
+		"unready before it is made anew": {read(restoredEpoch(timedOut(), 21, ok), 20, nil), "P7.*not ready"},
 		"made anew with none between":    {read(timedOut().call(20, "RegisterBuild", ok, &api.RegisterBuildRequest{Build: "new"}, nil), 21, nil), "P7.*not ready"},
-		"not made anew, but refused":     {read(anew(timedOut(), 20, refused), 21, nil), "P7.*not ready"},
-		"made anew, ready, and unready":  {read(read(anew(timedOut(), 20, ok), 22, stamp(22)), 60, nil), "P7.*not ready"},
-		"the goal made anew":             {read(anew(shipped(), 20, ok), 21, nil), "P7.*not ready"},
-		"the third newest made anew":     {read(anew(then(then(shipped(), 20, "b"), 30, "c"), 40, ok), 41, nil), "P7.*not ready"},
-		"the candidate made anew":        {read(anew(timedOut(), 13, ok), 14, nil), "P7.*not ready"},
-		"made anew and run too soon":     {read(anew(timedOut().runs(21, "new", h1), 20, ok), 22, nil), "(?s).*P7.*not ready"},
+		"not made anew, but refused":     {read(restoredEpoch(timedOut(), 20, refused), 21, nil), "P7.*not ready"},
+		"made anew, ready, and unready":  {read(read(restoredEpoch(timedOut(), 20, ok), 22, stamp(22)), 60, nil), "P7.*not ready"},
+		"the goal made anew":             {read(restoredEpoch(shipped(), 20, ok), 21, nil), "P7.*not ready"},
+		"the third newest made anew":     {read(restoredEpoch(then(then(shipped(), 20, "b"), 30, "c"), 40, ok), 41, nil), "P7.*not ready"},
+		"the candidate made anew":        {read(restoredEpoch(timedOut(), 13, ok), 14, nil), "P7.*not ready"},
+		"made anew and run too soon":     {read(restoredEpoch(timedOut().runs(21, "new", h1), 20, ok), 22, nil), "(?s).*P7.*not ready"},
 
 		"a refused ship that runs":   {appears(refused), "P8.*refused"},
 		"a ship in doubt that runs":  {appears(unknown), ""},

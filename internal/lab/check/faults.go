@@ -12,7 +12,7 @@ const (
 	tickLength = second / 20
 	// rejoinTime is how long a restarted controller may take to get its vote back, once it can reach the servers that must
 	// confirm its log.
-	vouching = 5 * second
+	rejoinTime = 5 * second
 	// longestRoundTrip is the longest delay under which a host must still follow its goal.
 	longestRoundTrip = 3 * second
 )
@@ -29,8 +29,8 @@ var (
 	silences = append([]string{scenario.Pause, scenario.Isolate}, restarts...)
 	damages  = []string{scenario.Wipe, scenario.OldDisk, scenario.Corrupt}
 	// harmsPrograms can make a sound program fail, and harmsNodes can keep a node from working.
-	upsets  = append([]string{scenario.Pause, scenario.SlowDisk, scenario.DiskFull, scenario.Corrupt}, restarts...)
-	hinders = append([]string{scenario.Slow, scenario.Delay, scenario.Isolate}, upsets...)
+	harmsPrograms = append([]string{scenario.Pause, scenario.SlowDisk, scenario.DiskFull, scenario.Corrupt}, restarts...)
+	harmsNodes    = append([]string{scenario.Slow, scenario.Delay, scenario.Isolate}, harmsPrograms...)
 )
 
 func (f *fault) is(kinds []string) bool { return slices.Contains(kinds, f.Spec.Do) }
@@ -54,7 +54,7 @@ func (f *fault) freezes(p *process, t moment) bool {
 }
 
 // separates reports whether the fault is a partition between two regions.
-func (f *fault) parts(a, b string) bool {
+func (f *fault) separates(a, b string) bool {
 	side := func(region string) int {
 		return slices.IndexFunc(f.Spec.Sides, func(side []string) bool { return slices.Contains(side, region) })
 	}
@@ -62,12 +62,12 @@ func (f *fault) parts(a, b string) bool {
 }
 
 // affected reports whether a fault of one of the kinds may have acted on a node in a range of time.
-func (r *record) struck(name string, from, until moment, kinds ...string) bool {
+func (r *record) affected(name string, from, until moment, kinds ...string) bool {
 	return slices.ContainsFunc(r.faults, func(f *fault) bool { return f.during(from, until) && f.is(kinds) && f.on(name) })
 }
 
 // roleAffected is like affected, for any node of a role.
-func (r *record) roleStruck(role scenario.Role, from, until moment, kinds ...string) bool {
+func (r *record) roleAffected(role scenario.Role, from, until moment, kinds ...string) bool {
 	return slices.ContainsFunc(r.faults, func(f *fault) bool {
 		return f.during(from, until) && f.is(kinds) && len(f.Nodes) > 0 && r.nodes[f.Nodes[0]].Role == role
 	})
@@ -92,21 +92,21 @@ type tick struct {
 	faults []*fault // those that may be acting
 	// up lists the controllers that are certainly working. hasQuorum is true if a majority of all controllers is up and
 	// connected.
-	up       []node
-	allUp    bool
-	governed bool
+	up        []node
+	allUp     bool
+	hasQuorum bool
 	// leaderless is true if certainly no majority is running and connected. It and hasQuorum can both be false.
 	leaderless bool
 }
 
-func (k *tick) sound(n node) bool {
-	return !slices.ContainsFunc(k.faults, func(f *fault) bool { return f.is(hinders) && f.on(n.Name) })
+func (k *tick) unimpaired(n node) bool {
+	return !slices.ContainsFunc(k.faults, func(f *fault) bool { return f.is(harmsNodes) && f.on(n.Name) })
 }
 
 // responsive is like unimpaired, but tolerates added delays that total at most longestRoundTrip.
 func (k *tick) responsive(n node) bool {
 	return k.roundTrip(n) <= longestRoundTrip && !slices.ContainsFunc(k.faults, func(f *fault) bool {
-		return f.is(hinders) && f.on(n.Name) && f.Spec.Do != scenario.Delay
+		return f.is(harmsNodes) && f.on(n.Name) && f.Spec.Do != scenario.Delay
 	})
 }
 
@@ -121,12 +121,12 @@ func (k *tick) roundTrip(n node) (sum moment) {
 }
 
 func (k *tick) joined(a, b node) bool {
-	return !slices.ContainsFunc(k.faults, func(f *fault) bool { return f.parts(a.Region, b.Region) })
+	return !slices.ContainsFunc(k.faults, func(f *fault) bool { return f.separates(a.Region, b.Region) })
 }
 
 // reachesAll reports whether every node of all is unimpaired, and reachable from the node from.
 func (k *tick) reachesAll(from node, all []node) bool {
-	return !slices.ContainsFunc(all, func(n node) bool { return !k.sound(n) || !k.joined(from, n) })
+	return !slices.ContainsFunc(all, func(n node) bool { return !k.unimpaired(n) || !k.joined(from, n) })
 }
 
 func (r *record) role(role scenario.Role) (found []node) {
@@ -141,7 +141,7 @@ func (r *record) role(role scenario.Role) (found []node) {
 // computeTicks works out the state of the controllers at each tick. A restarted controller counts as up rejoinTime after its
 // log could have been confirmed (P10): by all the other controllers or, if its disk is intact, by a majority and every
 // store.
-func (r *record) followControllers() {
+func (r *record) computeTicks() {
 	everyController, stores := r.role(scenario.Controller), r.role(scenario.Store)
 	upAt, damaged := map[string]moment{}, map[string]bool{}
 	for t := r.began; t <= r.finished; t += tickLength {
@@ -164,30 +164,30 @@ func (r *record) followControllers() {
 			return n
 		}
 		for _, c := range controllers {
-			if r.struck(c.Name, t, t+tickLength, damages...) {
+			if r.affected(c.Name, t, t+tickLength, damages...) {
 				damaged[c.Name] = true
 			}
-			vouchable := k.reachesAll(c, controllers) ||
-				!damaged[c.Name] && peers(c, controllers, k.sound) >= majority && k.reachesAll(c, stores)
+			canRejoin := k.reachesAll(c, controllers) ||
+				!damaged[c.Name] && peers(c, controllers, k.unimpaired) >= majority && k.reachesAll(c, stores)
 			switch {
-			case r.struck(c.Name, t, t+tickLength, restarts...),
-				r.struck(c.Name, t, t+tickLength, scenario.DiskFull, scenario.Corrupt),
-				c.booted > t && r.did(history.Add, c.Name).began != never,
-				upAt[c.Name] > t && !(vouchable && k.sound(c)):
-				upAt[c.Name] = t + tickLength + vouching
-			case upAt[c.Name] <= t && k.sound(c):
+			case r.affected(c.Name, t, t+tickLength, restarts...),
+				r.affected(c.Name, t, t+tickLength, scenario.DiskFull, scenario.Corrupt),
+				c.booted > t && r.firstTask(history.Add, c.Name).began != never,
+				upAt[c.Name] > t && !(canRejoin && k.unimpaired(c)):
+				upAt[c.Name] = t + tickLength + rejoinTime
+			case upAt[c.Name] <= t && k.unimpaired(c):
 				k.up, damaged[c.Name] = append(k.up, c), false
 			}
 		}
 		k.leaderless, k.allUp = true, len(k.up) == len(controllers)
 		for _, c := range controllers {
-			if slices.Contains(k.up, c) && peers(c, k.up, k.sound) >= majority {
-				k.governed = true
+			if slices.Contains(k.up, c) && peers(c, k.up, k.unimpaired) >= majority {
+				k.hasQuorum = true
 			}
 			heard := 0
 			for _, other := range controllers {
 				if !r.silent(c.Name, t) && !r.silent(other.Name, t) && !slices.ContainsFunc(k.faults, func(f *fault) bool {
-					return f.surelyAt(t) && f.parts(c.Region, other.Region)
+					return f.surelyAt(t) && f.separates(c.Region, other.Region)
 				}) {
 					heard++
 				}
@@ -204,7 +204,7 @@ func (r *record) tickAt(t moment) *tick {
 
 // heldFor finds the first period of the given length, between from and until, throughout which a condition holds. It returns
 // the end of that period, or never.
-func (r *record) stretch(from, until, length moment, holds func(moment) bool) moment {
+func (r *record) heldFor(from, until, length moment, holds func(moment) bool) moment {
 	since := from
 	for t := from; t <= min(until, r.finished); t += tickLength {
 		if !holds(t) {
@@ -218,14 +218,14 @@ func (r *record) stretch(from, until, length moment, holds func(moment) bool) mo
 
 // ever reports whether a condition holds at some moment of a range.
 func (r *record) ever(from, until moment, holds func(moment) bool) bool {
-	return from <= until && (r.stretch(max(from, r.began), until, 0, holds) != never || holds(min(until, r.finished)))
+	return from <= until && (r.heldFor(max(from, r.began), until, 0, holds) != never || holds(min(until, r.finished)))
 }
 
 // connected reports whether nothing keeps a host from acting on a new decision. The host is responsive, a majority is up and
 // can make its decisions durable, and some relay links the host to every controller that could lead.
-func (r *record) inTouch(h *instance, t moment) bool {
+func (r *record) connected(h *instance, t moment) bool {
 	k := r.tickAt(t)
-	if !k.governed || !k.responsive(h.node) {
+	if !k.hasQuorum || !k.responsive(h.node) {
 		return false
 	}
 	relays, stores := r.role(scenario.Relay), r.role(scenario.Store)
@@ -233,10 +233,10 @@ func (r *record) inTouch(h *instance, t moment) bool {
 		if len(k.up) > 1 && !slices.ContainsFunc(k.up, func(other node) bool { return other != c && k.joined(c, other) }) {
 			continue // It cannot lead.
 		}
-		witnessed := k.allUp && k.reachesAll(c, k.up) ||
-			slices.ContainsFunc(stores, func(s node) bool { return k.sound(s) && k.joined(c, s) })
-		if !witnessed || !slices.ContainsFunc(relays, func(n node) bool {
-			return k.sound(n) && k.joined(c, n) && k.joined(h.node, n)
+		durable := k.allUp && k.reachesAll(c, k.up) ||
+			slices.ContainsFunc(stores, func(s node) bool { return k.unimpaired(s) && k.joined(c, s) })
+		if !durable || !slices.ContainsFunc(relays, func(n node) bool {
+			return k.unimpaired(n) && k.joined(c, n) && k.joined(h.node, n)
 		}) {
 			return false
 		}
@@ -246,11 +246,11 @@ func (r *record) inTouch(h *instance, t moment) bool {
 
 // mayBeCutOff reports whether anything in a range of time could have made a host believe that it was cut off.
 func (r *record) mayBeCutOff(h *instance, from, until moment) bool {
-	return r.struck(h.Name, from, until, scenario.Isolate, scenario.Slow, scenario.Delay) ||
-		r.roleStruck(scenario.Controller, from, until, hinders...) || r.roleStruck(scenario.Relay, from, until, hinders...) ||
+	return r.affected(h.Name, from, until, scenario.Isolate, scenario.Slow, scenario.Delay) ||
+		r.roleAffected(scenario.Controller, from, until, harmsNodes...) || r.roleAffected(scenario.Relay, from, until, harmsNodes...) ||
 		r.ever(from, until, func(t moment) bool {
 			k := r.tickAt(t)
-			return !k.governed || slices.ContainsFunc(k.faults, func(f *fault) bool {
+			return !k.hasQuorum || slices.ContainsFunc(k.faults, func(f *fault) bool {
 				return f.Spec.Do == scenario.Partition
 			})
 		})

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// promptly is how soon a controller without a majority must refuse, once it has had a failover's time to notice.
-	promptly = 5 * second
+	// refusalTime is how soon a controller without a majority must refuse, once it has had a failover's time to notice.
+	refusalTime = 5 * second
 	// searchLimit bounds the search for an order of one register's operations.
 	searchLimit = time.Minute
 )
@@ -83,7 +83,7 @@ func (r *record) onlyOrdersAreCarriedOut() {
 	for _, order := range r.orders("Rollback") {
 		for _, o := range r.rollouts {
 			if o.Id == order.answer() && o.undone() > order.done.returned {
-				r.broken("P5", "the rollback of %s was confirmed at %v, but was not shown until %v",
+				r.violation("P5", "the rollback of %s was confirmed at %v, but was not shown until %v",
 					o.Id, order.done.returned, o.undone())
 			}
 		}
@@ -106,7 +106,7 @@ func (r *record) explain(method, what string, needs func(*rollout) bool, fits fu
 		}
 		for _, c := range o.attempts {
 			if c.Fate == history.OK && c.response.(*api.Rollout).Id != o.answer() {
-				r.broken("P8", "one %s ran twice, on rollouts %s and %s", method, o.answer(), c.response.(*api.Rollout).Id)
+				r.violation("P8", "one %s ran twice, on rollouts %s and %s", method, o.answer(), c.response.(*api.Rollout).Id)
 			}
 		}
 	}
@@ -117,7 +117,7 @@ func (r *record) explain(method, what string, needs func(*rollout) bool, fits fu
 		if i := slices.IndexFunc(inDoubt, func(order *order) bool { return fits(o, order.attempts[0]) }); i >= 0 {
 			inDoubt = slices.Delete(inDoubt, i, i+1)
 		} else {
-			r.broken("P8", "rollout %s %s, but every %s that could have done that was refused or did something else",
+			r.violation("P8", "rollout %s %s, but every %s that could have done that was refused or did something else",
 				o.Id, what, method)
 		}
 	}
@@ -130,19 +130,19 @@ func (r *record) noMajorityNoChange() {
 	}
 	for _, o := range slices.Concat(r.orders("StartRollout"), r.orders("Rollback"), r.orders("ApplyService")) {
 		if o.done != nil && leaderless(o.invoked, o.done.returned) {
-			r.broken("P8", "%s carried out %s between %v and %v, when there was no majority",
+			r.violation("P8", "%s carried out %s between %v and %v, when there was no majority",
 				o.done.Server, o.done.Method, o.invoked, o.done.returned)
 		}
 		// A writer sits on the controller's own machine, so no fault of the network delays the answer.
 		c := o.attempts[0]
 		if !strings.HasPrefix(c.Client, history.WriterPrefix) ||
-			c.Fate == history.Refused && c.returned <= c.invoked+promptly {
+			c.Fate == history.Refused && c.returned <= c.invoked+refusalTime {
 			continue
 		}
-		from, until := c.invoked-failover, min(c.returned, c.invoked+promptly)
-		if leaderless(from, until) && c.returned < r.healed && !r.struck(c.Server, from, c.returned, restarts...) &&
-			!r.struck(c.Server, from, c.returned, scenario.Pause, scenario.SlowDisk) {
-			r.broken("P8", "%s had no majority when it was asked at %v, and answered at %v: %s: %s",
+		from, until := c.invoked-failover, min(c.returned, c.invoked+refusalTime)
+		if leaderless(from, until) && c.returned < r.healed && !r.affected(c.Server, from, c.returned, restarts...) &&
+			!r.affected(c.Server, from, c.returned, scenario.Pause, scenario.SlowDisk) {
+			r.violation("P8", "%s had no majority when it was asked at %v, and answered at %v: %s: %s",
 				c.Server, c.invoked, c.returned, c.Fate, c.Error)
 		}
 	}
@@ -192,7 +192,7 @@ func (r *record) writesAreLinearizable() {
 				by = o.done.returned
 			}
 			if read && by < o.invoked {
-				r.broken("P8", "the write of %s to %s was refused, but it was read at %v", mark, service, by)
+				r.violation("P8", "the write of %s to %s was refused, but it was read at %v", mark, service, by)
 			} else if read || o.done != nil {
 				operations = append(operations,
 					porcupine.Operation{Call: int64(o.invoked), Return: int64(by), Input: write(mark)})
@@ -200,16 +200,16 @@ func (r *record) writesAreLinearizable() {
 		}
 		switch verdict, info := porcupine.CheckOperationsVerbose(register, operations, searchLimit); verdict {
 		case porcupine.Illegal:
-			r.broken("P10", "no order of the %d reads and writes of %s explains their answers, from about %v",
-				len(operations), service, stuck(info))
+			r.violation("P10", "no order of the %d reads and writes of %s explains their answers, from about %v",
+				len(operations), service, linearizedUntil(info))
 		case porcupine.Unknown:
-			r.broken("P10", "the reads and writes of %s could not be put in order within %v", service, searchLimit)
+			r.violation("P10", "the reads and writes of %s could not be put in order within %v", service, searchLimit)
 		}
 	}
 }
 
 // linearizedUntil returns the start of the latest operation in any valid partial order, which is near the violation.
-func stuck(info porcupine.LinearizationInfo) (at moment) {
+func linearizedUntil(info porcupine.LinearizationInfo) (at moment) {
 	for _, partial := range slices.Concat(info.PartialLinearizationsOperations()...) {
 		for _, operation := range partial {
 			at = max(at, moment(operation.Call))

@@ -10,9 +10,9 @@ const (
 	// verifiedBefore is how long before a start the host may have verified the build. It cannot detect later corruption.
 	verifiedBefore = 3 * second
 	// switchTime is how long after a program is ready it may be given the traffic without any probe showing that.
-	switching = second
+	switchTime = second
 	// killTime is how long after its drain a process may take to be gone.
-	killing = 5 * second
+	killTime = 5 * second
 )
 
 // P2: every program that starts is the one that its build names, with every byte right.
@@ -22,18 +22,18 @@ func (r *record) bytesAreRight() {
 		if p := r.programOf(o.Release); p != nil {
 			made[o.build()] = p.ID
 		} else {
-			r.broken("P2", "rollout %s is of build %s, which nobody made", o.Id, short(o.build()))
+			r.violation("P2", "rollout %s is of build %s, which nobody made", o.Id, short(o.build()))
 		}
 	}
 	for _, h := range r.instances {
 		for _, p := range h.processes {
 			switch want, known := made[p.Build]; {
-			case p.badPayload != nil && r.struck(h.Name, p.forked-verifiedBefore, moment(p.badPayload.At), scenario.Corrupt):
+			case p.badPayload != nil && r.affected(h.Name, p.forked-verifiedBefore, moment(p.badPayload.At), scenario.Corrupt):
 			case p.badPayload != nil:
-				r.broken("P2", "%s started build %s at %v with a wrong payload: %s",
+				r.violation("P2", "%s started build %s at %v with a wrong payload: %s",
 					h.Name, short(p.Build), p.started, p.badPayload.Process.Detail)
 			case known && p.Program != want:
-				r.broken("P2", "%s started program %s at %v as build %s, which is program %s",
+				r.violation("P2", "%s started program %s at %v as build %s, which is program %s",
 					h.Name, p.Program, p.started, short(p.Build), want)
 			}
 		}
@@ -47,10 +47,10 @@ func (r *record) buildsCannotBeWritten() {
 			switch e := p.changedBuild; {
 			case e == nil:
 			case r.Shaped:
-				r.broken("P2", "on %s, the program of build %s could write to that build at %v: %s",
+				r.violation("P2", "on %s, the program of build %s could write to that build at %v: %s",
 					h.Name, short(p.Build), moment(e.At), e.Process.Detail)
 			default:
-				r.note("a program could write to its build, which is not judged in a run without namespaces")
+				r.note("a program could write to its build, which is not a violation in a run without namespaces")
 			}
 		}
 	}
@@ -61,7 +61,7 @@ func (r *record) stoppedProgramsEnd() {
 	for _, h := range r.instances {
 		service := r.Scenario.Service(h.service)
 		for i, p := range h.processes {
-			stopped := min(p.told, p.orphaned)
+			stopped := min(p.signalled, p.orphaned)
 			// Behind a proxy, an answer from a later program proves the switch away from this one.
 			// On a shared socket it does not.
 			for _, later := range h.processes[i+1:] {
@@ -69,11 +69,11 @@ func (r *record) stoppedProgramsEnd() {
 					stopped = min(stopped, later.serving)
 				}
 			}
-			due := r.stretch(stopped, p.lastSeen, moment(service.Drain().Duration())+killing, func(t moment) bool {
-				return !r.stopped(h.Name, t, t+tickLength) && !r.struck(h.Name, t, t+tickLength, scenario.SlowDisk)
+			due := r.heldFor(stopped, p.lastSeen, moment(service.Drain().Duration())+killTime, func(t moment) bool {
+				return !r.stopped(h.Name, t, t+tickLength) && !r.affected(h.Name, t, t+tickLength, scenario.SlowDisk)
 			})
 			if due != never {
-				r.broken("P5", "%s stopped build %s of %s at %v, and all of it was due to be gone by %v, but a process was alive at %v",
+				r.violation("P5", "%s stopped build %s of %s at %v, and all of it was due to be gone by %v, but a process was alive at %v",
 					h.Name, short(p.Build), h.service, stopped, due, p.lastSeen)
 			}
 		}
@@ -101,7 +101,7 @@ func (r *record) requestsNeverFail() {
 				r.nothingToRun(h.service, p.at) {
 				r.result.ProbeFailuresExcused++
 			} else if r.result.ProbeFailures++; first {
-				r.broken("P3", "a request to %s on %s failed at %v with no excuse: %s", h.service, h.Name, p.at, p.Error)
+				r.violation("P3", "a request to %s on %s failed at %v with no excuse: %s", h.service, h.Name, p.at, p.Error)
 			}
 		}
 	}
@@ -111,7 +111,7 @@ func (r *record) requestsNeverFail() {
 // own log. A process that died before answering any probe counts if it became ready since the last successful one.
 func (r *record) badBuildFailed(h *instance, last *process, lastGood, now moment) bool {
 	return slices.ContainsFunc(h.processes, func(p *process) bool {
-		inCharge := p == last || p.ready != never && p.ready >= lastGood-switching || h.replaced(last, p, lastGood)
+		inCharge := p == last || p.ready != never && p.ready >= lastGood-switchTime || h.replaced(last, p, lastGood)
 		return p.failed <= now && inCharge && badOn(r.programs[p.Program], h)
 	})
 }
@@ -120,13 +120,13 @@ func (r *record) badBuildFailed(h *instance, last *process, lastGood, now moment
 // ready. On a shared socket the first can go on answering while it drains, and so put off the failures that are due to
 // the second.
 func (h *instance) replaced(old, by *process, t moment) bool {
-	return old != nil && old.told <= t && old.started < by.started && by.ready <= t &&
+	return old != nil && old.signalled <= t && old.started < by.started && by.ready <= t &&
 		!slices.ContainsFunc(h.processes, func(p *process) bool { return by.ready < p.ready && p.ready <= t })
 }
 
 // nothingToRun reports whether a service's only good build had been taken back.
 func (r *record) nothingToRun(service string, t moment) bool {
 	return slices.ContainsFunc(r.rolloutsOf(service), func(o *rollout) bool {
-		return o.Previous == nil && o.undone() <= t+hearing
+		return o.Previous == nil && o.undone() <= t+observationLag
 	})
 }

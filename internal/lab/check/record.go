@@ -38,7 +38,7 @@ type record struct {
 	shipped   map[string]string           // a program's ID, by build
 	merges    []merge
 	faults    []*fault
-	chores    []chore
+	tasks     []task
 	lost      []window // to restores
 	calls     []*call  // in order of return
 	readings  []reading
@@ -96,7 +96,7 @@ type process struct {
 	*history.Process
 	forked, started, ready moment
 	// failed is when it crashed or became unhealthy, and signalled is when it got SIGTERM.
-	failed, told moment
+	failed, signalled moment
 	// orphaned is when it ended and left a child behind, and lastSeen when the lab last saw it or that child alive.
 	orphaned, lastSeen       moment
 	badPayload, changedBuild *history.Event
@@ -179,8 +179,8 @@ func newRecord(events []history.Event) *record {
 		case e.Fault != nil && faults[e.Fault.ID] != nil:
 			f := faults[e.Fault.ID]
 			f.Fault, f.lifting, f.gone = e.Fault, moment(e.Fault.Began), at
-		case e.Chore != nil:
-			r.chores = append(r.chores, chore{e.Chore, moment(e.Chore.Began), at})
+		case e.Maintenance != nil:
+			r.tasks = append(r.tasks, task{e.Maintenance, moment(e.Maintenance.Began), at})
 		case e.Process != nil:
 			on(e.Process.Host, e.Process.Service).logged(e)
 		case e.Probe != nil:
@@ -194,9 +194,9 @@ func newRecord(events []history.Event) *record {
 		}
 	}
 	r.gatherRollouts()
-	r.allowForChores()
+	r.addMaintenanceFaults()
 	if len(r.calls) > 0 {
-		r.followControllers()
+		r.computeTicks()
 	}
 	return r
 }
@@ -238,7 +238,7 @@ func (h *instance) logged(e history.Event) {
 	switch what := e.Process.What; {
 	case what == history.Started:
 		h.processes = append(h.processes, &process{
-			Process: e.Process, forked: moment(e.Process.Forked), started: at, ready: never, failed: never, told: never,
+			Process: e.Process, forked: moment(e.Process.Forked), started: at, ready: never, failed: never, signalled: never,
 			orphaned: never, serving: never,
 		})
 	case p == nil:
@@ -247,7 +247,7 @@ func (h *instance) logged(e history.Event) {
 	case what == history.Crashed, what == history.Unhealthy:
 		p.failed = min(p.failed, at)
 	case what == history.Terminated:
-		p.told = min(p.told, at)
+		p.signalled = min(p.signalled, at)
 	case what == history.BadPayload && p.badPayload == nil:
 		p.badPayload = &e
 	case what == history.ChangedBuild:
@@ -286,7 +286,7 @@ func (r *record) hostsOf(service string) []*instance {
 
 // programOf is what the lab made for a release, or nil if it made none.
 func (r *record) programOf(release *api.Release) *history.Program {
-	if i := r.place(release.GetCommit()); i >= 0 {
+	if i := r.position(release.GetCommit()); i >= 0 {
 		return r.programs[r.merges[i].Program]
 	} else if release.GetBuild() == "" {
 		return nil
@@ -295,7 +295,7 @@ func (r *record) programOf(release *api.Release) *history.Program {
 }
 
 // position returns a commit's index in the merges, or -1.
-func (r *record) place(commit string) int {
+func (r *record) position(commit string) int {
 	return slices.IndexFunc(r.merges, func(m merge) bool { return m.Commit == commit })
 }
 

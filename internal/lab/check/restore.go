@@ -11,7 +11,7 @@ import (
 
 // A window is the time from a backup to its restore. The restore keeps what was decided before the window, and undoes what
 // was decided in it.
-type window struct{ backup, restore chore }
+type window struct{ backup, restore task }
 
 // eras splits a history at each restore. Each era starts at the beginning of the history, but leaves out the windows that
 // earlier restores undid. It is checked as if the controllers had been down during those windows.
@@ -25,8 +25,8 @@ func (r *record) eras(events []history.Event) (eras []*record) {
 		era.lost = lost
 		return era
 	}
-	var backup chore
-	for _, c := range r.chores {
+	var backup task
+	for _, c := range r.tasks {
 		if c.What == history.Backup {
 			backup = c
 		} else if c.What == history.Restore {
@@ -44,10 +44,10 @@ func (r *record) eras(events []history.Event) (eras []*record) {
 func (r *record) without(events []history.Event, w window) (kept []history.Event) {
 	// A relay goes on showing undone state until it learns of the restore, which raises every epoch. Readings below the
 	// first epoch after the restore are therefore dropped.
-	anew := map[string]uint64{}
+	restoredEpoch := map[string]uint64{}
 	for service, goals := range r.goals {
 		if i := slices.IndexFunc(goals, func(g goal) bool { return g.invoked > w.restore.began }); i >= 0 {
-			anew[service] = goals[i].Goal.GetEpoch()
+			restoredEpoch[service] = goals[i].Goal.GetEpoch()
 		}
 	}
 	ran := map[string]bool{}
@@ -57,7 +57,7 @@ func (r *record) without(events []history.Event, w window) (kept []history.Event
 		switch c := e.Call; {
 		case e.Process != nil && within:
 			ran[e.Process.Build] = true
-		case e.Reading != nil && at >= w.backup.began && (within || e.Reading.Epoch < anew[e.Reading.Service]),
+		case e.Reading != nil && at >= w.backup.began && (within || e.Reading.Epoch < restoredEpoch[e.Reading.Service]),
 			c != nil && within && moment(c.Invoked) > w.backup.done,
 			// A build that first ran in the window has to become ready again after the restore.
 			c != nil && c.Method == "GetBuild" && ran[parse(c.Request, &api.GetBuildRequest{}).(*api.GetBuildRequest).Build]:
@@ -65,11 +65,11 @@ func (r *record) without(events []history.Event, w window) (kept []history.Event
 		case c != nil && within && c.Fate == history.OK:
 			inDoubt := *c
 			inDoubt.Fate, e.Call = history.Unknown, &inDoubt
-		case e.Chore == w.backup.Chore:
+		case e.Maintenance == w.backup.Maintenance:
 			// The outage starts to lift as soon as it is placed. It is then possible throughout but never certain, so it
 			// excuses delays and no rule expects refusals because of it.
 			kept = append(kept, history.Event{At: e.At, Fault: r.outage(w, false)})
-		case e.Chore == w.restore.Chore:
+		case e.Maintenance == w.restore.Maintenance:
 			kept = append(kept, history.Event{At: e.At, Fault: r.outage(w, true)})
 		}
 		kept = append(kept, e)
@@ -93,8 +93,8 @@ func (r *record) outage(w window, undone bool) *history.Fault {
 func (r *record) ofLostGoal(h *instance, a activation) bool {
 	return slices.ContainsFunc(r.lost, func(w window) bool {
 		within := func(from, until moment) bool { return until >= w.backup.began && from <= w.restore.began }
-		return within(a.from, a.until) || a.from > w.restore.began && r.alone(h, a) &&
-			slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == a.Build && within(p.forked, p.told) })
+		return within(a.from, a.until) || a.from > w.restore.began && r.mayBeIsolated(h, a) &&
+			slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == a.Build && within(p.forked, p.signalled) })
 	})
 }
 

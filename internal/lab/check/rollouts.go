@@ -14,14 +14,14 @@ import (
 
 const (
 	// observationLag is how long the lab may take to learn of an ending.
-	hearing = second
+	observationLag = second
 	// failover is what a change of leader may cost. A real deadline has a minute of slack for it, and a lab's has 5 s.
 	failover = 5 * second
 	// deadSilence is how long the hosts that started a build must be silent for that to be a verdict on it.
 	deadSilence = 60 * second
 	// A crashing build must get its verdict within verdictTime, plus the time that it takes to crash crashesForVerdict
 	// times.
-	judging, crashesToJudge = 15 * second, 4
+	verdictTime, crashesForVerdict = 15 * second, 4
 )
 
 // A rollout gathers all the answers that clients got about one rollout. The embedded message is the most complete one.
@@ -122,7 +122,7 @@ func (r *record) gatherRollouts() {
 		return cmp.Compare(a.Accepted.GetFleetMs(), b.Accepted.GetFleetMs())
 	})
 	for _, o := range r.rollouts {
-		if i := r.place(o.Release.GetCommit()); i >= 0 {
+		if i := r.position(o.Release.GetCommit()); i >= 0 {
 			o.ordered = moment(r.merges[i].Began)
 		}
 		for _, g := range r.goals[o.Service] {
@@ -154,22 +154,22 @@ func (r *record) rolloutsOf(service string) []*rollout {
 func (r *record) endingsNeverChange() {
 	for _, o := range r.rollouts {
 		if o.Ending != nil && (outcome(o.Rollout) == "" || !o.succeeded() && (o.Ending.Reason == "" || o.Withdrawal != nil)) {
-			r.broken("P1", "rollout %s has neither a success nor a rollback with a reason: %v", o.Id, o.Ending)
+			r.violation("P1", "rollout %s has neither a success nor a rollback with a reason: %v", o.Id, o.Ending)
 		}
 		for _, s := range o.sightings {
 			if s.Ending != nil && !proto.Equal(s.Ending, o.Ending) {
-				r.broken("P1", "rollout %s has two endings: %s showed {%v} at %v, and another answer {%v}",
+				r.violation("P1", "rollout %s has two endings: %s showed {%v} at %v, and another answer {%v}",
 					o.Id, s.Server, s.Ending, s.returned, o.Ending)
 				break
 			}
 		}
 		if o.running > o.ended {
-			r.broken("P1", "rollout %s was shown as ended at %v, and as running to a read that began at %v",
+			r.violation("P1", "rollout %s was shown as ended at %v, and as running to a read that began at %v",
 				o.Id, o.ended, o.running)
 		}
 		for _, s := range r.readings {
 			if s.Rollout == o.Id && s.Outcome != "" && o.Ending != nil && s.Outcome != outcome(o.Rollout) {
-				r.broken("P1", "%s showed %s rollout %s as %s at %v, but its ending is %s",
+				r.violation("P1", "%s showed %s rollout %s as %s at %v, but its ending is %s",
 					s.Server, s.Client, o.Id, s.Outcome, s.at, outcome(o.Rollout))
 				break
 			}
@@ -182,18 +182,18 @@ func (r *record) endingsComeInTime() {
 	for _, o := range r.rollouts {
 		due := o.seen + millis(o.Policy.GetDeadlineMs())
 		for t := o.seen; t <= min(due, o.ended, r.finished); t += tickLength {
-			if !r.tickAt(t).governed {
+			if !r.tickAt(t).hasQuorum {
 				due = max(due+tickLength, t+2*failover)
 			}
 			for _, f := range r.tickAt(t).faults {
-				mayDepose := f.Spec.Do == scenario.Partition || f.is(hinders) && f.Spec.Target.Role == scenario.Controller
+				mayDepose := f.Spec.Do == scenario.Partition || f.is(harmsNodes) && f.Spec.Target.Role == scenario.Controller
 				if mayDepose && t <= f.placed+tickLength {
 					due = max(due, t+2*failover)
 				}
 			}
 		}
-		if min(o.ended, r.finished) > due+hearing {
-			r.broken("P1", "rollout %s was accepted by %v and was due to end by %v, but its ending was first shown at %v",
+		if min(o.ended, r.finished) > due+observationLag {
+			r.violation("P1", "rollout %s was accepted by %v and was due to end by %v, but its ending was first shown at %v",
 				o.Id, o.seen, due, o.ended)
 		}
 	}
@@ -213,7 +213,7 @@ func (r *record) rejectedBuildsStayBarred() {
 		for _, later := range r.rolloutsOf(o.Service) {
 			if later != o && later.build() == o.build() && later.Accepted.GetFleetMs() >= since.FleetMs &&
 				!r.mayBeLifted(o, later) {
-				r.broken("P5", "build %s was rejected in rollout %s, and accepted again as rollout %s",
+				r.violation("P5", "build %s was rejected in rollout %s, and accepted again as rollout %s",
 					short(o.build()), o.Id, later.Id)
 			}
 		}
@@ -240,7 +240,7 @@ func (r *record) mayBeLifted(o, later *rollout) bool {
 }
 
 // P5: a build that crashes where the previous build does not gets a prompt verdict, without waiting for the deadline.
-func (r *record) crashingBuildsAreJudged() {
+func (r *record) crashingBuildsGetAVerdict() {
 	for _, o := range r.rollouts {
 		made, hosts := r.programOf(o.Release), r.hostsOf(o.Service)
 		if made == nil || !made.Behaviour.Crashes() ||
@@ -258,11 +258,11 @@ func (r *record) crashingBuildsAreJudged() {
 		}
 		// A second host may have to fetch the build before it can be asked.
 		fetching := 2 * r.Scenario.ShipFloor(o.Service, r.Scenario.Service(o.Service).SizeBytes())
-		limit := judging + moment((fetching + crashesToJudge*(made.Behaviour.Start+made.Behaviour.S)).Duration())
-		if due := r.stretch(crashes[needed-1], o.ended, limit, func(t moment) bool {
+		limit := verdictTime + moment((fetching + crashesForVerdict*(made.Behaviour.Start+made.Behaviour.S)).Duration())
+		if due := r.heldFor(crashes[needed-1], o.ended, limit, func(t moment) bool {
 			return r.tickAt(t).allUp && len(r.tickAt(t).faults) == 0
 		}); due != never {
-			r.broken("P5", "the build of rollout %s crashed at %v, and its verdict was due by %v, but the rollout ended at %v",
+			r.violation("P5", "the build of rollout %s crashed at %v, and its verdict was due by %v, but the rollout ended at %v",
 				o.Id, crashes[needed-1], due, o.ended)
 		}
 	}
@@ -300,11 +300,11 @@ func (r *record) onlyBadBuildsAreBlamed() {
 			continue
 		}
 		if !slices.ContainsFunc(r.hostsOf(o.Service), func(h *instance) bool {
-			return r.stretch(o.ordered, o.ended, deadSilence-failover, func(t moment) bool {
-				return !r.inTouch(h, t)
+			return r.heldFor(o.ordered, o.ended, deadSilence-failover, func(t moment) bool {
+				return !r.connected(h, t)
 			}) != never
 		}) {
-			r.broken("P10", "rollout %s blamed a sound build at %v: %s", o.Id, o.ended, o.Ending.Reason)
+			r.violation("P10", "rollout %s blamed a sound build at %v: %s", o.Id, o.ended, o.Ending.Reason)
 		}
 	}
 }
@@ -314,10 +314,10 @@ func (r *record) confirmedFactsStay() {
 	for _, o := range r.rollouts {
 		for _, s := range o.sightings {
 			if s.Release.GetBuild() != o.build() || !proto.Equal(s.Accepted, o.Accepted) {
-				r.broken("P10", "rollout %s is two different rollouts: see %s's answer at %v", o.Id, s.Server, s.returned)
+				r.violation("P10", "rollout %s is two different rollouts: see %s's answer at %v", o.Id, s.Server, s.returned)
 			}
 			if s.isRead() && s.invoked > o.withdrawn && s.Withdrawal == nil {
-				r.broken("P10", "rollout %s was shown as withdrawn at %v, but %s knew nothing of that at %v",
+				r.violation("P10", "rollout %s was shown as withdrawn at %v, but %s knew nothing of that at %v",
 					o.Id, o.withdrawn, s.Server, s.returned)
 			}
 		}
@@ -332,7 +332,7 @@ func (r *record) confirmedFactsStay() {
 		for _, o := range r.rolloutsOf(request.Service) {
 			if o.seen < c.invoked && o.Accepted.GetFleetMs() > listed[len(listed)-1].Accepted.GetFleetMs() &&
 				!slices.ContainsFunc(listed, func(m *api.Rollout) bool { return m.Id == o.Id }) {
-				r.broken("P10", "rollout %s was shown at %v, and is not in %s's list at %v",
+				r.violation("P10", "rollout %s was shown at %v, and is not in %s's list at %v",
 					o.Id, o.seen, c.Server, c.returned)
 			}
 		}
@@ -345,7 +345,7 @@ func (r *record) confirmedFactsStay() {
 		if s.Rollout != "" && s.at < r.healed && !slices.ContainsFunc(r.rollouts, func(o *rollout) bool {
 			return o.Id == s.Rollout
 		}) {
-			r.broken("P10", "%s showed rollout %s at %v, and no controller ever knew of it", s.Server, s.Rollout, s.at)
+			r.violation("P10", "%s showed rollout %s at %v, and no controller ever knew of it", s.Server, s.Rollout, s.at)
 		}
 	}
 }
@@ -362,7 +362,7 @@ func (r *record) epochsNeverGoBack() {
 		for _, g := range r.goals[service.Name] {
 			epoch := g.Goal.GetEpoch()
 			if other := goals[epoch]; other != nil && !proto.Equal(other, g.Goal) {
-				r.broken("P10", "epoch %d of %s names two goals: see %s's answer at %v",
+				r.violation("P10", "epoch %d of %s names two goals: see %s's answer at %v",
 					epoch, service.Name, g.Server, g.returned)
 			}
 			goals[epoch], all = g.Goal, append(all, shown{g.returned, epoch})
@@ -374,12 +374,12 @@ func (r *record) epochsNeverGoBack() {
 			}
 			all = append(all, shown{s.at, s.Epoch})
 			if g := goals[s.Epoch]; g != nil && g.Stable.GetBuild() != s.StableBuild {
-				r.broken("P10", "epoch %d of %s names two goals: see %s's status at %v",
+				r.violation("P10", "epoch %d of %s names two goals: see %s's status at %v",
 					s.Epoch, service.Name, s.Server, s.at)
 			}
 			key := [2]string{s.Client, s.Server}
-			if before, ok := last[key]; ok && s.Epoch < before.Epoch && !r.struck(s.Server, before.at, s.at, restarts...) {
-				r.broken("P10", "%s went back from epoch %d of %s to %d at %v",
+			if before, ok := last[key]; ok && s.Epoch < before.Epoch && !r.affected(s.Server, before.at, s.at, restarts...) {
+				r.violation("P10", "%s went back from epoch %d of %s to %d at %v",
 					s.Server, before.Epoch, service.Name, s.Epoch, s.at)
 			}
 			last[key] = s
@@ -391,7 +391,7 @@ func (r *record) epochsNeverGoBack() {
 		for _, g := range r.goals[service.Name] {
 			i, _ := slices.BinarySearchFunc(all, g.invoked, func(s shown, t moment) int { return cmp.Compare(s.at, t) })
 			if i > 0 && g.Goal.GetEpoch() < all[i-1].epoch {
-				r.broken("P10", "%s gave epoch %d of %s to a read that began at %v, after %d had been shown",
+				r.violation("P10", "%s gave epoch %d of %s to a read that began at %v, after %d had been shown",
 					g.Server, g.Goal.GetEpoch(), service.Name, g.invoked, all[i-1].epoch)
 			}
 		}
@@ -401,10 +401,10 @@ func (r *record) epochsNeverGoBack() {
 // P10: no node exits by itself, unless its disk is full or corrupted.
 func (r *record) nodesDoNotStopByThemselves() {
 	for _, e := range r.exits {
-		if x := e.Exit; r.struck(x.Node, 0, moment(e.At), scenario.Corrupt, scenario.DiskFull) {
+		if x := e.Exit; r.affected(x.Node, 0, moment(e.At), scenario.Corrupt, scenario.DiskFull) {
 			r.note(x.Node + " ended by itself after a fault of its disk, and was started again")
 		} else {
-			r.broken("P10", "%s ended by itself at %v (%s), and was started again: see its log",
+			r.violation("P10", "%s ended by itself at %v (%s), and was started again: see its log",
 				x.Node, moment(e.At), x.Status)
 		}
 	}

@@ -31,7 +31,7 @@ services: [{name: web, size_mb: 1, bake_s: 2, deadline_s: 60, rollback_deadline_
 `
 )
 
-// A story is a history that is told by hand, in seconds. A build, its program and its rollout have one name, and the
+// A story is a hand-written history, with times in seconds. A build, its program and its rollout have one name, and the
 // one called "bad" crashes. It begins with both hosts on "old", which succeeded at 5 s.
 type story struct {
 	events   []history.Event
@@ -157,7 +157,7 @@ func (s *story) fails(t float64) *story {
 		Sent: at(t), PreviousSent: at(t - 0.1)}})
 }
 
-// recovers ends a story about a failed request before it becomes one about a host that stays down.
+// recovers makes the host answer again, so that a test of a failed request does not also break the recovery rule.
 func (s *story) recovers() *story { return s.answers(15, "old", h1) }
 
 func (s *story) fault(from, until float64, do string, role scenario.Role, nodes ...string) *story {
@@ -168,19 +168,19 @@ func (s *story) fault(from, until float64, do string, role scenario.Role, nodes 
 	return s.add(from, history.Event{Fault: &f}).add(until, history.Event{Fault: &undone})
 }
 
-func (s *story) chore(from, until float64, what string, nodes ...string) *story {
-	return s.add(until, history.Event{Chore: &history.Chore{Began: at(from), What: what, Nodes: nodes}})
+func (s *story) task(from, until float64, what string, nodes ...string) *story {
+	return s.add(until, history.Event{Maintenance: &history.Maintenance{Began: at(from), What: what, Nodes: nodes}})
 }
 
 // replaces puts controller-3 in the place of controller-1.
 func (s *story) replaces(t float64) *story {
-	return s.chore(t-3, t-2, history.Add, "controller-3").
+	return s.task(t-3, t-2, history.Add, "controller-3").
 		add(t-2, history.Event{Node: &scenario.Node{Name: "controller-3", Role: scenario.Controller, Region: "east"}}).
-		chore(t-1, t, history.Replace, "controller-3", "controller-1")
+		task(t-1, t, history.Replace, "controller-3", "controller-1")
 }
 
 func (s *story) restores(backup, t float64) *story {
-	return s.chore(backup-0.5, backup, history.Backup).chore(t, t+1, history.Restore, "controller-0")
+	return s.task(backup-0.5, backup, history.Backup).task(t, t+1, history.Restore, "controller-0")
 }
 
 func (s *story) steals(t float64) *story {

@@ -13,10 +13,10 @@ const (
 	// freshness is the greatest age that a host's health report may have when a success is decided.
 	freshness = 6 * second
 	// detectionTime is how long a health check takes to find a program unhealthy: three failures, half a second apart.
-	noticing = 2 * second
+	detectionTime = 2 * second
 	// freezeDetectionTime is how long a host whose supervisor is frozen may still be shown as healthy. It is well short of
 	// the 10 s after which a supervisor is replaced, so that replacing it is not enough to pass.
-	noticingFreeze = 7 * second
+	freezeDetectionTime = 7 * second
 	// A service keeps the builds of its last keptGood successes, and the last keptSpare that were registered.
 	keptGood, keptSpare = 5, 10
 	// A service lists a shipped commit until this many later commits have been merged.
@@ -32,18 +32,18 @@ func (r *record) successesAreExact() {
 		missing := map[string]bool{}
 		for _, m := range o.Ending.Missing {
 			if missing[m.Name] = true; m.Reason == "" || r.nodes[m.Name].Role != scenario.Host {
-				r.broken("P6", "rollout %s names a missing host that is none, or gives no reason: %v", o.Id, m)
+				r.violation("P6", "rollout %s names a missing host that is none, or gives no reason: %v", o.Id, m)
 			}
 		}
 		// A host that was joining as the rollout began may or may not count.
 		var least, most, proven int
 		for _, h := range r.hostsOf(o.Service) {
-			counts := !r.struck(h.Name, 0, never, scenario.Join) || len(h.processes) > 0 && h.processes[0].started < o.ordered
+			counts := !r.affected(h.Name, 0, never, scenario.Join) || len(h.processes) > 0 && h.processes[0].started < o.ordered
 			mayBeOut, isOut := r.excluded(h.Name, o.ordered, o.ended)
 			counts, mayCount := counts && !mayBeOut, h.booted < o.seen && !isOut
 			healthy := r.baked(h, o)
 			if counts && !healthy && !missing[h.Name] {
-				r.broken("P6", "rollout %s succeeded at %v without naming %s, which was not healthy on it through the bake",
+				r.violation("P6", "rollout %s succeeded at %v without naming %s, which was not healthy on it through the bake",
 					o.Id, o.ended, h.Name)
 			}
 			least, most, proven = least+count(counts), most+count(mayCount), proven+count(healthy && mayCount)
@@ -51,12 +51,12 @@ func (r *record) successesAreExact() {
 		hosts, healthy := int(o.HostCount), int(o.Ending.HealthyCount)
 		switch {
 		case hosts < least || hosts > most:
-			r.broken("P6", "rollout %s counted %d hosts, but the service had between %d and %d", o.Id, hosts, least, most)
+			r.violation("P6", "rollout %s counted %d hosts, but the service had between %d and %d", o.Id, hosts, least, most)
 		case healthy+len(missing) != hosts || healthy > proven:
-			r.broken("P6", "rollout %s has %d healthy and %d missing of %d, and at most %d were healthy",
+			r.violation("P6", "rollout %s has %d healthy and %d missing of %d, and at most %d were healthy",
 				o.Id, healthy, len(missing), hosts, proven)
 		case healthy*1000 < hosts*995:
-			r.broken("P6", "rollout %s succeeded with %d of %d hosts, which is under 99.5%%", o.Id, healthy, hosts)
+			r.violation("P6", "rollout %s succeeded with %d of %d hosts, which is under 99.5%%", o.Id, healthy, hosts)
 		}
 	}
 }
@@ -71,7 +71,7 @@ func count(is bool) int {
 // decidedAfter returns the earliest moment at which a rollout's ending can have been decided. It uses the leader's wall
 // clock or, if that may be skewed, the fleet clock, which never runs fast.
 func (r *record) decidedAfter(o *rollout) moment {
-	if r.roleStruck(scenario.Controller, o.ordered-second, o.ended, scenario.ClockSkew) {
+	if r.roleAffected(scenario.Controller, o.ordered-second, o.ended, scenario.ClockSkew) {
 		return min(o.ordered+millis(o.Ending.Decided.GetFleetMs()-o.Accepted.GetFleetMs()), o.ended)
 	}
 	return min(max(r.began+millis(o.Ending.Decided.GetWallUnixMs()-r.WallUnixMs), o.ordered), o.ended)
@@ -85,7 +85,7 @@ func (r *record) baked(h *instance, o *rollout) bool {
 		if p.Build != o.build() {
 			return false
 		}
-		until := min(o.ended, p.failed+noticing, p.told)
+		until := min(o.ended, p.failed+detectionTime, p.signalled)
 		for _, f := range r.faults {
 			// A supervisor's successor may start a program before the lab has recorded the kill.
 			running := p.started < f.began || p.started < f.placed && !f.ofSupervisors()
@@ -111,7 +111,7 @@ func (r *record) frozenHostsAreNotHealthy() {
 			counts := slices.DeleteFunc(slices.Clone(r.readings), func(s reading) bool {
 				return s.Service != service.Name || s.Hosts == 0
 			})
-			due := r.stretch(f.placed, f.lifting, noticingFreeze, func(t moment) bool {
+			due := r.heldFor(f.placed, f.lifting, freezeDetectionTime, func(t moment) bool {
 				k := r.tickAt(t)
 				heard, _ := slices.BinarySearchFunc(counts, t, func(s reading, t moment) int { return cmp.Compare(s.at, t) })
 				if heard == 0 || !k.allUp || slices.ContainsFunc(k.faults, func(f *fault) bool { return !f.ofSupervisors() }) {
@@ -121,7 +121,7 @@ func (r *record) frozenHostsAreNotHealthy() {
 				return frozen > 0 && counts[heard-1].Healthy > counts[heard-1].Hosts-frozen
 			})
 			if due != never {
-				r.broken("P6", "the supervisors of %v were frozen at %v, and the status of %s still counted one as healthy at %v",
+				r.violation("P6", "the supervisors of %v were frozen at %v, and the status of %s still counted one as healthy at %v",
 					f.Nodes, f.placed, service.Name, due)
 			}
 		}
@@ -151,12 +151,12 @@ func (r *record) hostsReachTheGoal() {
 	for _, service := range r.Scenario.Services {
 		goals := r.goals[service.Name]
 		if len(goals) == 0 || goals[len(goals)-1].invoked < r.healed {
-			r.broken("P10", "no controller said what %s is to run after the faults were undone", service.Name)
+			r.violation("P10", "no controller said what %s is to run after the faults were undone", service.Name)
 			continue
 		}
 		last := goals[len(goals)-1]
 		if last.ActiveRollout != "" {
-			r.broken("P6", "%s did not come to rest: rollout %s was running at %v",
+			r.violation("P6", "%s did not come to rest: rollout %s was running at %v",
 				service.Name, last.ActiveRollout, last.returned)
 			continue
 		}
@@ -171,13 +171,13 @@ func (r *record) hostsReachTheGoal() {
 			continue
 		}
 		if got := last.Goal.GetStable().GetBuild(); got != want.GetBuild() {
-			r.broken("P10", "the goal of %s is build %s, but the newest success that stands is %s",
+			r.violation("P10", "the goal of %s is build %s, but the newest success that stands is %s",
 				service.Name, short(got), short(want.GetBuild()))
 		}
 		for _, h := range r.hostsOf(service.Name) {
 			if want != nil && h.last != nil && !badOn(r.programOf(want), h) &&
 				(h.last.Error != "" || h.last.Build != want.Build) {
-				r.broken("P6", "%s was never brought to build %s of %s: its last answer was %q",
+				r.violation("P6", "%s was never brought to build %s of %s: its last answer was %q",
 					h.Name, short(want.Build), h.service, short(h.last.Build)+h.last.Error)
 			}
 		}
@@ -200,8 +200,8 @@ func (r *record) readyMeansTwoRegions() {
 			if !ok || b.Id != o.build() || b.Ready != nil || r.storesDamaged(c.returned) {
 				continue
 			}
-			if started := r.lastStart(o, c.invoked); started > 0 && !r.madeAnew(o, started, c) && !r.storeShutOut(started, c) {
-				r.broken("P7", "build %s was started at %v, but was not ready at %v", short(b.Id), started, c.invoked)
+			if started := r.lastStart(o, c.invoked); started > 0 && !r.registeredAgain(o, started, c) && !r.storeRevoked(started, c) {
+				r.violation("P7", "build %s was started at %v, but was not ready at %v", short(b.Id), started, c.invoked)
 				break
 			}
 		}
@@ -211,9 +211,9 @@ func (r *record) readyMeansTwoRegions() {
 		switch {
 		case regions(c.Whole) >= 2:
 		case at > r.healed && c.Final:
-			r.broken("P7", "the goal, build %s, was not repaired: at %v it is whole in %v only", short(c.Build), at, c.Whole)
-		case !r.roleStruck(scenario.Store, r.madeAfter(c.Build), at, damages...) && r.needed(c.Build, at):
-			r.broken("P7", "build %s was shown as ready, but at %v it was whole in %v only", short(c.Build), at, c.Whole)
+			r.violation("P7", "the goal, build %s, was not repaired: at %v it is whole in %v only", short(c.Build), at, c.Whole)
+		case !r.roleAffected(scenario.Store, r.madeAfter(c.Build), at, damages...) && r.needed(c.Build, at):
+			r.violation("P7", "build %s was shown as ready, but at %v it was whole in %v only", short(c.Build), at, c.Whole)
 		}
 	}
 }
@@ -232,7 +232,7 @@ func (r *record) lastStart(o *rollout, before moment) (last moment) {
 
 // registeredAgain reports whether a read may rightly show a rollout's build as not ready. That is so if, since the build was
 // last started, the fleet was allowed to forget it, it was registered again, and it has not been shown as ready since.
-func (r *record) madeAnew(o *rollout, started moment, read *call) bool {
+func (r *record) registeredAgain(o *rollout, started moment, read *call) bool {
 	others := map[string]bool{}
 	for _, c := range r.calls {
 		if c.Method != "RegisterBuild" || c.Fate == history.Refused || c.invoked > read.returned {
@@ -277,7 +277,7 @@ func registers(c *call, build string) bool {
 }
 
 func (r *record) storesDamaged(by moment) bool {
-	return r.roleStruck(scenario.Store, 0, by, damages...)
+	return r.roleAffected(scenario.Store, 0, by, damages...)
 }
 
 // madeAfter returns a moment before which no store can have had the build.
@@ -297,7 +297,7 @@ func (r *record) madeAfter(build string) moment {
 // needed reports whether the stores had to keep a build at some moment.
 func (r *record) needed(build string, t moment) bool {
 	return slices.ContainsFunc(r.rollouts, func(o *rollout) bool {
-		return o.build() == build && o.undone() > t && o.ended+settling > t
+		return o.build() == build && o.undone() > t && o.ended+propagationTime > t
 	})
 }
 
@@ -321,27 +321,27 @@ func (r *record) commitsArrive() {
 		toCome[m.Service] -= count(known[m.Commit])
 		arrived, rejected := never, false
 		for _, o := range r.rolloutsOf(m.Service) {
-			if r.place(o.Release.GetCommit()) >= i && o.succeeded() {
+			if r.position(o.Release.GetCommit()) >= i && o.succeeded() {
 				arrived = min(arrived, o.ended)
-			} else if r.place(o.Release.GetCommit()) >= i && o.Ending.GetCause() == api.Cause_CAUSE_OPERATOR {
+			} else if r.position(o.Release.GetCommit()) >= i && o.Ending.GetCause() == api.Cause_CAUSE_OPERATOR {
 				rejected = true
 			}
 		}
 		if !known[m.Commit] && arrived < listed[m.Service] && toCome[m.Service] < keptCommits {
-			r.broken("P9", "commit %d of step %d is not among the commits of %s", m.Position, m.Step, m.Service)
+			r.violation("P9", "commit %d of step %d is not among the commits of %s", m.Position, m.Step, m.Service)
 		}
 		if !m.Sound || m.Step == 0 || rejected && arrived == never {
 			continue
 		}
 		limit := moment(r.Scenario.Service(m.Service).Deadline.Duration()) * 2 / 3
 		held := r.heldByOperators(m.Service)
-		due := r.stretch(m.at, arrived, limit, func(t moment) bool {
+		due := r.heldFor(m.at, arrived, limit, func(t moment) bool {
 			return !held(t) && !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool {
 				return f.Spec.Do != scenario.ClockSkew && f.Spec.Do != scenario.Join
 			})
 		})
 		if due != never || arrived == never && r.healed != never {
-			r.broken("P9", "commit %d of step %d was merged at %v and was due by %v, but was first in a success at %v",
+			r.violation("P9", "commit %d of step %d was merged at %v and was due by %v, but was first in a success at %v",
 				m.Position, m.Step, m.at, min(due, r.finished), arrived)
 		}
 	}

@@ -44,12 +44,12 @@ type Active struct {
 	undos []func() error
 }
 
-// Draw picks the nodes that a fault is to strike now, preferring those that are under no fault yet.
+// Draw picks the nodes that a fault is to hit now, preferring those that are under no fault yet.
 func (in *Injector) Draw(ctx context.Context, spec scenario.Fault, rng *rand.Rand) ([]scenario.Node, error) {
 	if spec.Do == scenario.Partition || spec.Do == scenario.Join {
 		return nil, nil
 	}
-	now := scenario.Situation{Struck: in.Struck}
+	now := scenario.Situation{Struck: in.Affected}
 	if spec.Target.Leader != nil {
 		leader, err := in.bed.Leader(ctx)
 		if err != nil {
@@ -73,7 +73,7 @@ func (in *Injector) Draw(ctx context.Context, spec scenario.Fault, rng *rand.Ran
 }
 
 // ResolveSides replaces "leader" and "others" in a partition's sides with the regions that they now stand for.
-func (in *Injector) Place(ctx context.Context, spec scenario.Fault) (scenario.Fault, error) {
+func (in *Injector) ResolveSides(ctx context.Context, spec scenario.Fault) (scenario.Fault, error) {
 	if !spec.SidesWithLeader() {
 		return spec, nil
 	}
@@ -85,7 +85,7 @@ func (in *Injector) Place(ctx context.Context, spec scenario.Fault) (scenario.Fa
 }
 
 // Inject applies a fault to all its nodes at once. If it fails, it undoes the part that was applied.
-func (in *Injector) Strike(spec scenario.Fault, nodes []scenario.Node) (*Active, error) {
+func (in *Injector) Inject(spec scenario.Fault, nodes []scenario.Node) (*Active, error) {
 	in.mu.Lock()
 	in.lastID++
 	a := &Active{Fault: history.Fault{ID: in.lastID, Began: clock.Boot(), Spec: spec}}
@@ -111,7 +111,7 @@ func (in *Injector) Strike(spec scenario.Fault, nodes []scenario.Node) (*Active,
 func (in *Injector) apply(a *Active) error {
 	switch a.Spec.Do {
 	case scenario.Partition:
-		return a.keep(in.bed.Network.Partition(a.Spec.Sides, a.Spec.OneWay))
+		return a.addUndo(in.bed.Network.Partition(a.Spec.Sides, a.Spec.OneWay))
 	case scenario.Join:
 		joined, err := in.bed.Join(a.Spec.Region, a.Spec.Count)
 		for _, n := range joined {
@@ -122,12 +122,12 @@ func (in *Injector) apply(a *Active) error {
 	if len(a.Nodes) == 0 {
 		return errors.New("no node matches its target")
 	}
-	return atOnce(a.Nodes, func(name string) error { return in.strikeNode(a, in.bed.Node(name)) })
+	return inParallel(a.Nodes, func(name string) error { return in.injectOn(a, in.bed.Node(name)) })
 }
 
 func (in *Injector) undo(a *Active) error {
 	began := clock.Boot()
-	err := atOnce(a.undos, func(undo func() error) error { return undo() })
+	err := inParallel(a.undos, func(undo func() error) error { return undo() })
 	undone := a.Fault
 	undone.Began, undone.Undone = began, true
 	in.bed.Recorder.Record(history.Event{Fault: &undone})
@@ -148,7 +148,7 @@ func (in *Injector) Injected() int { return int(in.injected.Load()) }
 
 // UndoAll ends every active fault.
 func (in *Injector) UndoAll() error {
-	return atOnce(in.Active(), func(a *Active) error { return a.Undo() })
+	return inParallel(in.Active(), func(a *Active) error { return a.Undo() })
 }
 
 // Active lists the faults that are in place.
@@ -158,8 +158,8 @@ func (in *Injector) Active() []*Active {
 	return slices.Clone(in.active)
 }
 
-// Struck reports whether a node is under a fault.
-func (in *Injector) Struck(name string) bool {
+// Affected reports whether a node is under a fault.
+func (in *Injector) Affected(name string) bool {
 	return slices.ContainsFunc(in.Active(), func(a *Active) bool { return len(a.undos) > 0 && slices.Contains(a.Nodes, name) })
 }
 
@@ -169,7 +169,7 @@ func (in *Injector) CutOff(host scenario.Node) bool {
 }
 
 // addUndo stores undo, unless it is nil, and passes err through.
-func (a *Active) keep(undo func() error, err error) error {
+func (a *Active) addUndo(undo func() error, err error) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if undo != nil {
@@ -197,7 +197,7 @@ func (a *Active) where() string {
 	return strings.Join(a.Nodes, ",")
 }
 
-func atOnce[T any](items []T, f func(T) error) error {
+func inParallel[T any](items []T, f func(T) error) error {
 	errs := make([]error, len(items))
 	var all sync.WaitGroup
 	for i, item := range items {

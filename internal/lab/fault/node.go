@@ -21,29 +21,29 @@ const (
 	corruptFromBytes = 64 << 10
 )
 
-func (in *Injector) strikeNode(a *Active, n *testbed.Node) error {
+func (in *Injector) injectOn(a *Active, n *testbed.Node) error {
 	spec, network := a.Spec, in.bed.Network
 	if spec.Target.Role == scenario.Supervisor {
-		return strikeSupervisors(a, n)
+		return injectOnSupervisors(a, n)
 	}
 	scope := machine.Scope(spec.Target.Role == scenario.Agent)
 	switch spec.Do {
 	case scenario.Kill:
-		return a.keep(n.Kill(scope, nil, nil))
+		return a.addUndo(n.Kill(scope, nil, nil))
 	case scenario.Pause:
-		return a.keep(n.Pause(scope))
+		return a.addUndo(n.Pause(scope))
 	case scenario.Isolate:
-		return a.keep(network.Isolate(n.Name))
+		return a.addUndo(network.Isolate(n.Name))
 	case scenario.Slow:
-		return a.keep(network.Slow(n.Name, spec.Mbit))
+		return a.addUndo(network.Slow(n.Name, spec.Mbit))
 	case scenario.Delay:
-		return a.keep(network.Delay(n.Name, time.Duration(spec.RTTMs*float64(time.Millisecond))))
+		return a.addUndo(network.Delay(n.Name, time.Duration(spec.RTTMs*float64(time.Millisecond))))
 	case scenario.PowerLoss:
 		return in.cutPower(a, n)
 	case scenario.Wipe:
-		return a.keep(n.Kill(machine.Everything, nil, n.Wipe))
+		return a.addUndo(n.Kill(machine.Everything, nil, n.Wipe))
 	case scenario.OldDisk:
-		return a.keep(n.Kill(machine.Everything, nil, func() error {
+		return a.addUndo(n.Kill(machine.Everything, nil, func() error {
 			age, err := n.Rewind(spec.Age.Duration())
 			if age < spec.Age.Duration() {
 				a.note("%s was only %.1f s old, so its disk came back empty", n.Name, age.Seconds())
@@ -57,7 +57,7 @@ func (in *Injector) strikeNode(a *Active, n *testbed.Node) error {
 		if err != nil {
 			return err
 		}
-		return a.keep(func() error {
+		return a.addUndo(func() error {
 			a.note("%s altered %d of its writes to peers", n.Name, stop())
 			return nil
 		}, nil)
@@ -67,15 +67,15 @@ func (in *Injector) strikeNode(a *Active, n *testbed.Node) error {
 		}
 	case scenario.DiskFull, scenario.SlowDisk:
 		if n.Disk == nil {
-			return fmt.Errorf("%s: %w", n.Name, n.DiskTrouble)
+			return fmt.Errorf("%s: %w", n.Name, n.DiskErr)
 		}
 	default:
 		return errors.New("the lab knows no such fault")
 	}
-	return a.keep(in.adjust(n, &a.Spec))
+	return a.addUndo(in.adjust(n, &a.Spec))
 }
 
-func strikeSupervisors(a *Active, n *testbed.Node) error {
+func injectOnSupervisors(a *Active, n *testbed.Node) error {
 	var count int
 	var resume func() error
 	if a.Spec.Do == scenario.Pause {
@@ -86,7 +86,7 @@ func strikeSupervisors(a *Active, n *testbed.Node) error {
 	if count == 0 {
 		a.note("%s had no supervisor to %s", n.Name, a.Spec.Do)
 	}
-	return a.keep(resume, nil)
+	return a.addUndo(resume, nil)
 }
 
 // cutPower takes the node off the network first, since a machine without power closes no connection.
@@ -100,10 +100,10 @@ func (in *Injector) cutPower(a *Active, n *testbed.Node) error {
 	if n.Disk != nil {
 		before, after = n.Disk.CutPower, n.Disk.Recover
 	} else {
-		a.note("unsynced writes survived the power loss: %v", n.DiskTrouble)
+		a.note("unsynced writes survived the power loss: %v", n.DiskErr)
 	}
 	restart, err := n.Kill(machine.Everything, before, after)
-	return a.keep(func() error { return errors.Join(reconnect(), restart()) }, err)
+	return a.addUndo(func() error { return errors.Join(reconnect(), restart()) }, err)
 }
 
 // adjust applies a fault that changes a setting of the node: its clock, or its disk's speed or free space. When such faults

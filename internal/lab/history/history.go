@@ -16,21 +16,21 @@ import (
 type Event struct {
 	At time.Duration `json:"t"`
 
-	Begin   *Begin         `json:"begin,omitempty"`
-	Node    *scenario.Node `json:"node,omitempty"` // A machine was started for the first time.
-	Phase   Phase          `json:"phase,omitempty"`
-	Step    *Step          `json:"step,omitempty"`
-	Program *Program       `json:"program,omitempty"`
-	Merge   *Merge         `json:"merge,omitempty"`
-	Call    *Call          `json:"call,omitempty"`
-	Reading *Reading       `json:"reading,omitempty"`
-	Fault   *Fault         `json:"fault,omitempty"`
-	Chore   *Chore         `json:"chore,omitempty"`
-	Process *Process       `json:"process,omitempty"`
-	Probe   *Probe         `json:"probe,omitempty"`
-	Last    *Probe         `json:"last,omitempty"` // A host's answer when all is over.
-	Copies  *Copies        `json:"copies,omitempty"`
-	Exit    *Exit          `json:"exit,omitempty"`
+	Begin       *Begin         `json:"begin,omitempty"`
+	Node        *scenario.Node `json:"node,omitempty"` // A machine was started for the first time.
+	Phase       Phase          `json:"phase,omitempty"`
+	Step        *Step          `json:"step,omitempty"`
+	Program     *Program       `json:"program,omitempty"`
+	Merge       *Merge         `json:"merge,omitempty"`
+	Call        *Call          `json:"call,omitempty"`
+	Reading     *Reading       `json:"reading,omitempty"`
+	Fault       *Fault         `json:"fault,omitempty"`
+	Maintenance *Maintenance   `json:"chore,omitempty"`
+	Process     *Process       `json:"process,omitempty"`
+	Probe       *Probe         `json:"probe,omitempty"`
+	Last        *Probe         `json:"last,omitempty"` // A host's answer when all is over.
+	Copies      *Copies        `json:"copies,omitempty"`
+	Exit        *Exit          `json:"exit,omitempty"`
 }
 
 // Begin is the first event.
@@ -162,9 +162,9 @@ type Fault struct {
 	Began  time.Duration `json:"began"`
 	Undone bool          `json:"undone,omitempty"`
 	// Spec is what was asked for. If its target's role is "agent", a kill or pause spared supervisors and programs. If it
-	// is "supervisor", it struck only the supervisors that were running then.
+	// is "supervisor", it hit only the supervisors that were running then.
 	Spec scenario.Fault `json:"spec"`
-	// Nodes are those that were struck, or that joined. A partition has none.
+	// Nodes are those that it hit, or that joined. A partition has none.
 	Nodes []string `json:"nodes,omitempty"`
 	// Files are those that corrupt changed, as node/path.
 	Files []string `json:"files,omitempty"`
@@ -174,7 +174,7 @@ type Fault struct {
 
 // A Maintenance is one step of a maintenance task. It took effect between Began and the event's time, however many attempts
 // that took. If Error is set, the step was abandoned, and may or may not have taken effect.
-type Chore struct {
+type Maintenance struct {
 	Began time.Duration `json:"began"`
 	What  string        `json:"what"`
 	Nodes []string      `json:"nodes,omitempty"`

@@ -89,12 +89,12 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	if cfg.Hosts < 1 {
 		return nil, fmt.Errorf("a fleet of %d hosts shows nothing", cfg.Hosts)
 	}
-	w := &world{Config: cfg, wan: wan{roundTrip: cfg.RoundTrip}}
+	w := &cluster{Config: cfg, wan: wan{roundTrip: cfg.RoundTrip}}
 	defer w.close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	t := &trial{world: w}
-	if err := t.found(ctx); err != nil {
+	t := &loadTest{cluster: w}
+	if err := t.start(ctx); err != nil {
 		return nil, err
 	}
 
@@ -114,7 +114,7 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 		}
 		var err error
 		if !cfg.Plain {
-			if err = w.tellCrowds(ctx, "Collect", struct{}{}); err != nil {
+			if err = w.callWorkers(ctx, "Collect", struct{}{}); err != nil {
 				return result, err
 			}
 		}
@@ -132,7 +132,7 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	return result, nil
 }
 
-func (w *world) teams() int { return min(teams, (w.Hosts+hostsPerRack-1)/hostsPerRack) }
+func (w *cluster) teams() int { return min(teams, (w.Hosts+hostsPerRack-1)/hostsPerRack) }
 
 // most returns 99.5% of a number of hosts.
 func most(hosts int) int { return hosts - fleet.MayBeMissing(hosts) }

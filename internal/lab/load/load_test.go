@@ -13,11 +13,11 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	BeCrowd()
+	ServeWorker()
 	os.Exit(m.Run())
 }
 
-// Run fails on a wrong answer. Its figures depend on the machine, so they are not judged here.
+// Run fails on a wrong answer. Its figures depend on the machine, so they are not checked here.
 func TestASmallFleetOutlivesAllItsRelays(t *testing.T) {
 	binary := filepath.Join(t.TempDir(), "fleetwave")
 	if out, err := exec.Command("go", "build", "-o", binary, "../../../cmd/fleetwave").CombinedOutput(); err != nil {

@@ -46,12 +46,12 @@ type Usage struct {
 }
 
 // measure runs a phase, and returns what it cost.
-func (w *world) measure(ctx context.Context, watchers *watchers, phase func()) (load Load) {
+func (w *cluster) measure(ctx context.Context, watchers *watchers, phase func()) (load Load) {
 	ctx, done := context.WithCancel(ctx)
 	var sampling sync.WaitGroup
 	sampling.Go(func() { load.Controller, _ = sample(ctx, w.controllers) })
 	sampling.Go(func() { load.Relay, _ = sample(ctx, w.relays) })
-	sampling.Go(func() { _, load.HostCores = sample(ctx, w.crowds) })
+	sampling.Go(func() { _, load.HostCores = sample(ctx, w.workers) })
 	began := time.Now()
 	busy := machine.MeterCores()
 	watchers.take()
@@ -123,7 +123,7 @@ func (ws *watchers) take() (took []time.Duration) {
 	return took
 }
 
-func (ws *watchers) start(ctx context.Context, w *world) {
+func (ws *watchers) start(ctx context.Context, w *cluster) {
 	for i := range w.Watchers {
 		// Nine in ten are on the busiest service, and one in a hundred wants it rack by rack.
 		req := &api.StatusRequest{Service: mainService, WithRacks: i%100 == 1}
@@ -138,7 +138,7 @@ func (ws *watchers) start(ctx context.Context, w *world) {
 	}
 }
 
-func (ws *watchers) ask(ctx context.Context, w *world, req *api.StatusRequest, turn int) {
+func (ws *watchers) ask(ctx context.Context, w *cluster, req *api.StatusRequest, turn int) {
 	relays := w.admin.Servers(api.Role_ROLE_RELAY)
 	c := client.Pinned(w.admin, relays[turn%len(relays)])
 	defer func() { c.Close() }()

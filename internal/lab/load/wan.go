@@ -26,9 +26,9 @@ type wan struct {
 // it.
 type traffic struct{ records, bytes atomic.Int64 }
 
-func (w *wan) serve(front net.Listener, back string) {
+func (w *wan) serve(listener net.Listener, back string) {
 	for {
-		caller, err := front.Accept()
+		caller, err := listener.Accept()
 		if err != nil {
 			return
 		}

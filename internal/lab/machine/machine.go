@@ -25,7 +25,7 @@ type Config struct {
 	Log     *os.File
 	// Within starts a process inside the machine's network.
 	Within func(func() error) error
-	// Exited, if set, hears of the main process ending by itself.
+	// Exited, if set, is called if the main process exits by itself.
 	Exited func(status string)
 }
 
@@ -40,10 +40,10 @@ type Machine struct {
 
 	mu           sync.Mutex
 	main         int // 0 while there is none
-	cpu          map[life]time.Duration
+	cpu          map[processID]time.Duration
 	peakRSSBytes int64
 	// holds counts, for a process, the faults that keep it frozen when the rest of the machine is thawed.
-	holds map[life]int
+	holds map[processID]int
 }
 
 // Boot starts a machine's init, but not yet its main process.
@@ -52,7 +52,7 @@ func Boot(c Config) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{started: make(chan struct{}, 1), cpu: map[life]time.Duration{}, holds: map[life]int{}}
+	m := &Machine{started: make(chan struct{}, 1), cpu: map[processID]time.Duration{}, holds: map[processID]int{}}
 	if m.binary, err = os.Stat(c.Command[0]); err != nil {
 		return nil, err
 	}
@@ -183,7 +183,7 @@ func (m *Machine) Usage() (u Usage) {
 			continue
 		}
 		if s, ok := readStat(pid); ok {
-			m.cpu[s.life] = s.cpu
+			m.cpu[s.processID] = s.cpu
 		}
 	}
 	m.peakRSSBytes = max(m.peakRSSBytes, memoryBytes(m.main, "VmHWM"))

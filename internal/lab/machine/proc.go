@@ -66,16 +66,16 @@ func kill(list func() []int) error {
 }
 
 // A processID identifies a process even after its PID is reused.
-type life struct {
+type processID struct {
 	pid   int
 	began string
 }
 
 type stat struct {
-	life   life
-	state  string
-	parent int
-	cpu    time.Duration
+	processID processID
+	state     string
+	parent    int
+	cpu       time.Duration
 }
 
 func readStat(pid int) (s stat, ok bool) {
@@ -86,7 +86,7 @@ func readStat(pid int) (s stat, ok bool) {
 	if len(fields) <= began {
 		return s, false
 	}
-	s = stat{life: life{pid, fields[began]}, state: fields[state]}
+	s = stat{processID: processID{pid, fields[began]}, state: fields[state]}
 	s.parent, _ = strconv.Atoi(fields[parent])
 	for _, field := range []int{user, system} {
 		ticks, _ := strconv.ParseInt(fields[field], 10, 64)
@@ -100,7 +100,7 @@ func Follow(pid int) (alive func() bool) {
 	first, _ := readStat(pid)
 	return func() bool {
 		s, ok := readStat(pid)
-		return ok && s.life == first.life && s.state != "Z"
+		return ok && s.processID == first.processID && s.state != "Z"
 	}
 }
 

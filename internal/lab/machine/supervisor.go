@@ -45,10 +45,10 @@ func (m *Machine) KillSupervisors() int {
 // release has been called. A supervisor that is started later, in the place of one of them, is not held.
 func (m *Machine) HoldSupervisors() (count int, release func()) {
 	pids := m.supervisors()
-	var lives []life
+	var lives []processID
 	for _, pid := range pids {
 		if s, ok := readStat(pid); ok {
-			lives = append(lives, s.life)
+			lives = append(lives, s.processID)
 		}
 	}
 	hold := func(by int) {
@@ -70,5 +70,5 @@ func (m *Machine) held(pid int) bool {
 		return false
 	}
 	s, _ := readStat(pid)
-	return m.holds[s.life] > 0
+	return m.holds[s.processID] > 0
 }

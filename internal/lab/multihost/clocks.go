@@ -35,17 +35,17 @@ type offset struct {
 	LastAnswer time.Duration `json:"last_answer"`
 }
 
-func (o offset) value() time.Duration { return (o.Least + o.Most) / 2 }
-func (o offset) doubt() time.Duration { return (o.Most - o.Least).Abs() / 2 }
+func (o offset) value() time.Duration       { return (o.Least + o.Most) / 2 }
+func (o offset) uncertainty() time.Duration { return (o.Most - o.Least).Abs() / 2 }
 
 type clockWatch struct {
 	stop func()
 
 	mu      sync.Mutex
-	offsets map[lifeID]offset
+	offsets map[sessionID]offset
 }
 
-func (id lifeID) tellTime(question []byte) []byte {
+func (id sessionID) answerTime(question []byte) []byte {
 	if len(question) != timeBytes || binary.BigEndian.Uint64(question) != timeMark {
 		return nil
 	}
@@ -58,7 +58,7 @@ func watchClocks(peers []netip.AddrPort) (*clockWatch, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	w := &clockWatch{offsets: map[lifeID]offset{}, stop: func() { cancel(); socket.Close() }}
+	w := &clockWatch{offsets: map[sessionID]offset{}, stop: func() { cancel(); socket.Close() }}
 	go func() {
 		question := make([]byte, timeBytes)
 		binary.BigEndian.PutUint64(question, timeMark)
@@ -70,25 +70,25 @@ func watchClocks(peers []netip.AddrPort) (*clockWatch, error) {
 	go func() {
 		for answer := make([]byte, timeBytes+1); ctx.Err() == nil; {
 			size, _ := socket.Read(answer)
-			w.hear(answer[:max(size, 0)], clock.Boot())
+			w.receive(answer[:max(size, 0)], clock.Boot())
 		}
 	}()
 	return w, nil
 }
 
-func (w *clockWatch) hear(answer []byte, now time.Duration) {
+func (w *clockWatch) receive(answer []byte, now time.Duration) {
 	if len(answer) != timeBytes || binary.BigEndian.Uint64(answer) != timeMark {
 		return
 	}
 	word := func(i int) uint64 { return binary.BigEndian.Uint64(answer[8*i:]) }
-	asked, life, theirs := time.Duration(word(1)), lifeID(word(2)), time.Duration(word(3))
+	asked, session, theirs := time.Duration(word(1)), sessionID(word(2)), time.Duration(word(3))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	o := offset{Least: asked - theirs, Most: now - theirs, LastAnswer: theirs}
-	if old, known := w.offsets[life]; known {
+	if old, known := w.offsets[session]; known {
 		o = offset{max(o.Least, old.Least), min(o.Most, old.Most), max(o.LastAnswer, old.LastAnswer)}
 	}
-	w.offsets[life] = o
+	w.offsets[session] = o
 }
 
 func (w *clockWatch) save(dir string) error {

@@ -37,27 +37,27 @@ func (m *merger) measure(events []history.Event) {
 		}
 	}
 	var busy []float64
-	var doubt time.Duration
-	for _, lives := range m.lives {
-		for _, l := range lives {
+	var uncertainty time.Duration
+	for _, sessions := range m.sessions {
+		for _, l := range sessions {
 			r.ProbeRequests += l.last().ProbeRequests
 			r.AgentPeakRSSMB = max(r.AgentPeakRSSMB, *result.Of(float64(l.last().Usage.PeakRSSBytes) / 1e6))
-			doubt = max(doubt, l.doubt())
+			uncertainty = max(uncertainty, l.uncertainty())
 		}
-		busy = append(busy, meanBusy(lives, phases[history.ClockStarted], phases[history.Healed]))
+		busy = append(busy, meanBusy(sessions, phases[history.ClockStarted], phases[history.Healed]))
 	}
 	slices.Sort(busy)
 	r.CPUBusyPercent = result.Of(busy[len(busy)-1])
 	r.Notes = append(r.Notes,
 		fmt.Sprintf("%d separate machines, whose clocks are placed to within %v. The links between regions were "+
 			"the operator's. cpu_busy_percent is the busiest machine's, and the median is %.0f",
-			len(busy), doubt.Round(time.Millisecond), busy[len(busy)/2]))
+			len(busy), uncertainty.Round(time.Millisecond), busy[len(busy)/2]))
 	check.Judge(events, r)
 }
 
-func meanBusy(lives []*life, from, until time.Duration) float64 {
+func meanBusy(sessions []*session, from, until time.Duration) float64 {
 	var sum, count float64
-	for _, l := range lives {
+	for _, l := range sessions {
 		for _, s := range l.samples {
 			if from < s.At && s.At <= until {
 				sum, count = sum+s.BusyPercent, count+1
@@ -82,7 +82,7 @@ func (m *merger) measureTransfer(step *result.Step, from, next time.Duration) {
 		staged = after(step.Seconds)
 	}
 	moved, cpu := network.Traffic{}.Since(network.Traffic{}), time.Duration(0)
-	for _, l := range slices.Concat(m.lives...) {
+	for _, l := range slices.Concat(m.sessions...) {
 		first, last := l.around(from, staged)
 		add(moved, last.Traffic.Since(first.Traffic))
 		first, last = l.around(from, max(staged, after(step.Seconds)))
@@ -93,7 +93,7 @@ func (m *merger) measureTransfer(step *result.Step, from, next time.Duration) {
 }
 
 // around returns the samples on either side of a range. Before the first, every counter was zero.
-func (l *life) around(from, until time.Duration) (first, last sample) {
+func (l *session) around(from, until time.Duration) (first, last sample) {
 	for _, last = range l.samples {
 		if last.At <= from {
 			first = last

@@ -22,23 +22,23 @@ import (
 const headroom = 1000 * time.Hour
 
 // A session is the record of one start of one share, on the merged clock.
-type life struct {
+type session struct {
 	offset
 	events  []history.Event
 	samples []sample
 }
 
-func (l *life) began() time.Duration { return l.events[0].At }
-func (l *life) last() sample         { return l.samples[len(l.samples)-1] }
+func (l *session) began() time.Duration { return l.events[0].At }
+func (l *session) last() sample         { return l.samples[len(l.samples)-1] }
 
 // A merger holds a whole run.
 type merger struct {
-	begin  history.Event
-	plan   *network.Plan
-	result *result.Result
-	events []history.Event
-	lives  [][]*life // by machine, in order
-	faults int
+	begin    history.Event
+	plan     *network.Plan
+	result   *result.Result
+	events   []history.Event
+	sessions [][]*session // by machine, in order
+	faults   int
 }
 
 // Merge combines the driver's record with the shares' records, found anywhere under the folder shares, into one history in
@@ -52,7 +52,7 @@ func Merge(driver, shares, faults, out string) (*result.Result, error) {
 	if err := m.readShares(driver, shares); err != nil {
 		return nil, err
 	}
-	for index := range m.lives {
+	for index := range m.sessions {
 		m.addMachine(index)
 	}
 	if err := m.addOperatorsFaults(faults); err != nil {
@@ -85,13 +85,13 @@ func (m *merger) readDriver(dir string) (err error) {
 	if m.plan, err = network.NewPlan(&m.begin.Begin.Scenario.Fleet); err != nil {
 		return err
 	}
-	m.lives = make([][]*life, len(m.plan.Machines))
+	m.sessions = make([][]*session, len(m.plan.Machines))
 	m.result, err = result.Read(dir)
 	return err
 }
 
 func (m *merger) readShares(driver, shares string) error {
-	var offsets map[lifeID]offset
+	var offsets map[sessionID]offset
 	text, err := os.ReadFile(filepath.Join(driver, clocksFile))
 	if err = cmp.Or(err, json.Unmarshal(text, &offsets)); err != nil {
 		return fmt.Errorf("reading the driver's clocks: %w", err)
@@ -100,25 +100,25 @@ func (m *merger) readShares(driver, shares string) error {
 		if err != nil || entry.Name() != samplesFile {
 			return err
 		}
-		l := new(life)
+		l := new(session)
 		var err1, err2 error
 		l.samples, err1 = readLines[sample](path)
 		l.events, err2 = readLines[history.Event](filepath.Join(filepath.Dir(path), history.FileName))
 		if err := errors.Join(err1, err2); err != nil || len(l.samples) == 0 || len(l.events) == 0 {
 			return err
 		}
-		var heard bool
-		if l.offset, heard = offsets[l.last().Life]; !heard || uint(l.last().Machine) >= uint(len(m.lives)) {
+		var known bool
+		if l.offset, known = offsets[l.last().Session]; !known || uint(l.last().Machine) >= uint(len(m.sessions)) {
 			m.violation("the driver never got a time reply from the share of %s, so its record cannot be placed in time", filepath.Dir(path))
 			return nil
 		}
-		m.addLife(l)
+		m.addSession(l)
 		return nil
 	})
 }
 
 // addSession keeps the longest copy of each session, since an operator may copy a record more than once.
-func (m *merger) addLife(l *life) {
+func (m *merger) addSession(l *session) {
 	by := l.value() + headroom
 	for i := range l.events {
 		shift(&l.events[i], by)
@@ -127,13 +127,13 @@ func (m *merger) addLife(l *life) {
 		l.samples[i].At += by
 	}
 	l.LastAnswer += by
-	lives := &m.lives[l.last().Machine]
-	if i := slices.IndexFunc(*lives, func(old *life) bool { return old.last().Life == l.last().Life }); i < 0 {
-		*lives = append(*lives, l)
-	} else if len(l.samples) > len((*lives)[i].samples) {
-		(*lives)[i] = l
+	sessions := &m.sessions[l.last().Machine]
+	if i := slices.IndexFunc(*sessions, func(old *session) bool { return old.last().Session == l.last().Session }); i < 0 {
+		*sessions = append(*sessions, l)
+	} else if len(l.samples) > len((*sessions)[i].samples) {
+		(*sessions)[i] = l
 	}
-	slices.SortFunc(*lives, func(a, b *life) int { return cmp.Compare(a.began(), b.began()) })
+	slices.SortFunc(*sessions, func(a, b *session) int { return cmp.Compare(a.began(), b.began()) })
 }
 
 // readLines parses a file of JSON lines. It ignores a last line that a power cut left incomplete.
@@ -162,8 +162,8 @@ func shift(e *history.Event, by time.Duration) {
 		times = append(times, &e.Call.Invoked)
 	case e.Reading != nil:
 		times = append(times, &e.Reading.Invoked)
-	case e.Chore != nil:
-		times = append(times, &e.Chore.Began)
+	case e.Maintenance != nil:
+		times = append(times, &e.Maintenance.Began)
 	case e.Fault != nil:
 		times = append(times, &e.Fault.Began)
 	case e.Merge != nil:
@@ -178,11 +178,11 @@ func shift(e *history.Event, by time.Duration) {
 
 // addMachine adds a machine's events, and a fault for each time that it stopped.
 func (m *merger) addMachine(index int) {
-	lives, booted := m.lives[index], map[string]bool{}
-	if len(lives) == 0 || !lives[len(lives)-1].last().Final {
+	sessions, booted := m.sessions[index], map[string]bool{}
+	if len(sessions) == 0 || !sessions[len(sessions)-1].last().Final {
 		m.violation("the record of machine %d has no end: stop its share with SIGTERM, and then copy its folder", index)
 	}
-	for i, l := range lives {
+	for i, l := range sessions {
 		for _, e := range l.events {
 			if e.Begin == nil && (e.Node == nil || !booted[e.Node.Name]) {
 				m.events = append(m.events, e)
@@ -191,8 +191,8 @@ func (m *merger) addMachine(index int) {
 				booted[e.Node.Name] = true
 			}
 		}
-		if i+1 < len(lives) {
-			m.addOutage(index, l, lives[i+1])
+		if i+1 < len(sessions) {
+			m.addOutage(index, l, sessions[i+1])
 		}
 	}
 }
@@ -200,7 +200,7 @@ func (m *merger) addMachine(index int) {
 // addOutage records the time between two sessions of a machine as a fault. The machine stopped after its last sample, and
 // had certainly stopped once it left a few time requests unanswered. It was certainly down until the next session began, and
 // possibly until its last node was started.
-func (m *merger) addOutage(index int, before, after *life) {
+func (m *merger) addOutage(index int, before, after *session) {
 	const unanswered = 3
 	spec := scenario.Fault{Do: scenario.PowerLoss}
 	if !after.last().Resumed {
@@ -219,11 +219,11 @@ func (m *merger) addOutage(index int, before, after *life) {
 // addFault records a fault on some machines. The four times are when injecting it began and ended, and when undoing it began
 // and ended. A fault in the history targets one role, so one is recorded for each role on those machines.
 func (m *merger) addFault(spec scenario.Fault, machines []int, at [4]time.Duration) {
-	struck := map[scenario.Role][]string{}
+	affected := map[scenario.Role][]string{}
 	var roles []scenario.Role
 	for _, index := range machines {
 		for _, n := range m.plan.Machines[index].Nodes {
-			struck[n.Role] = append(struck[n.Role], n.Name)
+			affected[n.Role] = append(affected[n.Role], n.Name)
 			if !slices.Contains(roles, n.Role) {
 				roles = append(roles, n.Role)
 			}
@@ -235,7 +235,7 @@ func (m *merger) addFault(spec scenario.Fault, machines []int, at [4]time.Durati
 	m.result.FaultsApplied++
 	for _, spec.Target.Role = range roles {
 		m.faults++
-		f := history.Fault{ID: m.faults, Began: at[0], Spec: spec, Nodes: struck[spec.Target.Role]}
+		f := history.Fault{ID: m.faults, Began: at[0], Spec: spec, Nodes: affected[spec.Target.Role]}
 		undone := f
 		undone.Began, undone.Undone = at[2], true
 		m.events = append(m.events, history.Event{At: at[1], Fault: &f}, history.Event{At: at[3], Fault: &undone})
@@ -263,7 +263,7 @@ func (m *merger) addOperatorsFaults(path string) error {
 	for i, f := range faults {
 		from, until, within := at(f.From), at(f.Until), f.Within.Duration()
 		if f.Do == "" || from < m.begin.At || until < from+2*within ||
-			slices.ContainsFunc(f.Machines, func(index int) bool { return uint(index) >= uint(len(m.lives)) }) {
+			slices.ContainsFunc(f.Machines, func(index int) bool { return uint(index) >= uint(len(m.sessions)) }) {
 			return fmt.Errorf(
 				"%s: line %d: a fault needs `do`, a `from` and a later `until` within the run, and only machines that exist", path, i+1)
 		}

@@ -43,17 +43,17 @@ func TestAPlanForAThousandMachines(t *testing.T) {
 
 func TestQueuesDoNotMoveAClock(t *testing.T) {
 	const ahead, ms = 7 * time.Hour, time.Millisecond
-	w := &clockWatch{offsets: map[lifeID]offset{}}
-	// No exchange is quick both ways.
+	w := &clockWatch{offsets: map[sessionID]offset{}}
+	// No exchange is fast in both directions, so the bounds must come from different exchanges.
 	for i, trip := range [][2]time.Duration{{40 * ms, 900 * ms}, {700 * ms, 40 * ms}, {300 * ms, 300 * ms}} {
 		asked, answer := time.Duration(i)*time.Second, []byte(nil)
 		for _, word := range []uint64{timeMark, uint64(asked), 1, uint64(asked + trip[0] + ahead)} {
 			answer = binary.BigEndian.AppendUint64(answer, word)
 		}
-		w.hear(answer, asked+trip[0]+trip[1])
+		w.receive(answer, asked+trip[0]+trip[1])
 	}
-	if o := w.offsets[1]; o.value() != -ahead || o.doubt() != 40*ms {
-		t.Errorf("the offset is %v, to within %v", o.value(), o.doubt())
+	if o := w.offsets[1]; o.value() != -ahead || o.uncertainty() != 40*ms {
+		t.Errorf("the offset is %v, to within %v", o.value(), o.uncertainty())
 	}
 }
 
@@ -90,10 +90,10 @@ func TestAPowerCutCostsOnlyTheTornLine(t *testing.T) {
 func FuzzDatagram(f *testing.F) {
 	f.Add(append(binary.BigEndian.AppendUint64(nil, timeMark), make([]byte, timeBytes-8)...))
 	f.Fuzz(func(t *testing.T, question []byte) {
-		answer := lifeID(1).tellTime(question)
+		answer := sessionID(1).answerTime(question)
 		if len(answer) > len(question) {
 			t.Error("an answer is longer than its question")
 		}
-		(&clockWatch{offsets: map[lifeID]offset{}}).hear(question, 0)
+		(&clockWatch{offsets: map[sessionID]offset{}}).receive(question, 0)
 	})
 }

@@ -31,13 +31,13 @@ const (
 )
 
 // A sessionID identifies one start of one share. The machine's boot clock is comparable only within a session.
-type lifeID uint64
+type sessionID uint64
 
 // A sample holds a machine's counters since the start of a session. It also proves that the machine was up at that time, and
 // that its history up to then is on disk.
 type sample struct {
 	At      time.Duration `json:"t"`
-	Life    lifeID        `json:"life"`
+	Session sessionID     `json:"life"`
 	Machine int           `json:"machine"`
 	// Resumed is true if the session began on a used disk, and Final in the last sample after the share was told to stop.
 	Resumed bool `json:"resumed,omitempty"`
@@ -53,15 +53,15 @@ type sample struct {
 // Share runs one machine's nodes until the context ends. It carries on from what the scratch folder holds, and records
 // each start in a new folder under the config's Out.
 func Share(ctx context.Context, c testbed.Config, peers []netip.AddrPort, door bool) (err error) {
-	a, life := c.Apart, lifeID(rand.Uint64())
+	a, session := c.Multihost, sessionID(rand.Uint64())
 	if a.Machine < 0 || a.Machine >= len(peers) {
 		return fmt.Errorf("there is no machine %d: they count from 0 to %d", a.Machine, len(peers)-1)
 	}
-	c.Out = filepath.Join(c.Out, fmt.Sprintf("machine-%d-%016x", a.Machine, life))
+	c.Out = filepath.Join(c.Out, fmt.Sprintf("machine-%d-%016x", a.Machine, session))
 	used := filepath.Join(c.Sandbox.Scratch, usedFile)
 	a.Resumed = unix.Access(used, unix.F_OK) == nil
 	os.WriteFile("/proc/self/autogroup", []byte(carrierPriority), 0)
-	if a.Share, err = network.OpenShare(&c.Scenario.Fleet, a.Plan, a.Machine, peers, life.tellTime); err != nil {
+	if a.Share, err = network.OpenShare(&c.Scenario.Fleet, a.Plan, a.Machine, peers, session.answerTime); err != nil {
 		return err
 	}
 	err = errors.Join(atomicfile.MkdirAll(c.Out, 0o755), atomicfile.MkdirAll(c.Sandbox.Scratch, 0o755),
@@ -75,12 +75,12 @@ func Share(ctx context.Context, c testbed.Config, peers []netip.AddrPort, door b
 	}
 	defer func() { err = errors.Join(err, bed.Close()) }()
 	if door {
-		if err := a.Share.OpenDoor(); err != nil {
+		if err := a.Share.ConnectLocal(); err != nil {
 			return err
 		}
 	}
 	c.Log.Info("the share is up", "nodes", len(bed.Nodes()), "resumed", a.Resumed, "record", c.Out)
-	return takeSamples(ctx, bed, sample{Life: life, Machine: a.Machine, Resumed: a.Resumed})
+	return takeSamples(ctx, bed, sample{Session: session, Machine: a.Machine, Resumed: a.Resumed})
 }
 
 func takeSamples(ctx context.Context, bed *testbed.Bed, s sample) error {
@@ -94,7 +94,7 @@ func takeSamples(ctx context.Context, bed *testbed.Bed, s sample) error {
 	}
 	for busy := machine.MeterCores(); ; {
 		if s.Final = !wait.Sleep(ctx, samplePeriod); s.Final {
-			bed.LastAnswers(context.Background())
+			bed.RecordFinalProbes(context.Background())
 		}
 		// The figure is NaN if no clock tick has passed since the last sample.
 		if s.BusyPercent, busy = busy(), machine.MeterCores(); !(s.BusyPercent >= 0) {

@@ -89,13 +89,15 @@ func (p *Plan) Address(node string) netip.AddrPort {
 
 // Remote returns the planned network as the driver sees it. It knows the nodes' addresses, but can neither limit nor count
 // traffic.
-func (p *Plan) Afar() Network { return afar{plan: p} }
+func (p *Plan) Remote() Network { return remote{plan: p} }
 
-type afar struct {
+type remote struct {
 	*loopback
 	plan *Plan
 }
 
-func (a afar) Attach(n scenario.Node) (Endpoint, error) { return Endpoint{IP: a.plan.ips[n.Name]}, nil }
-func (afar) Port(i int) uint16                          { return firstOwnPort + uint16(i) }
-func (afar) Close()                                     {}
+func (a remote) Attach(n scenario.Node) (Endpoint, error) {
+	return Endpoint{IP: a.plan.ips[n.Name]}, nil
+}
+func (remote) Port(i int) uint16 { return firstOwnPort + uint16(i) }
+func (remote) Close()            {}

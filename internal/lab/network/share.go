@@ -78,7 +78,7 @@ func (s *Share) Attach(n scenario.Node) (Endpoint, error) {
 // ConnectLocal lets the machine's own processes reach the fleet. They are attached behind the first store's link if that
 // store is here, and otherwise beside the region's servers. Call it after attaching the nodes. Closing the share disconnects
 // them.
-func (s *Share) OpenDoor() (err error) {
+func (s *Share) ConnectLocal() (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	home := new(namespace)
@@ -98,7 +98,7 @@ func (s *Share) OpenDoor() (err error) {
 		door.Role = scenario.Builder
 	}
 	if _, err := s.plug(door, home, doorDevice); err != nil {
-		return fmt.Errorf("opening the door: %w", err)
+		return fmt.Errorf("connecting this machine's own processes: %w", err)
 	}
 	// Whoever ships must not be slower than the store that takes the build.
 	s.ports[door.Name].mbit = 0

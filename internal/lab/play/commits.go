@@ -64,7 +64,7 @@ func (c *commits) act(ctx context.Context) {
 	}
 }
 
-func (c *commits) settle(ctx context.Context) {
+func (c *commits) finish(ctx context.Context) {
 	if len(c.unshipped()) > 0 {
 		c.await(ctx)
 	}
@@ -125,7 +125,7 @@ func (c *commits) carriers() []*testbed.Rollout {
 			continue
 		}
 		for ; carried < len(merges) &&
-			c.service.Place(merges[carried].Commit) <= c.service.Place(r.Release.GetCommit()); carried++ {
+			c.service.Position(merges[carried].Commit) <= c.service.Position(r.Release.GetCommit()); carried++ {
 			carriers[carried] = &r
 		}
 	}

@@ -15,7 +15,7 @@ import (
 func (st *step) verdictTime(record *result.Record, r testbed.Rollout) time.Duration {
 	decided := r.Ending.Decided.GetFleetMs()
 	back := r.EndSeen - fleet.Millis(r.Ending.Ended.GetFleetMs()-decided)
-	if st.Apart != nil {
+	if st.Multihost != nil {
 		// A driver that was cut off heard of the ending late, perhaps after every host was back.
 		return min(back, r.Seen+fleet.Millis(decided-r.Accepted.GetFleetMs()))
 	}

@@ -59,7 +59,7 @@ func Conduct(ctx context.Context, c testbed.Config, act func(*Experiment), measu
 		measure(result.NewRecord(events))
 	}
 	// On separate machines this is only the driver's part of the history, which is checked after the merge.
-	if c.Apart == nil {
+	if c.Multihost == nil {
 		check.Judge(events, e.Result)
 	}
 	return e.Result, nil

@@ -134,7 +134,7 @@ func (m *meter) allHold(hosts []string) bool {
 	}
 	holds := map[string]bool{}
 	for after := uint32(0); ; {
-		page, err := leader.Near.ListHosts(m.ctx,
+		page, err := leader.Local.ListHosts(m.ctx,
 			&api.ListHostsRequest{Service: m.service.Name, AfterNumber: after, Limit: hostsPage})
 		if err != nil {
 			return false

@@ -41,7 +41,7 @@ type run struct {
 // the caller writes.
 func Run(ctx context.Context, c testbed.Config) (*result.Result, error) {
 	s := c.Scenario
-	c.Gear = fault.Gear(s)
+	c.FaultSupport = fault.SupportFor(s)
 	c.WholeChecks = c.WholeChecks || slices.ContainsFunc(s.Faults, fault.Damages) ||
 		!slices.ContainsFunc(s.Services, func(v scenario.Service) bool { return v.SizeBytes() > cheapCheckBytes })
 	r := new(run)
@@ -85,7 +85,7 @@ func (r *run) play(ctx context.Context) {
 	}
 	var meters sync.WaitGroup
 	r.playSteps(ctx, during, &meters)
-	r.lastCall(during)
+	r.fireRemaining(during)
 	r.Result.CPUBusyPercent = result.Of(busy())
 	stepsEnded()
 	background.Wait()
@@ -100,7 +100,7 @@ func (r *run) play(ctx context.Context) {
 	}
 	meters.Wait()
 	for _, s := range r.Scenario.Services {
-		r.Service(s.Name).Survey(ctx, s.Deadline.Duration())
+		r.Service(s.Name).RecordFinalState(ctx, s.Deadline.Duration())
 	}
 }
 
@@ -138,11 +138,11 @@ func (r *run) converge(ctx context.Context) {
 			service := r.Service(s.Name)
 			for _, st := range r.steps {
 				if st.service == service && st.began() > 0 {
-					st.settle(ctx)
+					st.finish(ctx)
 				}
 			}
 			err := service.Converge(ctx, (s.Deadline + s.RollbackDeadline).Duration())
-			if err = errors.Join(err, service.Sweep(ctx)); err != nil && ctx.Err() == nil {
+			if err = errors.Join(err, service.RefreshRollouts(ctx)); err != nil && ctx.Err() == nil {
 				r.note("%v", err) // The checker decides whether that is a violation.
 			}
 		})

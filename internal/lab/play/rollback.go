@@ -77,7 +77,7 @@ func (s *rollback) thaw(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *rollback) settle(ctx context.Context) {
+func (s *rollback) finish(ctx context.Context) {
 	if err := testbed.Retry(ctx, s.patience(), "a thaw", func() error { return s.thaw(ctx) }); err != nil {
 		s.Violation("step %d: %v", s.number, err)
 	}

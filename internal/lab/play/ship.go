@@ -15,16 +15,16 @@ const unknown = "unknown"
 
 type ship struct {
 	*step
-	parcel   *testbed.Parcel
+	bundle   *testbed.Bundle
 	shipment atomic.Pointer[testbed.Shipment]
 }
 
 func (s *ship) act(ctx context.Context) {
-	s.shipment.Store(s.service.Ship(s.parcel))
-	s.settle(ctx)
+	s.shipment.Store(s.service.Ship(s.bundle))
+	s.finish(ctx)
 }
 
-func (s *ship) settle(ctx context.Context) {
+func (s *ship) finish(ctx context.Context) {
 	if awaitFor(ctx, s.patience(), func() bool { return s.state().Decided() }) && s.state().Rollout != "" {
 		awaitFor(ctx, s.patience(), func() bool { return s.outcome() != unknown })
 	}
@@ -57,8 +57,8 @@ func (s *ship) outcome() string {
 func (s *ship) measure(record *result.Record, out *result.Step) {
 	r := s.rollout()
 	out.Rollout, out.Reason = r.GetId(), cmp.Or(r.GetEnding().GetReason(), s.state().Error)
-	out.Floor = result.Of(float64(s.Scenario.ShipFloor(s.service.Name, s.parcel.SizeBytes)))
-	out.Transfer = s.meter.figures(s.parcel.SizeBytes)
+	out.Floor = result.Of(float64(s.Scenario.ShipFloor(s.service.Name, s.bundle.SizeBytes)))
+	out.Transfer = s.meter.figures(s.bundle.SizeBytes)
 	out.Ending, _ = s.endings(record, s.rollouts())
 	if r.GetEnding() != nil {
 		out.Seconds = result.Seconds(r.EndSeen - s.began())

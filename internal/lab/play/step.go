@@ -19,7 +19,7 @@ type kind interface {
 	// act does the step, and returns when it has ended or the lab has waited long enough.
 	act(ctx context.Context)
 	// finish is called once the faults are undone, and waits for whatever act gave up on.
-	settle(ctx context.Context)
+	finish(ctx context.Context)
 	// rollouts are those that the step has brought about so far, and builds are what it is bringing to the hosts.
 	rollouts() []testbed.Rollout
 	builds() []string
@@ -52,8 +52,8 @@ func (r *run) prepare() error {
 			s := &ship{step: st}
 			recipe := st.service.Next(spec.Ship.Content, spec.Ship.Behaviour)
 			st.kind, packs = s, append(packs, func() (err error) {
-				if s.parcel, err = st.service.Pack(recipe, st.number); err == nil {
-					s.parcel.Shipper = spec.Ship.Shipper
+				if s.bundle, err = st.service.Pack(recipe, st.number); err == nil {
+					s.bundle.Shipper = spec.Ship.Shipper
 				}
 				return err
 			})
@@ -122,7 +122,7 @@ func awaitFor(ctx context.Context, timeout time.Duration, holds func() bool) boo
 type pause struct{ s scenario.Seconds }
 
 func (w pause) act(ctx context.Context)            { wait.Sleep(ctx, w.s.Duration()) }
-func (pause) settle(context.Context)               {}
+func (pause) finish(context.Context)               {}
 func (pause) rollouts() []testbed.Rollout          { return nil }
 func (pause) builds() []string                     { return nil }
 func (pause) outcome() string                      { return "" }

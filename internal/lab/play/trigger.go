@@ -19,7 +19,7 @@ import (
 const (
 	readyPoll = 20 * time.Millisecond
 	// observationLag is how long after a rollout's ending the probes and the status may still be catching up.
-	newsLag = 500 * time.Millisecond
+	observationLag = 500 * time.Millisecond
 )
 
 // A trigger fires one of the scenario's faults.
@@ -115,9 +115,9 @@ func (t *trigger) fireFirst(ctx context.Context) {
 
 func (t *trigger) fire(ctx context.Context, firing int) {
 	r := t.r
-	nodes, foreseen := fault.Foreseen(r.Scenario, t.index, firing)
-	spec, err := r.Faults.Place(ctx, t.spec)
-	if err == nil && !foreseen {
+	nodes, predrawn := fault.Predrawn(r.Scenario, t.index, firing)
+	spec, err := r.Faults.ResolveSides(ctx, t.spec)
+	if err == nil && !predrawn {
 		nodes, err = r.Faults.Draw(ctx, t.spec, r.Scenario.Rand("fault", t.index, firing))
 	}
 	if err != nil && ctx.Err() != nil {
@@ -125,7 +125,7 @@ func (t *trigger) fire(ctx context.Context, firing int) {
 	}
 	var active *fault.Active
 	if err == nil {
-		active, err = r.Faults.Strike(spec, nodes)
+		active, err = r.Faults.Inject(spec, nodes)
 	}
 	if err != nil {
 		r.abort(fmt.Errorf("fault %d cannot be applied: %w", t.index+1, err))
@@ -155,8 +155,8 @@ func (r *run) fireDue(ctx context.Context) {
 }
 
 // fireRemaining briefly waits for the faults that depend on observing the last step, and injects those that become due.
-func (r *run) lastCall(ctx context.Context) {
-	awaitFor(ctx, newsLag, func() bool {
+func (r *run) fireRemaining(ctx context.Context) {
+	awaitFor(ctx, observationLag, func() bool {
 		return !slices.ContainsFunc(r.triggers, func(t *trigger) bool {
 			return t.spec.When.At == nil && t.spec.When.After == nil && !t.due()
 		})

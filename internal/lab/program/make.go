@@ -32,7 +32,7 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A metadata is the content of a build's program.json.
-type card struct {
+type metadata struct {
 	ID        string             `json:"id"`
 	Behaviour scenario.Behaviour `json:"behaviour"`
 	Hosts     []string           `json:"hosts,omitempty"`
@@ -53,7 +53,7 @@ func (r Recipe) Make(dir, cache string) (sizeBytes int64, err error) {
 	}
 	defer file.Close()
 	whole := crc32.New(castagnoli)
-	c := card{ID: r.ID(), Behaviour: r.Behaviour, Hosts: r.Hosts}
+	c := metadata{ID: r.ID(), Behaviour: r.Behaviour, Hosts: r.Hosts}
 	if c.SizeBytes, err = r.Payload.write(io.MultiWriter(file, whole), cache); err != nil {
 		return 0, fmt.Errorf("making a payload: %w", err)
 	}
@@ -132,7 +132,7 @@ func sample(file *os.File, size int64) (sum uint32, err error) {
 }
 
 // check compares an open payload with the metadata: every byte if whole is set, and otherwise its size and a sample.
-func (c *card) check(file *os.File, whole bool) error {
+func (c *metadata) check(file *os.File, whole bool) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
@@ -156,7 +156,7 @@ func (c *card) check(file *os.File, whole bool) error {
 
 // Check reads every byte of the payload of the build in dir.
 func Check(dir string) error {
-	var c card
+	var c metadata
 	text, err := os.ReadFile(filepath.Join(dir, cardFile))
 	if err = errors.Join(err, json.Unmarshal(text, &c)); err != nil {
 		return err

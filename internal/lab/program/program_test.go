@@ -37,7 +37,7 @@ func TestAnEditRewritesItsShare(t *testing.T) {
 			changed++
 		}
 	}
-	// One random byte in 256 is what it was.
+	// A random byte equals the one that it replaces once in 256 times.
 	if changed < 19_700 || changed > 20_000 {
 		t.Errorf("%d bytes changed, want nearly 20,000", changed)
 	}

@@ -52,7 +52,7 @@ const firstListenFD = 3
 var ErrCrashed = errors.New("crashing, as the scenario says")
 
 type server struct {
-	card
+	metadata
 	payload *os.File
 	self    history.Process
 	sick    atomic.Bool
@@ -138,7 +138,7 @@ func load(dir string, started time.Duration) *server {
 	}}
 	text, err := os.ReadFile(filepath.Join(dir, cardFile))
 	if err == nil {
-		err = json.Unmarshal(text, &s.card)
+		err = json.Unmarshal(text, &s.metadata)
 	}
 	s.self.Program = s.ID
 	s.isChild = json.Unmarshal([]byte(os.Getenv(envParent)), &s.self) == nil

@@ -15,7 +15,7 @@ const (
 	mostTicks                = 10
 )
 
-// colours is the Okabe-Ito palette, whose colours people who are colour-blind can tell apart.
+// colours is the Okabe-Ito palette, which people who are colour-blind can tell apart.
 var colours = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"}
 
 // A Series is one run in a plot. Series with the same label share a colour.

@@ -76,7 +76,7 @@ type Checked struct {
 	Readings int `json:"readings"`
 	Starts   int `json:"starts"`
 	// Maintenance counts the maintenance steps, by kind.
-	Chores map[string]int `json:"chores,omitempty"`
+	Maintenance map[string]int `json:"chores,omitempty"`
 }
 
 // Readers sums up the requests of the simulated users who polled the status.

@@ -47,8 +47,8 @@ func (r *Result) Verdict() string {
 	if c := r.Checked; c != nil {
 		line("checked: rollouts=%d faults=%d commits=%d calls=%d readings=%d starts=%d",
 			c.Rollouts, c.Faults, c.Commits, c.Calls, c.Readings, c.Starts)
-		if len(c.Chores) > 0 {
-			line("chores: %s", strings.TrimSuffix(strings.TrimPrefix(fmt.Sprint(c.Chores), "map["), "]"))
+		if len(c.Maintenance) > 0 {
+			line("chores: %s", strings.TrimSuffix(strings.TrimPrefix(fmt.Sprint(c.Maintenance), "map["), "]"))
 		}
 	}
 	for _, note := range r.Notes {

@@ -91,7 +91,7 @@ func Run(ctx context.Context, c Config) (*result.Result, error) {
 		return nil, err
 	}
 	defer net.Close()
-	t := &trial{Config: c, net: net, service: s.Service(s.Steps[first].Ship.Service)}
+	t := &comparison{Config: c, net: net, service: s.Service(s.Steps[first].Ship.Service)}
 	defer t.close()
 	if err := t.setUp(ctx, s.Steps[first].Ship.Content); err != nil {
 		return nil, err
@@ -99,7 +99,7 @@ func Run(ctx context.Context, c Config) (*result.Result, error) {
 	return t.measure(ctx)
 }
 
-type trial struct {
+type comparison struct {
 	Config
 	net       network.Network
 	service   *scenario.Service
@@ -107,9 +107,9 @@ type trial struct {
 	workers   []*worker // origins first
 }
 
-func (t *trial) scratch(name string) string { return filepath.Join(t.Sandbox.Scratch, name) }
+func (t *comparison) scratch(name string) string { return filepath.Join(t.Sandbox.Scratch, name) }
 
-func (t *trial) setUp(ctx context.Context, content scenario.Content) (err error) {
+func (t *comparison) setUp(ctx context.Context, content scenario.Content) (err error) {
 	recipe := program.Recipe{Payload: program.NewPayload(t.service.SizeBytes(), t.Scenario.Seed).Next(content)}
 	if t.sizeBytes, err = recipe.Make(t.scratch("origin"), t.scratch("cache")); err != nil {
 		return err
@@ -170,7 +170,7 @@ func (t *trial) setUp(ctx context.Context, content scenario.Content) (err error)
 }
 
 // times reads the boot clocks that workers have appended to a file.
-func (t *trial) times(name string) (times []time.Duration) {
+func (t *comparison) times(name string) (times []time.Duration) {
 	text, _ := os.ReadFile(t.scratch(name))
 	for word := range strings.FieldsSeq(string(text)) {
 		ns, _ := strconv.ParseInt(word, 10, 64)
@@ -180,7 +180,7 @@ func (t *trial) times(name string) (times []time.Duration) {
 	return times
 }
 
-func (t *trial) usage() (total machine.Usage) {
+func (t *comparison) usage() (total machine.Usage) {
 	for _, w := range t.workers {
 		u := w.machine.Usage()
 		if total.CPU += u.CPU; w.Role == scenario.Host {
@@ -190,7 +190,7 @@ func (t *trial) usage() (total machine.Usage) {
 	return total
 }
 
-func (t *trial) measure(ctx context.Context) (*result.Result, error) {
+func (t *comparison) measure(ctx context.Context) (*result.Result, error) {
 	hosts := t.Scenario.HostsOf(t.service.Name)
 	r := &result.Result{
 		Scenario: t.Scenario.Name, Mode: "real", System: t.System, Shaped: t.net.Shaped(), Hosts: len(hosts),
@@ -237,7 +237,7 @@ func (t *trial) measure(ctx context.Context) (*result.Result, error) {
 	return r, nil
 }
 
-func (t *trial) close() {
+func (t *comparison) close() {
 	testbed.Each(t.workers, func(w *worker) error {
 		if w.machine != nil {
 			w.machine.Close()

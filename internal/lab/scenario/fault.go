@@ -75,7 +75,7 @@ type When struct {
 	Times                 int      `json:"times,omitempty"`
 }
 
-// A Target says which nodes a fault strikes.
+// A Target says which nodes a fault hits.
 type Target struct {
 	Role    Role    `json:"role,omitempty"`
 	Region  string  `json:"region,omitempty"`
@@ -107,7 +107,7 @@ type Situation struct {
 	Struck func(name string) bool
 }
 
-// Draw picks the nodes that a fault strikes.
+// Draw picks the nodes that a fault hits.
 func (t Target) Draw(nodes []Node, now Situation, rng *rand.Rand) []Node {
 	var found []Node
 	for _, n := range nodes {
@@ -163,7 +163,7 @@ func (f Fault) WithLeaderIn(region string, fleet *Fleet) Fault {
 	return f
 }
 
-// StopsHost reports whether the fault keeps the nodes that it strikes from serving: it stops the whole of each, or the
+// StopsHost reports whether the fault keeps the nodes that it hits from serving: it stops the whole of each, or the
 // supervisors on which its programs depend.
 func (f Fault) StopsHost() bool {
 	switch f.Do {
@@ -175,7 +175,7 @@ func (f Fault) StopsHost() bool {
 	return false
 }
 
-// CutsOff reports whether the fault, having struck these nodes, puts a host beyond the controllers' reach.
+// CutsOff reports whether the fault, applied to these nodes, puts a host beyond the controllers' reach.
 func (f Fault) CutsOff(fleet *Fleet, struck []string, host Node) bool {
 	if f.Do != Partition {
 		return (f.StopsHost() || f.Do == Kill || f.Do == Pause || f.Do == Isolate) && slices.Contains(struck, host.Name)

@@ -81,7 +81,7 @@ func (b *Bed) Leader(ctx context.Context) (leader *Node, err error) {
 
 // describeLeader asks all the running controllers at once. One that has just been cut off may still think that it leads,
 // so the highest term wins.
-func (b *Bed) describeLeader(ctx context.Context) (leader *Node, says *api.DescribeResponse, err error) {
+func (b *Bed) describeLeader(ctx context.Context) (leader *Node, description *api.DescribeResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -89,23 +89,23 @@ func (b *Bed) describeLeader(ctx context.Context) (leader *Node, says *api.Descr
 		if !n.Running() {
 			return nil
 		}
-		answer, _ := n.Near.Describe(ctx, &api.DescribeRequest{})
+		answer, _ := n.Local.Describe(ctx, &api.DescribeRequest{})
 		mu.Lock()
 		defer mu.Unlock()
-		if answer.GetIsLeader() && answer.Term > says.GetTerm() {
-			leader, says = n, answer
+		if answer.GetIsLeader() && answer.Term > description.GetTerm() {
+			leader, description = n, answer
 		}
 		return nil
 	})
 	if leader == nil {
 		return nil, nil, errors.New("no controller says that it leads")
 	}
-	return leader, says, nil
+	return leader, description, nil
 }
 
 // forwardLocalPort forwards a loopback port of the lab to a controller, from inside that controller's own network namespace.
 // Calls through it are not affected by distance or by network faults.
-func (n *Node) openWindow() error {
+func (n *Node) forwardLocalPort() error {
 	l, err := net.Listen("tcp4", "127.0.0.1:0")
 	if err != nil {
 		return err
@@ -118,9 +118,9 @@ func (n *Node) openWindow() error {
 			splice(near, far, near, far)
 		}
 	})
-	n.window = n.API()
-	n.window.Address = l.Addr().String()
-	n.Near = n.bed.Beside("lab", n)
+	n.localAPI = n.API()
+	n.localAPI.Address = l.Addr().String()
+	n.Local = n.bed.LocalClient("lab", n)
 	return nil
 }
 

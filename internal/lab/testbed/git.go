@@ -51,7 +51,7 @@ func (s *Service) Merge(recipe program.Recipe, step, position int) (*history.Mer
 	if err != nil {
 		return nil, err
 	}
-	s.made(recipe, step, "")
+	s.recordProgram(recipe, step, "")
 	s.merging.Lock()
 	defer s.merging.Unlock()
 
@@ -73,17 +73,17 @@ func (s *Service) Merge(recipe program.Recipe, step, position int) (*history.Mer
 	}
 	s.head = merge.Commit
 	s.mu.Lock()
-	s.programs[merge.Commit], s.places[merge.Commit] = recipe, len(s.places)+1
+	s.programs[merge.Commit], s.positions[merge.Commit] = recipe, len(s.positions)+1
 	s.mu.Unlock()
 	s.bed.Recorder.Record(history.Event{Merge: merge})
 	return merge, nil
 }
 
 // Position returns a commit's position on the branch, from 1, or 0 if the lab did not merge it.
-func (s *Service) Place(commit string) int {
+func (s *Service) Position(commit string) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.places[commit]
+	return s.positions[commit]
 }
 
 // Commits lists all the commits of the service that the fleet knows, by ID.

@@ -50,15 +50,15 @@ var commands = map[scenario.Role]string{
 
 // FaultSupport is what must be set up before a node starts for some faults to be possible. Each item slows the node, so only
 // nodes that such a fault may hit get it.
-type Gear struct {
+type FaultSupport struct {
 	// Disk is a file system of the node's own, for power_loss, slow_disk and disk_full.
 	Disk bool
 	// Clock is a wall clock that can be set.
 	Clock bool
 	// SnapshotAge is how far back the disk can be rewound. Each snapshot freezes the node for a moment.
-	Past time.Duration
+	SnapshotAge time.Duration
 	// Tamper puts a proxy on the node's port that can alter the bytes that it serves.
-	Liar bool
+	Tamper bool
 }
 
 // A Node is one machine of the fleet.
@@ -70,29 +70,29 @@ type Node struct {
 	// Disk faults affect DataDir only, and leave the credentials in IdentityDir intact.
 	DataDir, IdentityDir string
 	// Disk is nil if the node has no file system of its own. DiskErr then says why.
-	Disk        *machine.Disk
-	DiskTrouble error
+	Disk    *machine.Disk
+	DiskErr error
 	// ClockFile holds the offset of the node's wall clock. It is "" unless FaultSupport.Clock is set.
 	ClockFile string
 	// Local calls a controller from that controller's own machine. The lab uses it to observe, never to give orders.
-	Near *client.Client
+	Local *client.Client
 
-	bed    *Bed
-	binary string
-	log    *os.File
-	gear   Gear
-	liar   *liar
-	window *api.Node // where Near connects
+	bed         *Bed
+	binary      string
+	log         *os.File
+	support     FaultSupport
+	tamperProxy *tamperProxy
+	localAPI    *api.Node // where Near connects
 
 	// decommissioned hides the node from Bed.Nodes. stopping is set while the lab waits for the main process to exit after
 	// SIGTERM.
-	dismissed, stopping atomic.Bool
+	decommissioned, stopping atomic.Bool
 
 	mu      sync.Mutex
 	machine *machine.Machine
 	// downs and pauses count the active faults that keep each scope of processes killed or frozen.
 	downs, pauses map[machine.Scope]int
-	past          []snapshot
+	snapshots     []snapshot
 }
 
 // add creates the nodes without starting them. It attaches them in order, so that a node has the same address in every run.
@@ -105,7 +105,7 @@ func (b *Bed) add(specs []scenario.Node) ([]*Node, error) {
 		}
 		nodes = append(nodes, n)
 	}
-	err := Each(nodes, (*Node).equip)
+	err := Each(nodes, (*Node).setUp)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.nodes = append(b.nodes, nodes...)
@@ -128,21 +128,21 @@ func (b *Bed) dataDir(spec scenario.Node) string {
 	return b.Scratch(spec.Name, "data")
 }
 
-func (n *Node) equip() (err error) {
+func (n *Node) setUp() (err error) {
 	b := n.bed
-	if b.Gear != nil {
-		n.gear = b.Gear(n.Node)
+	if b.FaultSupport != nil {
+		n.support = b.FaultSupport(n.Node)
 	}
 	switch {
-	case !n.gear.Disk:
-		n.DiskTrouble = errors.New("it was not given a disk of its own")
+	case !n.support.Disk:
+		n.DiskErr = errors.New("it was not given a disk of its own")
 	case !b.Network.Shaped():
-		n.DiskTrouble = fmt.Errorf("it has no disk of its own, because %s", b.Sandbox.UnshapedBecause)
+		n.DiskErr = fmt.Errorf("it has no disk of its own, because %s", b.Sandbox.UnshapedBecause)
 	default:
-		n.Disk, n.DiskTrouble = machine.NewDisk(filepath.Dir(n.DataDir), b.diskBytes())
+		n.Disk, n.DiskErr = machine.NewDisk(filepath.Dir(n.DataDir), b.diskBytes())
 	}
-	if n.gear.Liar && b.Network.Shaped() {
-		if n.liar, err = newLiar(n); err != nil {
+	if n.support.Tamper && b.Network.Shaped() {
+		if n.tamperProxy, err = newTamperProxy(n); err != nil {
 			return err
 		}
 	}
@@ -152,7 +152,7 @@ func (n *Node) equip() (err error) {
 			return err
 		}
 	}
-	if n.gear.Clock {
+	if n.support.Clock {
 		n.ClockFile = b.Scratch(n.Name + ".clock")
 	}
 	if n.log, err = os.Create(filepath.Join(b.Out, "logs", n.Name+".log")); err != nil {
@@ -200,8 +200,8 @@ func (n *Node) boot() (err error) {
 	n.bed.Recorder.Record(history.Event{Node: &n.Node})
 	return n.change(func() error {
 		n.machine, err = machine.Boot(machine.Config{Command: args, Env: env, Log: n.log, Within: n.Do, Exited: n.exited})
-		if err == nil && n.gear.Past > 0 {
-			n.bed.workers.Go(func() { n.remember(n.gear.Past) })
+		if err == nil && n.support.SnapshotAge > 0 {
+			n.bed.workers.Go(func() { n.takeSnapshots(n.support.SnapshotAge) })
 		}
 		return err
 	})
@@ -336,7 +336,7 @@ func (n *Node) close() {
 		n.Disk.Close()
 	}
 	n.log.Close()
-	if n.bed.Apart == nil {
+	if n.bed.Multihost == nil {
 		machine.RemoveAll(n.DataDir)
 	}
 }

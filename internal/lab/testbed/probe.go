@@ -49,7 +49,7 @@ func (s *Service) probe(ctx context.Context, host *Node, requests *atomic.Int64)
 	// Start at a random moment, so that the hosts' probes are not synchronised.
 	wait.Sleep(ctx, rand.N(probePeriod))
 	var last *history.Probe
-	if s.bed.sharing() && s.bed.Apart.Resumed {
+	if s.bed.sharing() && s.bed.Multihost.Resumed {
 		// The host answered before the machine stopped, so failures count from the start.
 		last = new(history.Probe)
 	}
@@ -141,7 +141,7 @@ func (b *Bed) followProcessLog() error {
 	b.workers.Go(func() {
 		defer file.Close()
 		var unread bytes.Buffer
-		lookout := &lookout{followed: map[[2]string][]followed{}}
+		processTracker := &processTracker{followed: map[[2]string][]followed{}}
 		for more := true; more; {
 			more = wait.Sleep(b.life, processLogPoll)
 			unread.ReadFrom(file)
@@ -155,15 +155,15 @@ func (b *Bed) followProcessLog() error {
 				if e.Process == nil {
 					continue
 				}
-				lookout.heard(e.Process)
+				processTracker.observe(e.Process)
 				if e.Process.What == history.Terminated {
 					s := b.Service(e.Process.Service)
 					s.mu.Lock()
-					s.told[e.Process.Host] = e.At
+					s.signalled[e.Process.Host] = e.At
 					s.mu.Unlock()
 				}
 			}
-			lookout.look(b.Recorder.Record)
+			processTracker.poll(b.Recorder.Record)
 		}
 	})
 	return nil

@@ -37,25 +37,25 @@ type Service struct {
 	mu      sync.Mutex
 	payload program.Payload
 	// programs has what the lab made, by the build's hash if it was shipped and by the commit's if it was merged.
-	programs map[string]program.Recipe
-	places   map[string]int            // by commit
-	probes   map[string]*history.Probe // the last answer or failure, by host
-	told     map[string]time.Duration  // when a program last got SIGTERM, by host
-	rollouts map[string]*Rollout
-	holdings map[string][]Holding // by build
+	programs  map[string]program.Recipe
+	positions map[string]int            // by commit
+	probes    map[string]*history.Probe // the last answer or failure, by host
+	signalled map[string]time.Duration  // when a program last got SIGTERM, by host
+	rollouts  map[string]*Rollout
+	holdings  map[string][]Holding // by build
 	// following is cancelled by Forget, which ends the goroutines that wait for rollouts.
-	era    context.Context
-	endEra context.CancelFunc
+	following     context.Context
+	stopFollowing context.CancelFunc
 }
 
 func newService(b *Bed, index int) *Service {
 	spec := &b.Scenario.Services[index]
-	era, endEra := context.WithCancel(b.life)
+	following, stopFollowing := context.WithCancel(b.life)
 	return &Service{
-		era: era, endEra: endEra, Service: spec, bed: b, port: b.Network.Port(firstServicePort + index),
+		following: following, stopFollowing: stopFollowing, Service: spec, bed: b, port: b.Network.Port(firstServicePort + index),
 		payload:  program.NewPayload(spec.SizeBytes(), b.Scenario.Rand("edits", spec.Name).Uint64()),
-		programs: map[string]program.Recipe{}, places: map[string]int{}, probes: map[string]*history.Probe{},
-		rollouts: map[string]*Rollout{}, holdings: map[string][]Holding{}, told: map[string]time.Duration{},
+		programs: map[string]program.Recipe{}, positions: map[string]int{}, probes: map[string]*history.Probe{},
+		rollouts: map[string]*Rollout{}, holdings: map[string][]Holding{}, signalled: map[string]time.Duration{},
 	}
 }
 
@@ -74,7 +74,7 @@ func (s *Service) Next(content scenario.Content, behaviour scenario.Behaviour) p
 }
 
 // recordProgram adds a program to the history. Call it before the fleet can learn of the program.
-func (s *Service) made(r program.Recipe, step int, build string) {
+func (s *Service) recordProgram(r program.Recipe, step int, build string) {
 	s.bed.Recorder.Record(history.Event{Program: &history.Program{
 		ID: r.ID(), Service: s.Name, Step: step, Build: build, Behaviour: r.Behaviour, Hosts: r.Hosts,
 	}})
@@ -98,7 +98,7 @@ func (s *Service) Spec() *api.Service {
 	b := s.bed
 	env := map[string]string{program.EnvLab: b.lab, program.EnvLog: b.processLog(), "GOMAXPROCS": "1"}
 	if b.driving() {
-		env[program.EnvLab] = labHere
+		env[program.EnvLab] = labWrapper
 		delete(env, program.EnvLog)
 	}
 	if b.WholeChecks {
@@ -189,17 +189,17 @@ func (s *Service) start(ctx context.Context) error {
 		return ending != nil
 	})
 	if ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
-		return fmt.Errorf("the first build of %s did not succeed within %v: %s", s.Name, timeout, s.lastWord(ending))
+		return fmt.Errorf("the first build of %s did not succeed within %v: %s", s.Name, timeout, s.explain(ending))
 	}
 	return errors.Join(s.Converge(ctx, timeout), s.apply(ctx, s.Spec()))
 }
 
 func (s *Service) shipFirst(ctx context.Context, recipe program.Recipe) error {
-	parcel, err := s.Pack(recipe, 0)
+	bundle, err := s.Pack(recipe, 0)
 	if err != nil {
 		return err
 	}
-	shipment := s.Ship(parcel)
+	shipment := s.Ship(bundle)
 	if Await(ctx, func() bool { return shipment.State().Decided() }) && shipment.State().Rollout == "" {
 		return fmt.Errorf("shipping the first build of %s: %s", s.Name, shipment.State().Error)
 	}
@@ -207,7 +207,7 @@ func (s *Service) shipFirst(ctx context.Context, recipe program.Recipe) error {
 }
 
 // explain returns the reason for a rollout's ending or, if there is none yet, what the status says it is waiting for.
-func (s *Service) lastWord(ending *api.Ending) string {
+func (s *Service) explain(ending *api.Ending) string {
 	if ending != nil {
 		return ending.Reason
 	}
@@ -226,7 +226,7 @@ func (s *Service) Converge(ctx context.Context, timeout time.Duration) error {
 			return err
 		}
 		if answer.ActiveRollout != "" {
-			return fmt.Errorf("rollout %s is running: %s", answer.ActiveRollout, s.lastWord(nil))
+			return fmt.Errorf("rollout %s is running: %s", answer.ActiveRollout, s.explain(nil))
 		}
 		goal := answer.GetGoal().GetStable()
 		if goal == nil {
@@ -251,7 +251,7 @@ func (s *Service) Converge(ctx context.Context, timeout time.Duration) error {
 
 func (s *Service) allAnswerWith(ctx context.Context, want program.Recipe) error {
 	var mu sync.Mutex
-	var astray []string
+	var wrong []string
 	Each(s.Hosts(), func(n *Node) error {
 		p := s.ask(ctx, n, "/")
 		// A host that cannot keep its goal alive is right to run the fallback, and to try the goal again.
@@ -259,15 +259,15 @@ func (s *Service) allAnswerWith(ctx context.Context, want program.Recipe) error 
 		if !doomed && (p.Error != "" || p.Program != want.ID()) {
 			mu.Lock()
 			defer mu.Unlock()
-			astray = append(astray, fmt.Sprintf("%s (%s)", n.Name, strings.TrimSpace(p.Program+" "+p.Error)))
+			wrong = append(wrong, fmt.Sprintf("%s (%s)", n.Name, strings.TrimSpace(p.Program+" "+p.Error)))
 		}
 		return nil
 	})
-	if len(astray) == 0 {
+	if len(wrong) == 0 {
 		return nil
 	}
 	const shown = 5
-	slices.Sort(astray)
+	slices.Sort(wrong)
 	return fmt.Errorf("%d do not serve %s, such as %s",
-		len(astray), want.ID(), strings.Join(astray[:min(shown, len(astray))], ", "))
+		len(wrong), want.ID(), strings.Join(wrong[:min(shown, len(wrong))], ", "))
 }

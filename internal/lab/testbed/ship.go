@@ -28,7 +28,7 @@ import (
 )
 
 // A Bundle is a program that has been written to disk and is ready to ship.
-type Parcel struct {
+type Bundle struct {
 	program.Recipe
 	SizeBytes int64
 	Shipper   scenario.Shipper
@@ -37,9 +37,9 @@ type Parcel struct {
 }
 
 // Pack makes a recipe's files. That is no work of Fleetwave's, so it is done before a step's clock starts.
-func (s *Service) Pack(r program.Recipe, step int) (p *Parcel, err error) {
-	p = &Parcel{Recipe: r, step: step}
-	if p.dir, err = os.MkdirTemp(s.bed.Scratch(), "parcel"); err != nil {
+func (s *Service) Pack(r program.Recipe, step int) (p *Bundle, err error) {
+	p = &Bundle{Recipe: r, step: step}
+	if p.dir, err = os.MkdirTemp(s.bed.Scratch(), "bundle"); err != nil {
 		return nil, err
 	}
 	p.SizeBytes, err = r.Make(p.dir, s.bed.Scratch("cache"))
@@ -84,7 +84,7 @@ type shipReport struct {
 
 // Ship does what `fleetwave ship` does, with every call recorded. The shipper is a process of its own, so that its
 // hashing is counted as Fleetwave's and does not hold up the packets that the lab carries.
-func (s *Service) Ship(p *Parcel) *Shipment {
+func (s *Service) Ship(p *Bundle) *Shipment {
 	ctx, stop := context.WithCancel(s.bed.life)
 	shipment := &Shipment{Stop: stop}
 	s.bed.workers.Go(func() {
@@ -93,7 +93,7 @@ func (s *Service) Ship(p *Parcel) *Shipment {
 			switch old := shipment.State(); {
 			case old.Build != state.Build:
 				s.remember(state.Build, p.Recipe)
-				s.made(p.Recipe, p.step, state.Build)
+				s.recordProgram(p.Recipe, p.step, state.Build)
 			case old.Rollout != state.Rollout:
 				s.Follow(state.Rollout)
 				s.bed.workers.Go(func() {
@@ -116,18 +116,18 @@ func (s *Service) Ship(p *Parcel) *Shipment {
 	return shipment
 }
 
-func (s *Service) runShipper(ctx context.Context, p *Parcel, changed func(ShipState)) error {
+func (s *Service) runShipper(ctx context.Context, p *Bundle, changed func(ShipState)) error {
 	b := s.bed
 	shipper, _ := json.Marshal(p.Shipper)
 	cmd := exec.Command(b.lab, shipCommand, b.Admin.Dir(), fmt.Sprintf("shipper-%s-%d", s.Name, p.step), s.Name, p.dir,
 		string(shipper))
 	cmd.Stderr = os.Stderr
-	lifeline, err1 := cmd.StdinPipe()
+	stdin, err1 := cmd.StdinPipe()
 	reports, err2 := cmd.StdoutPipe()
 	if err := errors.Join(err1, err2, cmd.Start()); err != nil {
 		return err
 	}
-	defer context.AfterFunc(ctx, func() { lifeline.Close() })()
+	defer context.AfterFunc(ctx, func() { stdin.Close() })()
 	b.mu.Lock()
 	b.shippers[cmd.Process.Pid] = true
 	b.mu.Unlock()

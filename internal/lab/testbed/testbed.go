@@ -50,13 +50,13 @@ type Config struct {
 	// WarmUpSpeed multiplies the links' rates until the first builds have landed. The default is 1.
 	WarmUpSpeed float64
 	// FaultSupport says what each node needs for the faults that may hit it. If it is nil, no node needs anything.
-	Gear func(scenario.Node) Gear
+	FaultSupport func(scenario.Node) FaultSupport
 	// WholeChecks has programs check every byte of their payload at each start. Otherwise they check a sample, which
 	// does not disturb a timing, and every byte only at the end of the run.
 	WholeChecks bool
 	// Multihost is nil if the whole fleet is on this machine.
-	Apart *Apart
-	Log   *slog.Logger
+	Multihost *Multihost
+	Log       *slog.Logger
 }
 
 // A Bed is a testbed: a running fleet and its recorder. It is safe for concurrent use.
@@ -105,7 +105,7 @@ func Open(ctx context.Context, c Config) (_ *Bed, err error) {
 			b.Close()
 		}
 	}()
-	stages := []func(context.Context) error{b.prepare, b.startServers, b.startHosts, b.startServices, b.slowDown}
+	stages := []func(context.Context) error{b.prepare, b.startServers, b.startHosts, b.startServices, b.endWarmUp}
 	if b.driving() {
 		stages = []func(context.Context) error{b.prepare, b.findServers, b.awaitHosts, b.startServices}
 	} else if b.sharing() {
@@ -119,7 +119,7 @@ func Open(ctx context.Context, c Config) (_ *Bed, err error) {
 	return b, nil
 }
 
-func (b *Bed) slowDown(ctx context.Context) error {
+func (b *Bed) endWarmUp(ctx context.Context) error {
 	if err := b.Network.SetSpeed(1); err != nil {
 		return err
 	}
@@ -143,9 +143,9 @@ func (b *Bed) prepare(context.Context) (err error) {
 		return fmt.Errorf("%w: run `make build`, or name the binary with --fleetwave", err)
 	}
 	if b.driving() {
-		b.Network = b.Apart.Plan.Afar()
+		b.Network = b.Multihost.Plan.Remote()
 	} else if b.sharing() {
-		b.Network = b.Apart.Share
+		b.Network = b.Multihost.Share
 	} else if b.Network, err = OpenNetwork(b.Scenario, b.Sandbox, max(b.WarmUpSpeed, 1)); err != nil {
 		return err
 	} else if !b.Network.Shaped() {
@@ -200,7 +200,7 @@ func (b *Bed) startServers(ctx context.Context) error {
 	}
 	b.API = b.Client("lab")
 	if err := Each(b.Nodes(scenario.Controller),
-		func(n *Node) error { return errors.Join(n.openWindow(), n.boot()) }); err != nil {
+		func(n *Node) error { return errors.Join(n.forwardLocalPort(), n.boot()) }); err != nil {
 		return err
 	}
 	for role, apiRole := range apiRoles {
@@ -270,11 +270,11 @@ func (b *Bed) startServices(ctx context.Context) error {
 
 // awaitIdle waits until the traffic caused by the first builds has stopped, but for ten seconds at most.
 func (b *Bed) awaitIdle(ctx context.Context) error {
-	const look, most = 250 * time.Millisecond, 10 * time.Second
+	const period, most = 250 * time.Millisecond, 10 * time.Second
 	const idleBytesPerNode = 20_000
 	for began := time.Now(); b.Network.Shaped() && time.Since(began) < most; {
 		before, err1 := b.Network.Traffic()
-		wait.Sleep(ctx, look)
+		wait.Sleep(ctx, period)
 		after, err2 := b.Network.Traffic()
 		if err := errors.Join(err1, err2, ctx.Err()); err != nil {
 			return err
@@ -315,7 +315,7 @@ func (b *Bed) Nodes(roles ...scenario.Role) []*Node {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(b.nodes), func(n *Node) bool {
-		return n.dismissed.Load() || roles != nil && !slices.Contains(roles, n.Role)
+		return n.decommissioned.Load() || roles != nil && !slices.Contains(roles, n.Role)
 	})
 }
 

@@ -25,7 +25,7 @@ const (
 	endingWait    = 30 * time.Second
 	readerTimeout = 5 * time.Second
 	// refreshLimit is how many rollouts are listed, to find any that began and ended between two statuses.
-	sweepLimit = 8
+	refreshLimit = 8
 	// busiestShare is the fraction of the readers that watch the busiest service.
 	busiestShare = 0.8
 )
@@ -33,7 +33,7 @@ const (
 // A Rollout is a rollout that the lab has observed. The embedded message is nil until the first answer about it arrives.
 type Rollout struct {
 	*api.Rollout
-	// Seen is when the lab first heard of it, and EndSeen when it first heard of its ending.
+	// Seen is when the lab first observed it, and EndSeen when it first observed its ending.
 	Seen, EndSeen time.Duration
 }
 
@@ -61,7 +61,7 @@ func (s *Service) Rollout(id string) Rollout {
 	return *cmp.Or(s.rollouts[id], &Rollout{})
 }
 
-// Rollouts lists those first heard of since a time, in the order in which they were accepted.
+// Rollouts lists the rollouts first observed since a time, in the order in which they were accepted.
 func (s *Service) Rollouts(since time.Duration) (found []Rollout) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -92,16 +92,16 @@ func (s *Service) Follow(id string) (isNew bool) {
 		return false
 	}
 	s.rollouts[id] = &Rollout{Seen: clock.Boot()}
-	ctx := s.era
+	ctx := s.following
 	if s.bed.WholeChecks && !s.bed.driving() {
-		s.bed.workers.Go(func() { s.witnessReady(ctx, id) })
+		s.bed.workers.Go(func() { s.recordCopiesWhenReady(ctx, id) })
 	}
 	s.bed.workers.Go(func() {
 		for request := (&api.GetRolloutRequest{Rollout: id}); ctx.Err() == nil; {
 			r, err := s.bed.API.GetRollout(ctx, request)
 			if err != nil {
 				wait.Sleep(ctx, apiPoll)
-			} else if s.Saw(r); r.Ending != nil {
+			} else if s.Observe(r); r.Ending != nil {
 				return
 			}
 			request = &api.GetRolloutRequest{Rollout: id, WaitMs: endingWait.Milliseconds()}
@@ -111,7 +111,7 @@ func (s *Service) Follow(id string) (isNew bool) {
 }
 
 // Observe records a rollout that appeared in any answer. It reports whether the rollout is new to the lab.
-func (s *Service) Saw(r *api.Rollout) (isNew bool) {
+func (s *Service) Observe(r *api.Rollout) (isNew bool) {
 	isNew = s.Follow(r.Id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -132,16 +132,16 @@ func (s *Service) Saw(r *api.Rollout) (isNew bool) {
 func (s *Service) Forget(since time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.endEra()
-	s.era, s.endEra = context.WithCancel(s.bed.life)
+	s.stopFollowing()
+	s.following, s.stopFollowing = context.WithCancel(s.bed.life)
 	maps.DeleteFunc(s.rollouts, func(_ string, r *Rollout) bool { return r.EndSeen == 0 || r.EndSeen >= since })
 }
 
 // RefreshRollouts lists the latest rollouts, and observes each.
-func (s *Service) Sweep(ctx context.Context) error {
-	answer, err := s.bed.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.Name, Limit: sweepLimit})
+func (s *Service) RefreshRollouts(ctx context.Context) error {
+	answer, err := s.bed.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.Name, Limit: refreshLimit})
 	for _, r := range answer.GetRollouts() {
-		s.Saw(r)
+		s.Observe(r)
 	}
 	return err
 }
@@ -162,9 +162,9 @@ func (b *Bed) startWatchers() {
 func (n *Node) watch() {
 	b := n.bed
 	w := &watcher{bed: b, name: "watcher-" + n.Name, withCounts: true, last: map[string]history.Reading{}}
-	c := client.Pinned(b.Admin, n.window)
+	c := client.Pinned(b.Admin, n.localAPI)
 	defer c.Close()
-	for wait.Sleep(b.life, rewatchDelay) && !n.dismissed.Load() {
+	for wait.Sleep(b.life, rewatchDelay) && !n.decommissioned.Load() {
 		// A follower would fetch the stream from the leader, and add the lab's bytes to the fleet's.
 		if leads(b.life, c) {
 			w.stream(c, n)
@@ -203,7 +203,7 @@ func (w *watcher) stream(c *client.Client, from *Node) {
 		for _, status := range stream.Msg().Services {
 			s, epoch := w.bed.Service(status.Service), w.last[status.Service].Epoch
 			if s != nil && w.record(invoked, from, stream.Msg().AgeMs, status, nil) {
-				s.heard(status)
+				s.observe(status)
 				if status.Epoch != epoch {
 					w.bed.workers.Go(func() { s.readGoal(from) })
 				}
@@ -212,12 +212,12 @@ func (w *watcher) stream(c *client.Client, from *Node) {
 	}
 }
 
-func (s *Service) heard(status *api.ServiceStatus) {
+func (s *Service) observe(status *api.ServiceStatus) {
 	s.mu.Lock()
 	s.holdings[status.Build] = append(s.holdings[status.Build], Holding{clock.Boot(), int(status.Counts.GetHolding())})
 	s.mu.Unlock()
-	if status.Rollout != nil && s.Saw(status.Rollout) {
-		s.bed.workers.Go(func() { s.Sweep(s.bed.life) })
+	if status.Rollout != nil && s.Observe(status.Rollout) {
+		s.bed.workers.Go(func() { s.RefreshRollouts(s.bed.life) })
 	}
 }
 
@@ -244,15 +244,15 @@ func (w *watcher) record(invoked time.Duration, from *Node, ageMs int64, status 
 
 // Read simulates users who poll the status until the context ends, and returns the latencies and the number of failures.
 // Each user has a connection of their own to a nearby relay, and moves to the next server after a failure.
-func (b *Bed) Read(ctx context.Context, people scenario.Readers) (took []time.Duration, failures int) {
+func (b *Bed) Read(ctx context.Context, clients scenario.Readers) (took []time.Duration, failures int) {
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	near := b.nearServers()
 	servers := slices.Concat(near, b.Nodes(scenario.Controller))
-	period := scenario.Seconds(1 / max(people.PerS, 1e-6)).Duration()
-	for i := range people.Count {
+	period := scenario.Seconds(1 / max(clients.PerS, 1e-6)).Duration()
+	for i := range clients.Count {
 		service := b.busiestService()
-		if float64(i) >= busiestShare*float64(people.Count) {
+		if float64(i) >= busiestShare*float64(clients.Count) {
 			service = b.Scenario.Services[i%len(b.Scenario.Services)].Name
 		}
 		all.Go(func() {
@@ -315,7 +315,7 @@ func (s *Service) RollBack(ctx context.Context, rollout, reason string) (undone 
 	return Order(ctx, func(key string) (*api.Rollout, error) {
 		r, err := s.bed.API.Rollback(ctx, &api.RollbackRequest{Key: key, Service: s.Name, Rollout: rollout, Reason: reason})
 		if err == nil {
-			s.Saw(r)
+			s.Observe(r)
 		}
 		return r, err
 	})

@@ -29,46 +29,46 @@ const (
 	askTimeout = 2 * time.Second
 )
 
-var chores = map[string]func(*caretaker, context.Context) error{
-	"controllers": (*caretaker).changeControllers,
-	"overrule":    (*caretaker).overrule,
-	"refound":     (*caretaker).refound,
-	"restore":     (*caretaker).restore,
-	"keys":        (*caretaker).rotateKeys,
-	"renew":       (*caretaker).renew,
-	"revoke":      (*caretaker).revokeNode,
-	"theft":       (*caretaker).revokeOperator,
-	"exclude":     (*caretaker).exclude,
-	"upgrade":     (*caretaker).upgrade,
+var tasks = map[string]func(*maintainer, context.Context) error{
+	"controllers": (*maintainer).changeControllers,
+	"overrule":    (*maintainer).overrule,
+	"refound":     (*maintainer).refound,
+	"restore":     (*maintainer).restore,
+	"keys":        (*maintainer).rotateKeys,
+	"renew":       (*maintainer).renew,
+	"revoke":      (*maintainer).revokeNode,
+	"theft":       (*maintainer).revokeOperator,
+	"exclude":     (*maintainer).exclude,
+	"upgrade":     (*maintainer).upgrade,
 }
 
 // TaskNames lists the maintenance tasks that Run can perform.
-func Chores() []string { return slices.Sorted(maps.Keys(chores)) }
+func TaskNames() []string { return slices.Sorted(maps.Keys(tasks)) }
 
 // A maintainer performs the runbook's maintenance tasks one after another, through the command line, while faults are being
 // injected. It repeats each step until it succeeds. A step that takes longer than recoveryTimeout fails the run.
-type caretaker struct {
-	bed    *testbed.Bed
-	faults *fault.Injector
-	rng    *rand.Rand
-	losing chan struct{}
-	desk   sync.Locker
+type maintainer struct {
+	bed      *testbed.Bed
+	faults   *fault.Injector
+	rng      *rand.Rand
+	dataLoss chan struct{}
+	orders   sync.Locker
 
-	during   context.Context
-	folder   string // its credentials
-	named    int
-	thieving sync.WaitGroup
+	during  context.Context
+	folder  string // its credentials
+	named   int
+	thieves sync.WaitGroup
 }
 
-func (c *caretaker) work(ctx, during context.Context, names []string) (err error) {
+func (c *maintainer) work(ctx, during context.Context, names []string) (err error) {
 	if len(names) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	defer c.thieving.Wait()
+	defer c.thieves.Wait()
 	defer cancel()
 	c.during, c.folder = during, c.bed.Admin.Dir()
-	if c.folder, err = c.login(ctx, "caretaker"); err != nil {
+	if c.folder, err = c.login(ctx, "maintainer"); err != nil {
 		return err
 	}
 	for {
@@ -76,37 +76,37 @@ func (c *caretaker) work(ctx, during context.Context, names []string) (err error
 			if !wait.Sleep(during, between(c.rng, 0.5, 4)) {
 				return nil
 			}
-			if err := chores[names[i]](c, ctx); err != nil {
-				return fmt.Errorf("the chore %s: %w", names[i], err)
+			if err := tasks[names[i]](c, ctx); err != nil {
+				return fmt.Errorf("the maintenance task %s: %w", names[i], err)
 			}
 		}
 	}
 }
 
 // name returns a unique name with the prefix.
-func (c *caretaker) name(prefix string) string {
+func (c *maintainer) name(prefix string) string {
 	c.named++
 	return fmt.Sprint(prefix, 100+c.named)
 }
 
 // step calls do, and records it in the history as a maintenance step that took effect at some moment during the call.
-func (c *caretaker) step(what string, nodes []string, do func() error) error {
-	chore := &history.Chore{Began: clock.Boot(), What: what, Nodes: nodes}
+func (c *maintainer) step(what string, nodes []string, do func() error) error {
+	record := &history.Maintenance{Began: clock.Boot(), What: what, Nodes: nodes}
 	err := do()
 	if err != nil {
-		chore.Error = err.Error()
+		record.Error = err.Error()
 	}
-	c.bed.Recorder.Record(history.Event{Chore: chore})
-	c.bed.Log.Info("chore", "what", what, "on", strings.Join(nodes, ","), "took", (clock.Boot() - chore.Began).Round(time.Millisecond))
+	c.bed.Recorder.Record(history.Event{Maintenance: record})
+	c.bed.Log.Info("maintenance", "what", what, "on", strings.Join(nodes, ","), "took", (clock.Boot() - record.Began).Round(time.Millisecond))
 	return err
 }
 
-func (c *caretaker) once(ctx context.Context, args ...string) (stdout string, code int, err error) {
+func (c *maintainer) once(ctx context.Context, args ...string) (stdout string, code int, err error) {
 	return c.bed.Command(ctx, append(args, "--identity", c.folder)...)
 }
 
 // run repeats a command until it exits with 0.
-func (c *caretaker) run(ctx context.Context, args ...string) (stdout string, err error) {
+func (c *maintainer) run(ctx context.Context, args ...string) (stdout string, err error) {
 	err = testbed.Retry(ctx, recoveryTimeout, "fleetwave "+strings.Join(args, " "), func() (err error) {
 		stdout, _, err = c.once(ctx, args...)
 		return err
@@ -116,7 +116,7 @@ func (c *caretaker) run(ctx context.Context, args ...string) (stdout string, err
 
 // order is a step that repeats a command until it succeeds. It uses a new idempotency key after each refusal, but keeps the
 // same key once any attempt may have taken effect.
-func (c *caretaker) order(ctx context.Context, what string, nodes []string, args ...string) error {
+func (c *maintainer) order(ctx context.Context, what string, nodes []string, args ...string) error {
 	key, inDoubt := client.NewKey(), false
 	return c.step(what, nodes, func() error {
 		return testbed.Retry(ctx, recoveryTimeout, "fleetwave "+strings.Join(args, " "), func() error {
@@ -130,7 +130,7 @@ func (c *caretaker) order(ctx context.Context, what string, nodes []string, args
 }
 
 // awaitAudit waits until some audit record contains the words.
-func (c *caretaker) onRecord(ctx context.Context, words string) error {
+func (c *maintainer) awaitAudit(ctx context.Context, words string) error {
 	// This client is not recorded, because the answers are too long for the history.
 	reader := client.New(c.bed.Admin)
 	defer reader.Close()
@@ -144,7 +144,7 @@ func (c *caretaker) onRecord(ctx context.Context, words string) error {
 }
 
 // login enrols an admin, and returns the folder of its credentials.
-func (c *caretaker) login(ctx context.Context, name string) (folder string, err error) {
+func (c *maintainer) login(ctx context.Context, name string) (folder string, err error) {
 	token, err := c.run(ctx, "token", "create", "--role", "admin", "--name", name)
 	if err != nil {
 		return "", err
@@ -157,17 +157,17 @@ func (c *caretaker) login(ctx context.Context, name string) (folder string, err 
 }
 
 // renewLabCredentials renews the lab's own certificate and member list, as any command does for an operator's.
-func (c *caretaker) catchUp(ctx context.Context) error {
+func (c *maintainer) renewLabCredentials(ctx context.Context) error {
 	return testbed.Retry(ctx, recoveryTimeout, "the lab's credentials to be renewed", func() error {
 		return c.bed.API.RenewNow(ctx, "")
 	})
 }
 
 // linger sleeps for up to most seconds, so that rollouts and faults overlap with the middle of a task.
-func (c *caretaker) linger(most float64) { wait.Sleep(c.during, between(c.rng, 0, most)) }
+func (c *maintainer) linger(most float64) { wait.Sleep(c.during, between(c.rng, 0, most)) }
 
 // inject injects a fault that is part of a task.
-func (c *caretaker) strike(spec scenario.Fault, nodes ...*testbed.Node) (undo func() error, err error) {
+func (c *maintainer) inject(spec scenario.Fault, nodes ...*testbed.Node) (undo func() error, err error) {
 	var specs []scenario.Node
 	for _, n := range nodes {
 		specs = append(specs, n.Node)
@@ -175,7 +175,7 @@ func (c *caretaker) strike(spec scenario.Fault, nodes ...*testbed.Node) (undo fu
 	if spec.Target.Role == "" {
 		spec.Target.Role = nodes[0].Role
 	}
-	active, err := c.faults.Strike(spec, specs)
+	active, err := c.faults.Inject(spec, specs)
 	if err != nil {
 		return nil, err
 	}
@@ -183,18 +183,18 @@ func (c *caretaker) strike(spec scenario.Fault, nodes ...*testbed.Node) (undo fu
 }
 
 // outage draws a way for a node to be out of action.
-func (c *caretaker) outage() scenario.Fault {
+func (c *maintainer) outage() scenario.Fault {
 	return scenario.Fault{Do: pick(c.rng, []string{scenario.Kill, scenario.Pause})}
 }
 
 // steal starts an attacker who uses stolen credentials for the rest of the run. It sends orders to random controllers, and
 // tries to renew its certificate.
-func (c *caretaker) steal(ctx context.Context, name string, id *identity.Identity) {
+func (c *maintainer) steal(ctx context.Context, name string, id *identity.Identity) {
 	rng := c.bed.Scenario.Rand(name)
-	c.thieving.Go(func() {
+	c.thieves.Go(func() {
 		for began := time.Now(); wait.Sleep(ctx, 50*time.Millisecond+time.Since(began)/50); {
 			ctx, cancel := context.WithTimeout(ctx, askTimeout)
-			thief := c.bed.As(name, id, pick(rng, c.bed.Nodes(controller)))
+			thief := c.bed.LocalClientAs(name, id, pick(rng, c.bed.Nodes(controller)))
 			if id.Node().Generation < c.bed.Admin.Generation() {
 				thief.RenewNow(ctx, "")
 			}

@@ -32,9 +32,9 @@ type snapshot struct {
 }
 
 // takeSnapshots copies the node's disk periodically, and keeps enough copies for Rewind to go back by age.
-func (n *Node) remember(age time.Duration) {
+func (n *Node) takeSnapshots(age time.Duration) {
 	n.Locked(func(*machine.Machine) error {
-		n.past = []snapshot{{at: clock.Boot()}}
+		n.snapshots = []snapshot{{at: clock.Boot()}}
 		return nil
 	})
 	for i, last := 0, (snapshot{}); wait.Sleep(n.bed.life, max(age/snapshotsPerAge, minSnapshotPeriod)); i++ {
@@ -55,8 +55,8 @@ func (n *Node) remember(age time.Duration) {
 		}
 		last = s
 		n.Locked(func(*machine.Machine) error {
-			for n.past = append(n.past, s); len(n.past) > 1 && s.at-n.past[1].at > age; n.past = n.past[1:] {
-				machine.RemoveAll(n.past[0].dir)
+			for n.snapshots = append(n.snapshots, s); len(n.snapshots) > 1 && s.at-n.snapshots[1].at > age; n.snapshots = n.snapshots[1:] {
+				machine.RemoveAll(n.snapshots[0].dir)
 			}
 			return nil
 		})
@@ -132,12 +132,12 @@ func (n *Node) syncDisk() error {
 // Rewind puts the node's disk back as it was at least age ago, or empties it if the node is not that old. It returns
 // how far back it went. It is for the after function of Kill.
 func (n *Node) Rewind(age time.Duration) (time.Duration, error) {
-	if len(n.past) == 0 {
+	if len(n.snapshots) == 0 {
 		return 0, errors.New("no snapshots of its disk were taken")
 	}
 	now := clock.Boot()
-	young := slices.IndexFunc(append(slices.Clip(n.past), snapshot{at: now}), func(s snapshot) bool { return now-s.at < age })
-	then := n.past[max(young-1, 0)]
+	young := slices.IndexFunc(append(slices.Clip(n.snapshots), snapshot{at: now}), func(s snapshot) bool { return now-s.at < age })
+	then := n.snapshots[max(young-1, 0)]
 	if err := n.Wipe(); err != nil || then.dir == "" {
 		return now - then.at, err
 	}

@@ -38,19 +38,19 @@ const (
 // lowPriority is the command prefix for relays and workers, which fill the machine. It makes them yield to the controllers
 // and the wan proxy. Batch scheduling keeps them from preempting each other, which would cost two context switches for each
 // message.
-var takeTurns = []string{"nice", "-n", "10", "chrt", "--batch", "0"}
+var lowPriority = []string{"nice", "-n", "10", "chrt", "--batch", "0"}
 
 // A cluster is the set of processes of one run.
-type world struct {
+type cluster struct {
 	Config
-	wan    wan
-	fronts []net.Listener
+	wan       wan
+	listeners []net.Listener
 	// Each node has a loopback address of its own in 127.subnet, so its port cannot be taken while it is down.
 	subnet    string
 	addresses int
 
-	controllers, relays, stores, crowds []*process
-	admin                               *identity.Identity
+	controllers, relays, stores, workers []*process
+	admin                                *identity.Identity
 	*client.Client
 }
 
@@ -62,9 +62,9 @@ type process struct {
 	env     []string
 	logFile string
 
-	cmd   *exec.Cmd
-	pid   atomic.Int64 // zero while it is down
-	crowd *rpc.Client
+	cmd    *exec.Cmd
+	pid    atomic.Int64 // zero while it is down
+	worker *rpc.Client
 }
 
 func (p *process) start(attach ...func(*exec.Cmd)) error {
@@ -105,26 +105,26 @@ func start(processes ...*process) (err error) {
 	return err
 }
 
-func (w *world) close() {
-	kill(slices.Concat(w.crowds, w.relays, w.stores, w.controllers)...)
-	for _, front := range w.fronts {
-		front.Close()
+func (w *cluster) close() {
+	kill(slices.Concat(w.workers, w.relays, w.stores, w.controllers)...)
+	for _, listener := range w.listeners {
+		listener.Close()
 	}
 }
 
-func (w *world) newLog(name string) string {
+func (w *cluster) newLog(name string) string {
 	path := filepath.Join(w.Logs, name+".log")
 	_ = os.Remove(path) // an earlier run's
 	return path
 }
 
-func (w *world) newAddress() string {
+func (w *cluster) newAddress() string {
 	w.addresses++
 	return fmt.Sprintf("127.%s.%d", w.subnet, w.addresses)
 }
 
 // server describes a process of Fleetwave's own, and returns the address at which others reach it.
-func (w *world) server(role, name string, cores int, far bool) (*process, string, error) {
+func (w *cluster) server(role, name string, cores int, far bool) (*process, string, error) {
 	ip := w.newAddress()
 	listen := net.JoinHostPort(ip, port)
 	p := &process{
@@ -137,16 +137,16 @@ func (w *world) server(role, name string, cores int, far bool) (*process, string
 	if !far {
 		return p, listen, nil
 	}
-	front, err := net.Listen("tcp", net.JoinHostPort(w.newAddress(), port))
+	listener, err := net.Listen("tcp", net.JoinHostPort(w.newAddress(), port))
 	if err != nil {
 		return nil, "", err
 	}
-	w.fronts = append(w.fronts, front)
-	go w.wan.serve(front, listen)
-	return p, front.Addr().String(), nil
+	w.listeners = append(w.listeners, listener)
+	go w.wan.serve(listener, listen)
+	return p, listener.Addr().String(), nil
 }
 
-func (w *world) startControllers() (err error) {
+func (w *cluster) startControllers() (err error) {
 	// A new network namespace starts with its loopback interface down. Anywhere else it is up, and an error is harmless.
 	if lo, err := netlink.LinkByName("lo"); err == nil && lo.Attrs().Flags&net.FlagUp == 0 {
 		_ = netlink.LinkSetUp(lo)
@@ -173,13 +173,13 @@ func (w *world) startControllers() (err error) {
 	return start(w.controllers...)
 }
 
-func (w *world) token(ctx context.Context, role api.Role) (string, error) {
+func (w *cluster) token(ctx context.Context, role api.Role) (string, error) {
 	made, err := w.CreateToken(ctx, &api.CreateTokenRequest{Role: role, TtlMs: time.Hour.Milliseconds()})
 	return made.GetToken(), err
 }
 
 // startServers starts relays or stores, dealing them to the regions in turn.
-func (w *world) startServers(ctx context.Context, role api.Role, n int, list *[]*process) error {
+func (w *cluster) startServers(ctx context.Context, role api.Role, n int, list *[]*process) error {
 	token, err := w.token(ctx, role)
 	if err != nil {
 		return err
@@ -196,7 +196,7 @@ func (w *world) startServers(ctx context.Context, role api.Role, n int, list *[]
 		}
 		p.argv = append(p.argv, "--name", p.name, "--region", regionName(i%regions), "--advertise", address, "--token", token)
 		if role == api.Role_ROLE_RELAY && !w.Plain {
-			p.argv = slices.Concat(takeTurns, p.argv)
+			p.argv = slices.Concat(lowPriority, p.argv)
 		}
 		*list = append(*list, p)
 	}
@@ -210,43 +210,43 @@ func (w *world) startServers(ctx context.Context, role api.Role, n int, list *[]
 
 // One host in referenceOneIn is a reference host. These run in a small worker of their own at normal priority. They get the
 // same messages from the same busy relays, and so show the latency that a host with its own processor would see.
-const scouts, scoutOneIn = 0, 100
+const reference, referenceOneIn = 0, 100
 
-func (w *world) scouts() int { return (w.Hosts + scoutOneIn - 1) / scoutOneIn }
+func (w *cluster) referenceHosts() int { return (w.Hosts + referenceOneIn - 1) / referenceOneIn }
 
 // assignHosts returns the indexes of each worker's hosts.
-func (w *world) dealHosts() [][]int {
-	hosts, dealt := make([][]int, len(w.crowds)), 0
+func (w *cluster) assignHosts() [][]int {
+	hosts, dealt := make([][]int, len(w.workers)), 0
 	for i := range w.Hosts {
-		crowd := scouts
-		if i%scoutOneIn != 0 {
-			crowd, dealt = 1+dealt%(len(w.crowds)-1), dealt+1
+		worker := reference
+		if i%referenceOneIn != 0 {
+			worker, dealt = 1+dealt%(len(w.workers)-1), dealt+1
 		}
-		hosts[crowd] = append(hosts[crowd], i)
+		hosts[worker] = append(hosts[worker], i)
 	}
 	return hosts
 }
 
-func (w *world) startCrowds() error {
+func (w *cluster) startWorkers() error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	crowds := (w.Hosts + maxCrowd - 1) / maxCrowd
-	for i := range 1 + crowds {
-		p, hosts := &process{name: fmt.Sprint("crowd", i), argv: append(slices.Clone(takeTurns), self)}, w.Hosts/crowds
-		if i == scouts {
-			p.argv, hosts = []string{self}, w.scouts()
+	workers := (w.Hosts + maxHostsPerWorker - 1) / maxHostsPerWorker
+	for i := range 1 + workers {
+		p, hosts := &process{name: fmt.Sprint("worker", i), argv: append(slices.Clone(lowPriority), self)}, w.Hosts/workers
+		if i == reference {
+			p.argv, hosts = []string{self}, w.referenceHosts()
 		}
 		p.logFile = w.newLog(p.name)
 		// Workers have memory to spare and are short of processor time, so they collect garbage as late as possible.
 		p.env = []string{
-			crowdEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), "GOGC=off", "GODEBUG=madvdontneed=0",
-			fmt.Sprint("GOMEMLIMIT=", crowdBaseBytes+bytesPerHost*hosts), fmt.Sprint("GOMAXPROCS=", max(3, runtime.NumCPU()/crowds)),
+			workerEnv + "=" + net.JoinHostPort(w.newAddress(), debugPort), "GOGC=off", "GODEBUG=madvdontneed=0",
+			fmt.Sprint("GOMEMLIMIT=", workerBaseBytes+bytesPerHost*hosts), fmt.Sprint("GOMAXPROCS=", max(3, runtime.NumCPU()/workers)),
 		}
 		if w.Plain {
 			p.argv, p.env = []string{self}, append(p.env,
-				"GOGC=400", "GOMEMLIMIT=3500MiB", fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/crowds)))
+				"GOGC=400", "GOMEMLIMIT=3500MiB", fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/workers)))
 		}
 		var ends pipes
 		err := p.start(func(cmd *exec.Cmd) {
@@ -256,7 +256,7 @@ func (w *world) startCrowds() error {
 		if err != nil {
 			return err
 		}
-		p.crowd, w.crowds = rpc.NewClient(ends), append(w.crowds, p)
+		p.worker, w.workers = rpc.NewClient(ends), append(w.workers, p)
 	}
 	return nil
 }
@@ -266,15 +266,15 @@ func serveProfiles() {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	go (&http.Server{Addr: os.Getenv(crowdEnv), Handler: mux, ReadHeaderTimeout: time.Minute}).ListenAndServe()
+	go (&http.Server{Addr: os.Getenv(workerEnv), Handler: mux, ReadHeaderTimeout: time.Minute}).ListenAndServe()
 }
 
 // call calls a method of the process's Worker.
-func (p *process) tell(ctx context.Context, method string, in, out any) error {
+func (p *process) call(ctx context.Context, method string, in, out any) error {
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
-	case call := <-p.crowd.Go("Crowd."+method, in, out, nil).Done:
+	case call := <-p.worker.Go("Worker."+method, in, out, nil).Done:
 		if call.Error != nil {
 			return fmt.Errorf("%s: %w (see %s)", p.name, call.Error, p.logFile)
 		}
@@ -283,20 +283,20 @@ func (p *process) tell(ctx context.Context, method string, in, out any) error {
 }
 
 // callWorkers makes the same call on every worker at once.
-func (w *world) tellCrowds(ctx context.Context, method string, in any) error {
+func (w *cluster) callWorkers(ctx context.Context, method string, in any) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, p := range w.crowds {
-		group.Go(func() error { return p.tell(ctx, method, in, new(struct{})) })
+	for _, p := range w.workers {
+		group.Go(func() error { return p.call(ctx, method, in, new(struct{})) })
 	}
 	return group.Wait()
 }
 
 // tookBy returns the wall time by which n hosts of these workers had taken a step, or false if fewer have.
-func tookBy(ctx context.Context, crowds []*process, s step, n int) (unixMs int64, ok bool) {
+func tookBy(ctx context.Context, workers []*process, s step, n int) (unixMs int64, ok bool) {
 	var times []int64
-	for _, p := range crowds {
+	for _, p := range workers {
 		var part []int64
-		if p.tell(ctx, "Times", s, &part) != nil {
+		if p.call(ctx, "Times", s, &part) != nil {
 			return 0, false
 		}
 		times = append(times, part...)
@@ -309,20 +309,20 @@ func tookBy(ctx context.Context, crowds []*process, s step, n int) (unixMs int64
 }
 
 // leader returns the controller that leads, and what it says of the fleet.
-func (w *world) leader(ctx context.Context) (leader *process, says *api.DescribeResponse, err error) {
+func (w *cluster) leader(ctx context.Context) (leader *process, description *api.DescribeResponse, err error) {
 	err = until(ctx, "a leader", func() bool {
 		for _, node := range w.admin.Servers(api.Role_ROLE_CONTROLLER) {
 			c := client.Pinned(w.admin, node)
-			says, _ = c.Describe(ctx, &api.DescribeRequest{})
+			description, _ = c.Describe(ctx, &api.DescribeRequest{})
 			c.Close()
-			if says.GetIsLeader() {
+			if description.GetIsLeader() {
 				leader = w.controllers[slices.IndexFunc(w.controllers, func(p *process) bool { return p.name == node.Name })]
 				return true
 			}
 		}
 		return false
 	})
-	return leader, says, err
+	return leader, description, err
 }
 
 // until polls a condition until it holds, and fails after patience.

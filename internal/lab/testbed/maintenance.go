@@ -33,39 +33,39 @@ func (b *Bed) Command(ctx context.Context, args ...string) (stdout string, code 
 func (b *Bed) command(ctx context.Context, at network.Endpoint, args []string) (stdout string, code int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
-	var out, complaint strings.Builder
+	var out, stderr strings.Builder
 	cmd := exec.CommandContext(ctx, b.Fleetwave, args...)
-	cmd.Stdout, cmd.Stderr = &out, &complaint
+	cmd.Stdout, cmd.Stderr = &out, &stderr
 	began := time.Now()
 	if err = at.Do(cmd.Start); err == nil {
 		err = cmd.Wait()
 	}
 	if err != nil {
-		err = fmt.Errorf("%w: %s", err, strings.TrimSpace(complaint.String()))
+		err = fmt.Errorf("%w: %s", err, strings.TrimSpace(stderr.String()))
 	}
 	code = cmd.ProcessState.ExitCode()
 	log, failed := os.OpenFile(filepath.Join(b.Out, "logs", "commands.log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 	if failed == nil {
 		fmt.Fprintf(log, "%s $ fleetwave %s\n%.2000s%s--- exit %d after %.3f s\n", began.Format("15:04:05.000"),
-			strings.Join(args, " "), &out, &complaint, code, time.Since(began).Seconds())
+			strings.Join(args, " "), &out, &stderr, code, time.Since(began).Seconds())
 		failed = log.Close()
 	}
 	return out.String(), code, errors.Join(err, failed)
 }
 
 // LocalClientAs is like LocalClient, with other credentials than the lab's.
-func (b *Bed) As(name string, id *identity.Identity, n *Node) *client.Client {
-	return recorded(client.Pinned(id, n.window), name, b.Recorder.Record)
+func (b *Bed) LocalClientAs(name string, id *identity.Identity, n *Node) *client.Client {
+	return recorded(client.Pinned(id, n.localAPI), name, b.Recorder.Record)
 }
 
 // AddController creates a controller's node, calls credentials to fill its IdentityDir, and starts it. The node appears in
 // Nodes only once it has started.
-func (b *Bed) Recruit(name, region string, credentials func(*Node) error) (*Node, error) {
+func (b *Bed) AddController(name, region string, credentials func(*Node) error) (*Node, error) {
 	n, err := b.attach(scenario.Node{Name: name, Role: scenario.Controller, Region: region})
 	if err != nil {
 		return nil, err
 	}
-	for _, stage := range []func() error{n.equip, func() error { return credentials(n) }, n.openWindow, n.boot} {
+	for _, stage := range []func() error{n.setUp, func() error { return credentials(n) }, n.forwardLocalPort, n.boot} {
 		if err := stage(); err != nil {
 			n.close()
 			return nil, err
@@ -79,8 +79,8 @@ func (b *Bed) Recruit(name, region string, credentials func(*Node) error) (*Node
 }
 
 // Decommission switches a node off for the rest of the run.
-func (n *Node) Dismiss() error {
-	n.dismissed.Store(true)
+func (n *Node) Decommission() error {
+	n.decommissioned.Store(true)
 	_, err := n.Kill(machine.Everything, nil, nil)
 	return err
 }

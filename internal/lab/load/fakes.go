@@ -25,18 +25,18 @@ const (
 
 // A disk is a fake of a host's swarm, its stored builds and its saved state.
 type disk struct {
-	diary   *diary
-	host    uint32
-	changed chan struct{}
+	timeline *timeline
+	host     uint32
+	changed  chan struct{}
 
 	mu       sync.Mutex
 	whole    map[string]bool // false while it is being fetched
 	memories map[string]*api.HostMemory
 }
 
-func newDisk(d *diary, host uint32) *disk {
+func newDisk(d *timeline, host uint32) *disk {
 	return &disk{
-		diary: d, host: host, changed: make(chan struct{}, 1), whole: map[string]bool{}, memories: map[string]*api.HostMemory{},
+		timeline: d, host: host, changed: make(chan struct{}, 1), whole: map[string]bool{}, memories: map[string]*api.HostMemory{},
 	}
 }
 
@@ -97,30 +97,30 @@ func (d *disk) Save(service string, m *api.HostMemory) error {
 	d.memories[service] = m
 	d.mu.Unlock()
 	// A host may skip a goal that a later one replaced. Both then count as received.
-	was, is := d.diary.stepOf(before.GetGoal(), d.host), d.diary.stepOf(m.Goal, d.host)
+	was, is := d.timeline.stepOf(before.GetGoal(), d.host), d.timeline.stepOf(m.Goal, d.host)
 	if was.Build != is.Build {
 		was.Stage = 0
 	}
 	for stage := was.Stage + 1; stage <= is.Stage; stage++ {
-		d.diary.note(step{is.Build, stage})
+		d.timeline.note(step{is.Build, stage})
 	}
 	return nil
 }
 
 // A supervisor is a fake of the real one, whose programs never fail. It ignores orders whose permits have expired.
 type supervisor struct {
-	diary *diary
-	tell  func(*api.SupervisorState)
+	timeline *timeline
+	tell     func(*api.SupervisorState)
 
 	mu    sync.Mutex
 	state api.SupervisorState
 	// notifying is set while a goroutine is delivering the state to the agent, and dirty while the state has changed since
 	// the last delivery.
-	telling, untold bool
+	notifying, dirty bool
 }
 
-func (d *diary) newSupervisor(_ context.Context, _ string, tell func(*api.SupervisorState)) agent.Supervisor {
-	k := &supervisor{diary: d, tell: tell}
+func (d *timeline) newSupervisor(_ context.Context, _ string, tell func(*api.SupervisorState)) agent.Supervisor {
+	k := &supervisor{timeline: d, tell: tell}
 	k.change(func(int64) {})
 	return k
 }
@@ -139,7 +139,7 @@ func (k *supervisor) Send(order *api.SupervisorOrder) {
 			k.state.Programs = slices.DeleteFunc(k.state.Programs, func(p *api.Program) bool { return p.Id != to.Program })
 			for _, p := range k.state.Programs {
 				p.Phase, p.HealthySinceNs = api.Program_PHASE_SERVING, now
-				k.diary.note(step{p.Release.Build, switched})
+				k.timeline.note(step{p.Release.Build, switched})
 			}
 		default:
 			k.state.Programs = slices.DeleteFunc(k.state.Programs, func(p *api.Program) bool { return p.Id == order.GetStop() })
@@ -151,22 +151,22 @@ func (k *supervisor) change(how func(nowNs int64)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	how(int64(clock.Boot()))
-	k.untold = true
-	if !k.telling {
-		k.telling = true
-		go k.tellAll()
+	k.dirty = true
+	if !k.notifying {
+		k.notifying = true
+		go k.notifyAll()
 	}
 }
 
-func (k *supervisor) tellAll() {
+func (k *supervisor) notifyAll() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for k.untold {
-		k.untold, k.state.AtNs = false, int64(clock.Boot())
+	for k.dirty {
+		k.dirty, k.state.AtNs = false, int64(clock.Boot())
 		state := proto.CloneOf(&k.state)
 		k.mu.Unlock()
 		k.tell(state)
 		k.mu.Lock()
 	}
-	k.telling = false
+	k.notifying = false
 }

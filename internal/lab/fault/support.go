@@ -8,48 +8,48 @@ import (
 )
 
 // addSupport adds what a fault needs to a node's FaultSupport.
-func Fit(g testbed.Gear, f scenario.Fault) testbed.Gear {
+func addSupport(g testbed.FaultSupport, f scenario.Fault) testbed.FaultSupport {
 	switch f.Do {
 	case scenario.PowerLoss, scenario.SlowDisk, scenario.DiskFull:
 		g.Disk = true
 	case scenario.OldDisk:
-		g.Past = max(g.Past, f.Age.Duration())
+		g.SnapshotAge = max(g.SnapshotAge, f.Age.Duration())
 	case scenario.ClockSkew:
 		g.Clock = true
 	case scenario.Lie:
-		g.Liar = true
+		g.Tamper = true
 	}
 	return g
 }
 
 // Predrawn returns the nodes for one firing of a scenario's fault, if they are chosen before the run. They are when the
 // fault needs FaultSupport and its target depends only on the seed, so that the other nodes can run without that cost.
-func Foreseen(s *scenario.Scenario, index, firing int) (nodes []scenario.Node, ok bool) {
+func Predrawn(s *scenario.Scenario, index, firing int) (nodes []scenario.Node, ok bool) {
 	f := s.Faults[index]
 	t := f.Target
-	if Fit(testbed.Gear{}, f) == (testbed.Gear{}) || t.Leader != nil || t.Busiest || t.Count == 0 && t.Percent == 0 {
+	if addSupport(testbed.FaultSupport{}, f) == (testbed.FaultSupport{}) || t.Leader != nil || t.Busiest || t.Count == 0 && t.Percent == 0 {
 		return nil, false
 	}
 	return t.Draw(s.Fleet.Nodes(), scenario.Situation{}, s.Rand("fault", index, firing)), true
 }
 
 // SupportFor says what each node needs for the faults of a scenario.
-func Gear(s *scenario.Scenario) func(scenario.Node) testbed.Gear {
-	mayStrike := make([]func(scenario.Node) bool, len(s.Faults))
+func SupportFor(s *scenario.Scenario) func(scenario.Node) testbed.FaultSupport {
+	mayHit := make([]func(scenario.Node) bool, len(s.Faults))
 	for i, f := range s.Faults {
-		mayStrike[i] = f.Target.Matches
+		mayHit[i] = f.Target.Matches
 		var all []scenario.Node
 		for firing := range f.When.Times {
-			if nodes, ok := Foreseen(s, i, firing); ok {
+			if nodes, ok := Predrawn(s, i, firing); ok {
 				all = append(all, nodes...)
-				mayStrike[i] = func(n scenario.Node) bool { return slices.Contains(all, n) }
+				mayHit[i] = func(n scenario.Node) bool { return slices.Contains(all, n) }
 			}
 		}
 	}
-	return func(n scenario.Node) (g testbed.Gear) {
+	return func(n scenario.Node) (g testbed.FaultSupport) {
 		for i, f := range s.Faults {
-			if mayStrike[i](n) {
-				g = Fit(g, f)
+			if mayHit[i](n) {
+				g = addSupport(g, f)
 			}
 		}
 		return g

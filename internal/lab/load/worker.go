@@ -24,19 +24,19 @@ import (
 
 const (
 	// maxHostsPerWorker keeps a process under 20,000 open files even while every host has two connections.
-	maxCrowd = 8000
+	maxHostsPerWorker = 8000
 	// enrolling is how many hosts of one worker enrol at once.
 	enrolling = 128
 
 	// A worker's memory limit is the base plus so much per host. It collects garbage only at that limit.
-	crowdBaseBytes, bytesPerHost = 256 << 20, 400 << 10
+	workerBaseBytes, bytesPerHost = 256 << 20, 400 << 10
 
-	crowdEnv = "FLEETWAVE_SWELL_CROWD"
+	workerEnv = "FLEETWAVE_LOAD_WORKER"
 )
 
 // ServeWorker never returns if Run started this process as a Worker. Call it first thing in main.
-func BeCrowd() {
-	if os.Getenv(crowdEnv) == "" {
+func ServeWorker() {
+	if os.Getenv(workerEnv) == "" {
 		return
 	}
 	if os.Getenv("GOGC") == "off" {
@@ -44,7 +44,7 @@ func BeCrowd() {
 	}
 	serveProfiles()
 	server := rpc.NewServer()
-	if err := server.Register(&Crowd{hosts: map[int]*host{}}); err != nil {
+	if err := server.Register(&Worker{hosts: map[int]*host{}}); err != nil {
 		panic(err)
 	}
 	server.ServeConn(pipes{os.Stdin, os.Stdout})
@@ -65,10 +65,10 @@ type pipes struct {
 }
 
 // A Worker is a process that runs thousands of hosts. Run calls its methods through net/rpc.
-type Crowd struct {
-	diary diary
-	mu    sync.Mutex
-	hosts map[int]*host
+type Worker struct {
+	timeline timeline
+	mu       sync.Mutex
+	hosts    map[int]*host
 }
 
 type host struct {
@@ -83,7 +83,7 @@ type Enrolment struct {
 }
 
 // Enrol has each host make a key, enrol, and start at once.
-func (c *Crowd) Enrol(e Enrolment, _ *struct{}) error {
+func (c *Worker) Enrol(e Enrolment, _ *struct{}) error {
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(enrolling)
@@ -93,8 +93,8 @@ func (c *Crowd) Enrol(e Enrolment, _ *struct{}) error {
 			if err != nil {
 				return err
 			}
-			disk := newDisk(&c.diary, id.Node().Number)
-			h := &host{Host: agent.Host{Identity: id, Payload: disk, Memory: disk, Supervisor: c.diary.newSupervisor, Log: log}}
+			disk := newDisk(&c.timeline, id.Node().Number)
+			h := &host{Host: agent.Host{Identity: id, Payload: disk, Memory: disk, Supervisor: c.timeline.newSupervisor, Log: log}}
 			h.start()
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -113,14 +113,14 @@ func (h *host) start() {
 }
 
 // Stop switches off those of the hosts that are in this worker.
-func (c *Crowd) Stop(hosts []int, _ *struct{}) error {
+func (c *Worker) Stop(hosts []int, _ *struct{}) error {
 	return c.each(hosts, func(h *host) { h.stop() })
 }
 
 // Start switches them on again.
-func (c *Crowd) Start(hosts []int, _ *struct{}) error { return c.each(hosts, (*host).start) }
+func (c *Worker) Start(hosts []int, _ *struct{}) error { return c.each(hosts, (*host).start) }
 
-func (c *Crowd) each(hosts []int, do func(*host)) error {
+func (c *Worker) each(hosts []int, do func(*host)) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, i := range hosts {
@@ -133,16 +133,16 @@ func (c *Crowd) each(hosts []int, do func(*host)) error {
 
 // Collect runs the garbage collector between phases. During a phase it would stall thousands of hosts for seconds, which
 // does not happen to real hosts.
-func (c *Crowd) Collect(struct{}, *struct{}) error {
+func (c *Worker) Collect(struct{}, *struct{}) error {
 	runtime.GC()
 	return nil
 }
 
 // Times returns the wall times, in milliseconds, at which hosts took a step.
-func (c *Crowd) Times(s step, times *[]int64) error {
-	c.diary.mu.Lock()
-	defer c.diary.mu.Unlock()
-	*times = c.diary.times[s]
+func (c *Worker) Times(s step, times *[]int64) error {
+	c.timeline.mu.Lock()
+	defer c.timeline.mu.Unlock()
+	*times = c.timeline.times[s]
 	return nil
 }
 
@@ -163,14 +163,14 @@ const (
 )
 
 // A timeline records when a worker's hosts took each step.
-type diary struct {
+type timeline struct {
 	goals sync.Map // parsed, by signature
 
 	mu    sync.Mutex
 	times map[step][]int64
 }
 
-func (d *diary) note(s step) {
+func (d *timeline) note(s step) {
 	now := clock.Wall().UnixMilli()
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -186,7 +186,7 @@ type parsedGoal struct {
 }
 
 // stepOf returns how far a goal takes a host.
-func (d *diary) stepOf(signed *api.Signed, host uint32) step {
+func (d *timeline) stepOf(signed *api.Signed, host uint32) step {
 	known, ok := d.goals.Load(string(signed.GetSignature()))
 	if !ok {
 		g := new(parsedGoal)

@@ -24,19 +24,19 @@ import (
 const doomedSlack = 15 * time.Second
 
 // A batch of reference hosts enrols after each so many other hosts.
-const scoutsEvery = 6000
+const referenceBatchEvery = 6000
 
 var waves = []float64{1, 10, 100}
 
 // A loadTest runs the phases, and holds what they share.
-type trial struct {
-	*world
+type loadTest struct {
+	*cluster
 	watchers watchers
 	// undisturbed is how long a rollout takes with nothing wrong.
 	undisturbed time.Duration
 }
 
-func (t *trial) found(ctx context.Context) error {
+func (t *loadTest) start(ctx context.Context) error {
 	if err := t.startControllers(); err != nil {
 		return err
 	}
@@ -47,47 +47,47 @@ func (t *trial) found(ctx context.Context) error {
 	if err := t.startServers(ctx, api.Role_ROLE_RELAY, cmp.Or(t.Relays, regions*perRegion), &t.relays); err != nil {
 		return err
 	}
-	return t.startCrowds()
+	return t.startWorkers()
 }
 
-func (t *trial) enrol(ctx context.Context, p *Phase) error {
+func (t *loadTest) enrol(ctx context.Context, p *Phase) error {
 	token, err := t.token(ctx, api.Role_ROLE_HOST)
 	if err != nil {
 		return err
 	}
 	began := time.Now()
-	heard := func(ctx context.Context, hosts int) error {
+	present := func(ctx context.Context, hosts int) error {
 		return until(ctx, fmt.Sprint("the leader to hear ", hosts, " hosts"), func() bool {
-			_, says, _ := t.leader(ctx)
-			return int(says.GetPresentHostCount()) >= hosts
+			_, description, _ := t.leader(ctx)
+			return int(description.GetPresentHostCount()) >= hosts
 		})
 	}
 	group, enrolling := errgroup.WithContext(ctx)
-	for i, hosts := range t.dealHosts() {
+	for i, hosts := range t.assignHosts() {
 		group.Go(func() (err error) {
 			// A relay serves hosts in the order in which they enrolled, so the reference hosts must not all be first.
 			parts := 1
-			if i == scouts {
-				parts += t.Hosts / scoutsEvery
+			if i == reference {
+				parts += t.Hosts / referenceBatchEvery
 			}
 			for part := 0; part < parts && err == nil; part++ {
-				if i == scouts {
-					err = heard(enrolling, (t.Hosts-len(hosts))*(part+1)/parts)
+				if i == reference {
+					err = present(enrolling, (t.Hosts-len(hosts))*(part+1)/parts)
 				}
 				some := hosts[part*len(hosts)/parts : (part+1)*len(hosts)/parts]
-				err = cmp.Or(err, t.crowds[i].tell(enrolling, "Enrol", Enrolment{token, some}, new(struct{})))
+				err = cmp.Or(err, t.workers[i].call(enrolling, "Enrol", Enrolment{token, some}, new(struct{})))
 			}
 			return err
 		})
 	}
 	if err = group.Wait(); err == nil {
-		err = heard(ctx, t.Hosts)
+		err = present(ctx, t.Hosts)
 	}
 	p.note("seconds until the leader hears every host", time.Since(began).Seconds(), (10 * time.Minute).Seconds())
 	return err
 }
 
-func (t *trial) shipAll(ctx context.Context, p *Phase) error {
+func (t *loadTest) shipAll(ctx context.Context, p *Phase) error {
 	names := []string{mainService}
 	for i := range t.teams() {
 		names = append(names, teamName(i))
@@ -105,14 +105,14 @@ func (t *trial) shipAll(ctx context.Context, p *Phase) error {
 	}
 	err := group.Wait()
 	p.note("seconds to roll out every service at once", time.Since(began).Seconds(), 0)
-	t.watchers.start(ctx, t.world)
+	t.watchers.start(ctx, t.cluster)
 	wait.Sleep(ctx, 2*time.Second) // for the watchers to connect, and the last goals to land
 	return err
 }
 
 // timeRollout measures from the leader's timestamps. The leader takes those before it commits, so each figure includes the
 // commit.
-func (t *trial) timeRollout(ctx context.Context, p *Phase) error {
+func (t *loadTest) timeRollout(ctx context.Context, p *Phase) error {
 	_, before, err := t.leader(ctx)
 	if err != nil {
 		return err
@@ -129,21 +129,21 @@ func (t *trial) timeRollout(ctx context.Context, p *Phase) error {
 	p.note("seconds from accepted to succeeded", t.undisturbed.Seconds(), 0)
 	p.note("log entries", float64(after.AppliedIndex-before.AppliedIndex), 0)
 
-	tookAmong := func(crowds []*process, stage, hosts int) (at int64) {
+	tookAmong := func(workers []*process, stage, hosts int) (at int64) {
 		if err == nil {
 			err = until(ctx, fmt.Sprint("hosts to take stage ", stage), func() (ok bool) {
-				at, ok = tookBy(ctx, crowds, step{r.Release.Build, stage}, hosts)
+				at, ok = tookBy(ctx, workers, step{r.Release.Build, stage}, hosts)
 				return ok
 			})
 		}
 		return at
 	}
-	took := func(stage, hosts int) int64 { return tookAmong(t.crowds, stage, hosts) }
+	took := func(stage, hosts int) int64 { return tookAmong(t.workers, stage, hosts) }
 	all, last, earlier := most(t.Hosts), r.Waves[len(r.Waves)-1], 0
 	toAll := func(goal string, stage int, decided *api.Stamp) {
 		p.note("seconds for the goal of "+goal+" to reach 99.5% of all hosts", seconds(decided.WallUnixMs, took(stage, all)), 1)
 		p.note("  half of them", seconds(decided.WallUnixMs, took(stage, (t.Hosts+1)/2)), 0)
-		p.note("  99.5% of the scouts", seconds(decided.WallUnixMs, tookAmong(t.crowds[scouts:][:1], stage, most(t.scouts()))), 1)
+		p.note("  99.5% of the scouts", seconds(decided.WallUnixMs, tookAmong(t.workers[reference:][:1], stage, most(t.referenceHosts()))), 1)
 	}
 	toAll("the start", staged, r.Accepted)
 	for i, wave := range r.Waves[:len(r.Waves)-1] {
@@ -161,13 +161,13 @@ func (t *trial) timeRollout(ctx context.Context, p *Phase) error {
 	return err
 }
 
-func (t *trial) idle(ctx context.Context, _ *Phase) error {
+func (t *loadTest) idle(ctx context.Context, _ *Phase) error {
 	wait.Sleep(ctx, 2*fleet.ReportGap(hostsPerRelay))
 	return ctx.Err()
 }
 
 // missing switches off as many hosts as a success can do without, and then one more.
-func (t *trial) missing(ctx context.Context, p *Phase) error {
+func (t *loadTest) missing(ctx context.Context, p *Phase) error {
 	spare := fleet.MayBeMissing(t.Hosts)
 	var off []int
 	var names []string
@@ -176,7 +176,7 @@ func (t *trial) missing(ctx context.Context, p *Phase) error {
 		names = append(names, hostNode(off[i]).Name)
 	}
 
-	if err := t.tellCrowds(ctx, "Stop", off[:spare]); err != nil {
+	if err := t.callWorkers(ctx, "Stop", off[:spare]); err != nil {
 		return err
 	}
 	r, err := t.succeed(ctx, mainService, nil)
@@ -192,7 +192,7 @@ func (t *trial) missing(ctx context.Context, p *Phase) error {
 	}
 	p.note("hosts off, all named by a success", float64(spare), 0)
 
-	if err := t.tellCrowds(ctx, "Stop", off[spare:]); err != nil {
+	if err := t.callWorkers(ctx, "Stop", off[spare:]); err != nil {
 		return err
 	}
 	if err := t.apply(ctx, mainService, t.undisturbed+doomedSlack); err != nil {
@@ -214,7 +214,7 @@ func (t *trial) missing(ctx context.Context, p *Phase) error {
 	}
 	p.note("hosts off and all others healthy: rolled back at the deadline", float64(len(off)), 0)
 
-	if err := t.tellCrowds(ctx, "Start", off); err != nil {
+	if err := t.callWorkers(ctx, "Start", off); err != nil {
 		return err
 	}
 	if err := t.awaitHealth(ctx); err != nil {
@@ -226,7 +226,7 @@ func (t *trial) missing(ctx context.Context, p *Phase) error {
 }
 
 // killLeader kills the leader just before the last wave is due, so that no bake hides any of the failover.
-func (t *trial) killLeader(ctx context.Context, p *Phase) error {
+func (t *loadTest) killLeader(ctx context.Context, p *Phase) error {
 	leader, _, err := t.leader(ctx)
 	if err != nil {
 		return err
@@ -237,7 +237,7 @@ func (t *trial) killLeader(ctx context.Context, p *Phase) error {
 	return start(leader)
 }
 
-func (t *trial) killRelay(ctx context.Context, p *Phase) error {
+func (t *loadTest) killRelay(ctx context.Context, p *Phase) error {
 	if err := t.disturb(ctx, p, 0, 3, t.Bake-100*time.Millisecond, func() error { kill(t.relays[0]); return nil }); err != nil {
 		return err
 	}
@@ -246,13 +246,13 @@ func (t *trial) killRelay(ctx context.Context, p *Phase) error {
 
 // killAllRelays restarts every relay just after all hosts have switched, so that all reconnect at once to relays with no
 // state.
-func (t *trial) killAllRelays(ctx context.Context, p *Phase) error {
+func (t *loadTest) killAllRelays(ctx context.Context, p *Phase) error {
 	return t.disturb(ctx, p, 0, 3, t.Bake/2, func() error { kill(t.relays...); return start(t.relays...) })
 }
 
 // disturb causes a fault when the given wave has baked for the time into. The rollout must still succeed, and every host
 // must end healthy on it.
-func (t *trial) disturb(ctx context.Context, p *Phase, target float64, wave int, into time.Duration, fault func() error) error {
+func (t *loadTest) disturb(ctx context.Context, p *Phase, target float64, wave int, into time.Duration, fault func() error) error {
 	r, err := t.succeed(ctx, mainService, func(r *api.Rollout) error {
 		var reached *api.Stamp
 		err := t.awaitStatus(ctx, "the bake to begin", func(s *api.ServiceStatus) bool {
@@ -279,7 +279,7 @@ func (t *trial) disturb(ctx context.Context, p *Phase, target float64, wave int,
 	return t.awaitHealth(ctx)
 }
 
-func (t *trial) apply(ctx context.Context, name string, deadline time.Duration) error {
+func (t *loadTest) apply(ctx context.Context, name string, deadline time.Duration) error {
 	s := &api.Service{
 		Name: name, Run: &api.Run{Command: []string{"./server"}, Listen: ":8080"},
 		Policy: &api.Policy{WavesPercent: waves, BakeMs: t.Bake.Milliseconds(), DeadlineMs: deadline.Milliseconds()},
@@ -292,7 +292,7 @@ func (t *trial) apply(ctx context.Context, name string, deadline time.Duration) 
 }
 
 // rollOut ships a few fresh bytes, runs meanwhile if that is not nil, and returns the rollout once it has ended.
-func (t *trial) rollOut(ctx context.Context, service string, meanwhile func(*api.Rollout) error) (*api.Rollout, error) {
+func (t *loadTest) rollOut(ctx context.Context, service string, meanwhile func(*api.Rollout) error) (*api.Rollout, error) {
 	path := filepath.Join(t.Dir, "data", service)
 	if err := os.WriteFile(path, []byte(rand.Text()), 0o755); err != nil {
 		return nil, err
@@ -318,13 +318,13 @@ func (t *trial) rollOut(ctx context.Context, service string, meanwhile func(*api
 	return r, err
 }
 
-func (t *trial) succeed(ctx context.Context, service string, meanwhile func(*api.Rollout) error) (*api.Rollout, error) {
+func (t *loadTest) succeed(ctx context.Context, service string, meanwhile func(*api.Rollout) error) (*api.Rollout, error) {
 	r, err := t.rollOut(ctx, service, meanwhile)
 	if err == nil && r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
 		err = fmt.Errorf("a sound build of %s was rolled back: %s", service, r.Ending.Reason)
 	}
 	if err == nil && service == mainService {
-		at, ok := tookBy(ctx, t.crowds, step{r.Release.Build, switched}, int(r.Ending.HealthyCount))
+		at, ok := tookBy(ctx, t.workers, step{r.Release.Build, switched}, int(r.Ending.HealthyCount))
 		if !ok || at > r.Ending.Decided.WallUnixMs {
 			err = fmt.Errorf("rollout %s counted %d healthy hosts, but fewer had switched by then", r.Id, r.Ending.HealthyCount)
 		}
@@ -332,7 +332,7 @@ func (t *trial) succeed(ctx context.Context, service string, meanwhile func(*api
 	return r, err
 }
 
-func (t *trial) awaitStatus(ctx context.Context, what string, done func(*api.ServiceStatus) bool) error {
+func (t *loadTest) awaitStatus(ctx context.Context, what string, done func(*api.ServiceStatus) bool) error {
 	var last *api.ServiceStatus
 	err := until(ctx, what, func() bool {
 		status, err := t.GetStatus(ctx, &api.StatusRequest{Service: mainService})
@@ -347,7 +347,7 @@ func (t *trial) awaitStatus(ctx context.Context, what string, done func(*api.Ser
 	return nil
 }
 
-func (t *trial) awaitHealth(ctx context.Context) error {
+func (t *loadTest) awaitHealth(ctx context.Context) error {
 	return t.awaitStatus(ctx, "every host to be healthy on the stable build", func(s *api.ServiceStatus) bool {
 		return s.Build == s.StableBuild && int(s.Counts.GetHealthy()) == t.Hosts
 	})

@@ -20,15 +20,15 @@ const (
 	maxJoins   = 3
 	oldestDisk = 12 * time.Second
 	// recoveryPeriod is how long all servers must have been healthy before another may lose data.
-	mending = 5 * time.Second
+	recoveryPeriod = 5 * time.Second
 )
 
 // faultSupport prepares every node for every fault. Snapshots are expensive, so only controllers and the first host of each
 // rack get them.
-func gear(n scenario.Node) testbed.Gear {
-	g := testbed.Gear{Disk: n.Role != scenario.Relay, Clock: true, Liar: n.Role == scenario.Host || n.Role == scenario.Store}
+func faultSupport(n scenario.Node) testbed.FaultSupport {
+	g := testbed.FaultSupport{Disk: n.Role != scenario.Relay, Clock: true, Tamper: n.Role == scenario.Host || n.Role == scenario.Store}
 	if n.Role == scenario.Controller || strings.HasSuffix(n.Name, "-h0") {
-		g.Past = oldestDisk
+		g.SnapshotAge = oldestDisk
 	}
 	return g
 }
@@ -70,34 +70,34 @@ var kinds = []kind{
 
 // A generator injects bursts of random faults. Between the bursts it leaves quiet periods, in which the promises about speed
 // apply. It stays within the assumption of P10: at most one controller or store has lost data at any time.
-type weather struct {
+type generator struct {
 	bed    *testbed.Bed
 	faults *fault.Injector
 	rng    *rand.Rand
 	joins  int
 	// dataLoss is a semaphore, shared with the maintainer, held by whoever makes a server lose data. The generator holds it
 	// exactly while recovering is set: from the loss until the servers have been healthy for recoveryPeriod.
-	losing    chan struct{}
-	fragile   bool
-	wellSince time.Time
+	dataLoss     chan struct{}
+	recovering   bool
+	healthySince time.Time
 	// damaged names a controller whose log has been corrupted. It notices that, and loses the log, only at its next start.
 	damaged string
 }
 
-func (w *weather) blow(ctx context.Context) error {
+func (w *generator) run(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	var undoing sync.WaitGroup
-	for calm := time.Now().Add(between(w.rng, 20, 40)); wait.Sleep(ctx, between(w.rng, 0.1, 3)); {
-		if time.Now().After(calm) {
-			w.rest(ctx, between(w.rng, 5, 30))
-			calm = time.Now().Add(between(w.rng, 20, 40))
+	for nextQuiet := time.Now().Add(between(w.rng, 20, 40)); wait.Sleep(ctx, between(w.rng, 0.1, 3)); {
+		if time.Now().After(nextQuiet) {
+			w.stayQuiet(ctx, between(w.rng, 5, 30))
+			nextQuiet = time.Now().Add(between(w.rng, 20, 40))
 		}
-		w.mend(ctx)
+		w.checkRecovery(ctx)
 		spec, nodes := w.draw(ctx)
 		if spec == nil || len(w.faults.Active()) >= maxOverlap || ctx.Err() != nil {
 			continue
 		}
-		active, err := w.faults.Strike(*spec, nodes)
+		active, err := w.faults.Inject(*spec, nodes)
 		if err != nil {
 			fail(err)
 			break
@@ -107,7 +107,7 @@ func (w *weather) blow(ctx context.Context) error {
 			w.damaged = nodes[0].Name
 		case (spec.Do == scenario.Kill || spec.Do == scenario.PowerLoss) &&
 			slices.ContainsFunc(nodes, func(n scenario.Node) bool { return n.Name == w.damaged }):
-			w.damaged, w.wellSince = "", time.Now()
+			w.damaged, w.healthySince = "", time.Now()
 		}
 		undoing.Go(func() {
 			wait.Sleep(ctx, spec.For.Duration())
@@ -124,37 +124,37 @@ func (w *weather) blow(ctx context.Context) error {
 	return nil
 }
 
-func (w *weather) rest(ctx context.Context, length time.Duration) {
+func (w *generator) stayQuiet(ctx context.Context, length time.Duration) {
 	for began := time.Now(); time.Since(began) < length && wait.Sleep(ctx, time.Second); {
-		w.mend(ctx)
+		w.checkRecovery(ctx)
 	}
 }
 
 // checkRecovery releases dataLoss once no controller or store has had a fault, and no controller has been waiting, for
 // recoveryPeriod.
-func (w *weather) mend(ctx context.Context) {
-	if !w.fragile || slices.Contains(w.bed.Nodes(controller), w.bed.Node(w.damaged)) {
+func (w *generator) checkRecovery(ctx context.Context) {
+	if !w.recovering || slices.Contains(w.bed.Nodes(controller), w.bed.Node(w.damaged)) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	well := !slices.ContainsFunc(w.faults.Active(), func(a *fault.Active) bool { return a.Spec.Do == scenario.Partition })
+	healthy := !slices.ContainsFunc(w.faults.Active(), func(a *fault.Active) bool { return a.Spec.Do == scenario.Partition })
 	for _, n := range w.bed.Nodes(controller, store) {
-		if well = well && !w.faults.Struck(n.Name); well && n.Role == controller {
-			says, _ := n.Near.Describe(ctx, &api.DescribeRequest{})
-			well = says.GetLeader() != "" && says.WaitingBecause == ""
+		if healthy = healthy && !w.faults.Affected(n.Name); healthy && n.Role == controller {
+			description, _ := n.Local.Describe(ctx, &api.DescribeRequest{})
+			healthy = description.GetLeader() != "" && description.WaitingBecause == ""
 		}
 	}
-	if !well {
-		w.wellSince = time.Now()
+	if !healthy {
+		w.healthySince = time.Now()
 	}
-	if w.fragile = time.Since(w.wellSince) < mending; !w.fragile {
-		<-w.losing
+	if w.recovering = time.Since(w.healthySince) < recoveryPeriod; !w.recovering {
+		<-w.dataLoss
 	}
 }
 
 // draw picks a random fault and its nodes. It returns nil if that fault is not possible now.
-func (w *weather) draw(ctx context.Context) (*scenario.Fault, []scenario.Node) {
+func (w *generator) draw(ctx context.Context) (*scenario.Fault, []scenario.Node) {
 	var deck []kind
 	for _, k := range kinds {
 		if !k.shaped || w.bed.Network.Shaped() {
@@ -214,20 +214,20 @@ func (w *weather) draw(ctx context.Context) (*scenario.Fault, []scenario.Node) {
 	case scenario.ClockSkew:
 		f.S = pick(rng, []scenario.Seconds{-10800, -20, 20, 10800})
 	}
-	if losesData && w.fragile {
+	if losesData && w.recovering {
 		return nil, nil
 	}
 	limited, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	nodes, _ := w.faults.Draw(limited, *f, rng) // It fails if there is no leader to strike.
-	nodes = slices.DeleteFunc(nodes, func(n scenario.Node) bool { return f.Do == scenario.OldDisk && gear(n).Past == 0 })
+	nodes, _ := w.faults.Draw(limited, *f, rng) // It fails if there is no leader to target.
+	nodes = slices.DeleteFunc(nodes, func(n scenario.Node) bool { return f.Do == scenario.OldDisk && faultSupport(n).SnapshotAge == 0 })
 	if len(nodes) == 0 {
 		return nil, nil
 	}
 	if losesData {
 		select {
-		case w.losing <- struct{}{}:
-			w.fragile, w.wellSince = true, time.Now()
+		case w.dataLoss <- struct{}{}:
+			w.recovering, w.healthySince = true, time.Now()
 		default:
 			return nil, nil
 		}

@@ -21,24 +21,24 @@ const (
 	// A swarm connection that carries pieces opens with this byte. The proxy knows nothing else of the protocol.
 	carriesPieces = 1
 	// Shorter writes are greetings or refusals, and are left intact.
-	minLieBytes = 64
+	minTamperBytes = 64
 )
 
 // A tamperProxy implements the "lie" fault. It intercepts every swarm connection of one node, in both directions, using the
 // keys of both ends. Peers receive the altered bytes under that node's certificate, so the product needs no test mode in
 // which it serves wrong bytes.
-type liar struct {
+type tamperProxy struct {
 	node  *Node
 	lying atomic.Int32
 	lies  atomic.Int64
 }
 
-func newLiar(n *Node) (*liar, error) {
+func newTamperProxy(n *Node) (*tamperProxy, error) {
 	listener, err := n.Intercept(n.Address.Port())
 	if err != nil {
 		return nil, err
 	}
-	l := &liar{node: n}
+	l := &tamperProxy{node: n}
 	context.AfterFunc(n.bed.life, func() { listener.Close() })
 	go accept(listener, l.serve)
 	return l, nil
@@ -46,7 +46,7 @@ func newLiar(n *Node) (*liar, error) {
 
 // listenAddress is where the node's own process listens: behind its tamperProxy, if it has one.
 func (n *Node) listenAddress() netip.AddrPort {
-	if n.liar != nil {
+	if n.tamperProxy != nil {
 		return netip.AddrPortFrom(n.IP, n.bed.Network.Port(innerPort))
 	}
 	return n.Address
@@ -57,18 +57,18 @@ func (n *Node) Lie() (stop func() (lies int64), err error) {
 	switch {
 	case !n.bed.Network.Shaped():
 		return nil, network.ErrUnshaped
-	case n.liar == nil:
+	case n.tamperProxy == nil:
 		return nil, errors.New(n.Name + " has no proxy that can alter its traffic")
 	}
-	before := n.liar.lies.Load()
-	n.liar.lying.Add(1)
+	before := n.tamperProxy.lies.Load()
+	n.tamperProxy.lying.Add(1)
 	return func() int64 {
-		n.liar.lying.Add(-1)
-		return n.liar.lies.Load() - before
+		n.tamperProxy.lying.Add(-1)
+		return n.tamperProxy.lies.Load() - before
 	}, nil
 }
 
-func (l *liar) serve(caller net.Conn) {
+func (l *tamperProxy) serve(caller net.Conn) {
 	n, to := l.node, caller.LocalAddr().(*net.TCPAddr).AddrPort()
 	to = netip.AddrPortFrom(to.Addr().Unmap(), to.Port())
 	inbound, nodes := to == n.Address, n.bed.Nodes()
@@ -107,7 +107,7 @@ func (l *liar) serve(caller net.Conn) {
 }
 
 // open completes a TLS handshake with each end, using the other end's certificate. It verifies nothing itself.
-func (l *liar) open(ctx context.Context, caller, callee net.Conn, target *Node) (near, far *tls.Conn, err error) {
+func (l *tamperProxy) open(ctx context.Context, caller, callee net.Conn, target *Node) (near, far *tls.Conn, err error) {
 	as := func(n *Node) (*tls.Config, error) {
 		id, err := identity.Load(n.IdentityDir)
 		if err != nil {
@@ -151,37 +151,37 @@ func splice(a, b io.Writer, fromA, fromB io.Reader) {
 }
 
 type altered struct {
-	from io.Reader
-	liar *liar
+	from        io.Reader
+	tamperProxy *tamperProxy
 }
 
 func (a altered) Read(p []byte) (int, error) {
 	n, err := a.from.Read(p)
-	if n >= minLieBytes && a.liar.lying.Load() > 0 {
+	if n >= minTamperBytes && a.tamperProxy.lying.Load() > 0 {
 		p[n/2] ^= 0x20
-		a.liar.lies.Add(1)
+		a.tamperProxy.lies.Add(1)
 	}
 	return n, err
 }
 
 // A redirectedConn is a connection whose reads come from r and whose writes go to w.
-type detour struct {
+type redirectedConn struct {
 	net.Conn
 	r io.Reader
 	w io.Writer
 }
 
-func (d detour) Read(p []byte) (int, error)  { return d.r.Read(p) }
-func (d detour) Write(p []byte) (int, error) { return d.w.Write(p) }
+func (d redirectedConn) Read(p []byte) (int, error)  { return d.r.Read(p) }
+func (d redirectedConn) Write(p []byte) (int, error) { return d.w.Write(p) }
 
 // peekProtocols reads a TLS caller's hello, and returns a connection from which that can be read again.
 func peekProtocols(conn net.Conn) (whole net.Conn, protocols []string) {
 	var seen bytes.Buffer
-	tls.Server(detour{conn, io.TeeReader(conn, &seen), io.Discard}, &tls.Config{
+	tls.Server(redirectedConn{conn, io.TeeReader(conn, &seen), io.Discard}, &tls.Config{
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			protocols = hello.SupportedProtos
 			return nil, errors.ErrUnsupported
 		},
 	}).Handshake()
-	return detour{conn, io.MultiReader(&seen, conn), conn}, protocols
+	return redirectedConn{conn, io.MultiReader(&seen, conn), conn}, protocols
 }

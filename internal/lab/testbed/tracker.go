@@ -10,14 +10,14 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
-const lookoutPeriod = time.Second
+const trackerPeriod = time.Second
 
 // A processTracker follows the processes that programs have logged, so that the history shows any that are still alive after
 // they should have been stopped.
-type lookout struct {
+type processTracker struct {
 	// followed holds the processes that were alive at the last poll, by host and service.
 	followed map[[2]string][]followed
-	lastLook time.Duration
+	lastPoll time.Duration
 }
 
 type followed struct {
@@ -26,7 +26,7 @@ type followed struct {
 	alive   func() bool
 }
 
-func (l *lookout) heard(p *history.Process) {
+func (l *processTracker) observe(p *history.Process) {
 	if p.What == history.Started || p.What == history.ForkedAway {
 		key := [2]string{p.Host, p.Service}
 		l.followed[key] = append(l.followed[key], followed{*p, machine.Follow(cmp.Or(p.Child, p.PID))})
@@ -35,12 +35,12 @@ func (l *lookout) heard(p *history.Process) {
 
 // poll records the live processes of each host that has more than one program of a service. It does so at most once every
 // trackerPeriod.
-func (l *lookout) look(record func(history.Event)) {
+func (l *processTracker) poll(record func(history.Event)) {
 	now := clock.Boot()
-	if now-l.lastLook < lookoutPeriod {
+	if now-l.lastPoll < trackerPeriod {
 		return
 	}
-	l.lastLook = now
+	l.lastPoll = now
 	for key, all := range l.followed {
 		all = slices.DeleteFunc(all, func(f followed) bool { return !f.alive() })
 		l.followed[key] = all

@@ -24,11 +24,11 @@ import (
 
 // labWrapper is the name of a script on every host's PATH that runs the lab's binary. A service has one spec for all
 // machines, so the spec cannot hold a path that differs between them.
-const labHere = "fleetwave-lab-here"
+const labWrapper = "fleetwave-lab-here"
 
 // Multihost configures a testbed whose fleet runs on separate machines. Such a testbed is either one machine's share, which
 // runs nodes and gives no orders, or the driver, which gives the orders and runs no node.
-type Apart struct {
+type Multihost struct {
 	Plan *network.Plan
 	// Credentials is the folder that Prepare made.
 	Credentials string
@@ -39,8 +39,8 @@ type Apart struct {
 	Resumed bool
 }
 
-func (b *Bed) driving() bool { return b.Apart != nil && b.Apart.Share == nil }
-func (b *Bed) sharing() bool { return b.Apart != nil && b.Apart.Share != nil }
+func (b *Bed) driving() bool { return b.Multihost != nil && b.Multihost.Share == nil }
+func (b *Bed) sharing() bool { return b.Multihost != nil && b.Multihost.Share != nil }
 
 // Prepare makes a fleet's credentials in a new folder. Every node gets its key now, so that one whose machine is
 // replaced can enrol again under its name.
@@ -63,7 +63,7 @@ func Prepare(f *scenario.Fleet, plan *network.Plan, dir string) error {
 // install copies a node's prepared credentials into its identity folder. It overwrites nothing, because a node renews its
 // own credentials as it runs.
 func (b *Bed) install(name string) error {
-	from, to := filepath.Join(b.Apart.Credentials, name), b.Scratch("id", name)
+	from, to := filepath.Join(b.Multihost.Credentials, name), b.Scratch("id", name)
 	files, err := os.ReadDir(from)
 	if err != nil {
 		return fmt.Errorf("%w: make the credentials with `fleetwave-lab machines prepare`, from this scenario", err)
@@ -96,10 +96,10 @@ func (b *Bed) findServers(ctx context.Context) (err error) {
 	}
 	b.API = b.Client("lab")
 	for _, spec := range b.Scenario.Fleet.Nodes() {
-		n := &Node{Node: spec, Address: b.Apart.Plan.Address(spec.Name), bed: b}
+		n := &Node{Node: spec, Address: b.Multihost.Plan.Address(spec.Name), bed: b}
 		b.nodes = append(b.nodes, n)
 		if n.Role == scenario.Controller {
-			n.window, n.Near = n.API(), b.Pinned("lab", n)
+			n.localAPI, n.Local = n.API(), b.Pinned("lab", n)
 		}
 	}
 	return b.awaitServers(ctx)
@@ -122,10 +122,10 @@ func (s *Service) allReport(ctx context.Context, build string) error {
 func (b *Bed) startShare(context.Context) error {
 	script := fmt.Sprintf("#!/bin/sh\nexport %s=%s\nexec %s \"$@\"\n", program.EnvLog, quote(b.processLog()), quote(b.lab))
 	if err := errors.Join(os.MkdirAll(b.Scratch("bin"), 0o755),
-		os.WriteFile(b.Scratch("bin", labHere), []byte(script), 0o755)); err != nil {
+		os.WriteFile(b.Scratch("bin", labWrapper), []byte(script), 0o755)); err != nil {
 		return err
 	}
-	nodes, err := b.add(b.Apart.Plan.Machines[b.Apart.Machine].Nodes)
+	nodes, err := b.add(b.Multihost.Plan.Machines[b.Multihost.Machine].Nodes)
 	if err = errors.Join(err, b.install(identity.FirstAdmin),
 		Each(nodes, func(n *Node) error { return b.install(n.Name) })); err != nil {
 		return err
@@ -163,24 +163,24 @@ func (b *Bed) startShare(context.Context) error {
 // tokenFor requests an enrolment token from inside the node's network, and returns "" if that fails. Tokens cannot be
 // prepared beforehand, because each is an entry in the controllers' log.
 func (b *Bed) tokenFor(n *Node) string {
-	var token, complaint bytes.Buffer
+	var token, stderr bytes.Buffer
 	cmd := exec.CommandContext(b.life, b.Fleetwave, "token", "create", "--identity", b.Scratch("id", identity.FirstAdmin),
 		"--role", fleet.RoleName(apiRoles[n.Role]))
-	cmd.Stdout, cmd.Stderr = &token, &complaint
+	cmd.Stdout, cmd.Stderr = &token, &stderr
 	err := n.Do(cmd.Start)
 	if err == nil {
 		err = cmd.Wait()
 	}
 	if err != nil {
-		b.Log.Info("no token yet", "error", err, "stderr", strings.TrimSpace(complaint.String()))
+		b.Log.Info("no token yet", "error", err, "stderr", strings.TrimSpace(stderr.String()))
 		return ""
 	}
 	return strings.TrimSpace(token.String())
 }
 
 // RecordFinalProbes has each program on this machine verify its whole payload, and records the answers.
-func (b *Bed) LastAnswers(ctx context.Context) {
+func (b *Bed) RecordFinalProbes(ctx context.Context) {
 	for _, s := range b.services {
-		s.lastAnswers(ctx)
+		s.recordFinalProbes(ctx)
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 )
 
-func swellCommand() *cobra.Command {
+func loadTestCommand() *cobra.Command {
 	c := &cobra.Command{
 		Use:   "swell --hosts N --out DIR",
 		Short: "Put the real control plane under a very large fleet, on this machine",

@@ -9,22 +9,22 @@ import (
 )
 
 // ofTask is the ID of the faults that the checker adds to represent the effects of maintenance.
-const ofChore = -1
+const ofTask = -1
 
 // A task is a maintenance step, which took effect between began and done.
-type chore struct {
-	*history.Chore
+type task struct {
+	*history.Maintenance
 	began, done moment
 }
 
 // firstTask finds the first maintenance step of a kind on a node. If there is none, its times are never.
-func (r *record) did(what, name string) chore { return r.next(what, name, 0) }
+func (r *record) firstTask(what, name string) task { return r.nextTask(what, name, 0) }
 
-func (r *record) next(what, name string, after moment) chore {
-	for _, c := range r.chores {
-		if c.Chore != nil && c.What == history.Replace {
+func (r *record) nextTask(what, name string, after moment) task {
+	for _, c := range r.tasks {
+		if c.Maintenance != nil && c.What == history.Replace {
 			i := slices.Index([]string{history.Promote, history.Remove}, what)
-			c.Chore = &history.Chore{What: what, Nodes: c.Nodes[max(i, 0) : i+1], Error: c.Error}
+			c.Maintenance = &history.Maintenance{What: what, Nodes: c.Nodes[max(i, 0) : i+1], Error: c.Error}
 		}
 		if c.What == what && slices.Contains(c.Nodes, name) && c.began >= after {
 			if c.Error != "" {
@@ -33,25 +33,25 @@ func (r *record) next(what, name string, after moment) chore {
 			return c
 		}
 	}
-	return chore{began: never, done: never}
+	return task{began: never, done: never}
 }
 
 // addMaintenanceFaults treats a restart as a kill, and a revocation as an isolation, so that they excuse what those faults
 // would. A change of keys or controllers adds no fault, because it must cause no disruption.
-func (r *record) allowForChores() {
+func (r *record) addMaintenanceFaults() {
 	add := func(do string, role scenario.Role, nodes []string, began, placed, lifting, gone moment) {
 		if role == scenario.Host && do == scenario.Kill {
 			role = scenario.Agent
 		}
 		spec := scenario.Fault{Do: do, Target: scenario.Target{Role: role}}
-		r.faults = append(r.faults, &fault{&history.Fault{ID: ofChore, Spec: spec, Nodes: nodes}, began, placed, lifting, gone})
+		r.faults = append(r.faults, &fault{&history.Fault{ID: ofTask, Spec: spec, Nodes: nodes}, began, placed, lifting, gone})
 	}
-	for _, c := range r.chores {
+	for _, c := range r.tasks {
 		for _, name := range c.Nodes {
 			n, isNode := r.nodes[name]
 			if c.What == history.Restart {
 				add(scenario.Kill, n.Role, []string{name}, c.began, c.done, c.began, c.done)
-			} else if back := r.next(history.Enrol, name, c.done); c.What == history.Revoke && isNode {
+			} else if back := r.nextTask(history.Enrol, name, c.done); c.What == history.Revoke && isNode {
 				add(scenario.Isolate, n.Role, []string{name}, c.began, c.done, back.began, back.done)
 			}
 		}
@@ -61,17 +61,17 @@ func (r *record) allowForChores() {
 // members lists the controllers that may be in the member list at a moment, and counts those that surely have a vote.
 func (r *record) members(all []node, t moment) (in []node, voters int) {
 	for _, c := range all {
-		added, removed := r.did(history.Add, c.Name), r.did(history.Remove, c.Name)
+		added, removed := r.firstTask(history.Add, c.Name), r.firstTask(history.Remove, c.Name)
 		founder := added.began == never
 		if !founder && t < added.began || t > removed.done {
 			continue
 		}
 		in = append(in, c)
-		votes := founder || r.did(history.Promote, c.Name).done < t
-		for _, other := range r.chores {
+		votes := founder || r.firstTask(history.Promote, c.Name).done < t
+		for _, other := range r.tasks {
 			// A restore takes the vote from all that do not answer, until they are promoted.
 			if (other.What == history.Restore || other.What == history.Refound) && other.began <= t && c.booted < other.began {
-				votes = r.next(history.Promote, c.Name, other.done).done < t
+				votes = r.nextTask(history.Promote, c.Name, other.done).done < t
 			}
 		}
 		voters += count(votes && t < removed.began)
@@ -81,8 +81,8 @@ func (r *record) members(all []node, t moment) (in []node, voters int) {
 
 // excluded reports whether a host may have been excluded at some time in a range, and whether it certainly was throughout.
 func (r *record) excluded(host string, from, until moment) (maybe, surely bool) {
-	for out := r.did(history.Exclude, host); out.began != never; out = r.next(history.Exclude, host, out.done) {
-		in := r.next(history.Include, host, out.done)
+	for out := r.firstTask(history.Exclude, host); out.began != never; out = r.nextTask(history.Exclude, host, out.done) {
+		in := r.nextTask(history.Include, host, out.done)
 		maybe = maybe || out.began <= until && from <= in.done
 		surely = surely || out.done < from && until < in.began
 	}
@@ -91,10 +91,10 @@ func (r *record) excluded(host string, from, until moment) (maybe, surely bool) 
 
 // storeRevoked reports whether a store was revoked after some moment, and its copies may not have counted again by the time
 // of a read.
-func (r *record) storeShutOut(after moment, read *call) bool {
-	return slices.ContainsFunc(r.chores, func(c chore) bool {
+func (r *record) storeRevoked(after moment, read *call) bool {
+	return slices.ContainsFunc(r.tasks, func(c task) bool {
 		return c.What == history.Revoke && r.nodes[c.Nodes[0]].Role == scenario.Store && after < c.done &&
-			c.began <= read.returned && read.invoked <= r.next(history.Enrol, c.Nodes[0], c.done).done+settling
+			c.began <= read.returned && read.invoked <= r.nextTask(history.Enrol, c.Nodes[0], c.done).done+propagationTime
 	})
 }
 
@@ -104,8 +104,8 @@ func (r *record) thievesAreShutOut() {
 		if !strings.HasPrefix(c.Client, history.ThiefPrefix) || c.Fate != history.OK || c.Method != "ApplyService" {
 			continue
 		}
-		if since := min(r.did(history.Revoke, c.Client).done, r.did(history.Retire, c.Client).done); c.invoked > since {
-			r.broken("P11", "%s was shut out at %v, but %s carried out its order of %v", c.Client, since, c.Server, c.invoked)
+		if since := min(r.firstTask(history.Revoke, c.Client).done, r.firstTask(history.Retire, c.Client).done); c.invoked > since {
+			r.violation("P11", "%s was shut out at %v, but %s carried out its order of %v", c.Client, since, c.Server, c.invoked)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/mutation"
 )
 
-func plantedCommand() *cobra.Command {
+func mutationCommand() *cobra.Command {
 	c := &cobra.Command{
 		Use: "planted [BUG|PROMISE...]", Short: "Show that the checks catch planted bugs; run it in the repository, as root",
 	}

@@ -35,22 +35,22 @@ const (
 
 // LocalClient returns a recorded client that calls one controller from that controller's own machine, and so reaches it
 // during any partition.
-func (b *Bed) Beside(name string, n *Node) *client.Client {
-	return b.As(name, b.Admin, n)
+func (b *Bed) LocalClient(name string, n *Node) *client.Client {
+	return b.LocalClientAs(name, b.Admin, n)
 }
 
 // Write simulates operators who write and read through every controller until the context ends. They repeat earlier writes
 // at other controllers, whatever the first outcome was, and also read the real services.
-func (b *Bed) Write(ctx context.Context, people scenario.Readers) {
+func (b *Bed) Write(ctx context.Context, clients scenario.Readers) {
 	var all sync.WaitGroup
 	defer all.Wait()
-	period := scenario.Seconds(1 / max(people.PerS, 1e-6)).Duration()
+	period := scenario.Seconds(1 / max(clients.PerS, 1e-6)).Duration()
 	prefix := history.WriterPrefix
 	if b.driving() {
 		// The driver is not on a controller's machine, so its writers cannot demand a prompt refusal.
 		prefix = "distant-" + prefix
 	}
-	for i := range people.Count {
+	for i := range clients.Count {
 		all.Go(func() {
 			name, rng := fmt.Sprint(prefix, i), b.Scenario.Rand("writer", i)
 			clients := map[*Node]*client.Client{}
@@ -61,7 +61,7 @@ func (b *Bed) Write(ctx context.Context, people scenario.Readers) {
 				controllers := b.Nodes(scenario.Controller)
 				at := controllers[rng.IntN(len(controllers))]
 				if clients[at] == nil {
-					clients[at] = b.Beside(name, at)
+					clients[at] = b.LocalClient(name, at)
 					defer clients[at].Close()
 				}
 				c, register := clients[at], fmt.Sprint("register-", rng.IntN(registers))
@@ -99,11 +99,11 @@ func RegisterWrite(register, mark string) *api.ApplyServiceRequest {
 func (s *Service) readGoal(leader *Node) {
 	ctx, cancel := context.WithTimeout(s.bed.life, describeTimeout)
 	defer cancel()
-	leader.Near.GetService(ctx, &api.GetServiceRequest{Service: s.Name})
+	leader.Local.GetService(ctx, &api.GetServiceRequest{Service: s.Name})
 }
 
 // recordCopiesWhenReady inspects the stores' disks as soon as a rollout's build is shown as ready.
-func (s *Service) witnessReady(ctx context.Context, rollout string) {
+func (s *Service) recordCopiesWhenReady(ctx context.Context, rollout string) {
 	for ; s.Rollout(rollout).GetEnding() == nil && ctx.Err() == nil; wait.Sleep(ctx, readyPoll) {
 		id := s.Rollout(rollout).GetRelease().GetBuild()
 		if id == "" {
@@ -139,7 +139,7 @@ const killedWithin = 3 * time.Second
 
 // RecordFinalState records how a service has ended up: its hosts' numbers, every rollout, each host's answer after verifying
 // its whole payload, and the stores' copies of the goal. The stores get the time repair to restore lost copies.
-func (s *Service) Survey(ctx context.Context, repair time.Duration) {
+func (s *Service) RecordFinalState(ctx context.Context, repair time.Duration) {
 	b := s.bed
 	for after, more := uint32(0), true; more; {
 		page, _ := b.API.ListHosts(ctx, &api.ListHostsRequest{Service: s.Name, AfterNumber: after, Limit: hostsPage})
@@ -147,14 +147,14 @@ func (s *Service) Survey(ctx context.Context, repair time.Duration) {
 			after = page.Hosts[hostsPage-1].Node.GetNumber()
 		}
 	}
-	b.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.Name, Limit: uint32(len(s.Rollouts(0)) + sweepLimit)})
+	b.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.Name, Limit: uint32(len(s.Rollouts(0)) + refreshLimit)})
 	answer, _ := b.API.GetService(ctx, &api.GetServiceRequest{Service: s.Name})
 	if b.driving() {
 		return
 	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	asking.Go(func() { s.lastAnswers(ctx) })
+	asking.Go(func() { s.recordFinalProbes(ctx) })
 	if goal := answer.GetGoal().GetStable(); goal != nil && b.WholeChecks {
 		var copies *history.Copies
 		Retry(ctx, repair, "repairs", func() error {
@@ -168,7 +168,7 @@ func (s *Service) Survey(ctx context.Context, repair time.Duration) {
 	}
 }
 
-func (s *Service) lastAnswers(ctx context.Context) {
+func (s *Service) recordFinalProbes(ctx context.Context) {
 	inherits := fronts[s.Front] == api.Run_FRONT_INHERIT
 	if inherits {
 		wait.Sleep(ctx, 2*processLogPoll) // for the signals that the programs have logged so far
@@ -176,10 +176,10 @@ func (s *Service) lastAnswers(ctx context.Context) {
 	Each(s.Hosts(), func(n *Node) error {
 		// An old program that inherited its socket, and ignores its signal, answers beside the new one until it is killed.
 		s.mu.Lock()
-		told, wasTold := s.told[n.Name]
+		signalled, wasSignalled := s.signalled[n.Name]
 		s.mu.Unlock()
-		if inherits && wasTold {
-			wait.Sleep(ctx, told+s.Drain().Duration()+killedWithin-clock.Boot())
+		if inherits && wasSignalled {
+			wait.Sleep(ctx, signalled+s.Drain().Duration()+killedWithin-clock.Boot())
 		}
 		s.bed.Recorder.Record(history.Event{Last: s.ask(ctx, n, program.CheckPath)})
 		return nil
