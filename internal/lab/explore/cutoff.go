@@ -12,12 +12,18 @@ const (
 	// A host may do without a permit only if it has had none for unpermittedFor. If the leader has told it to wait for a
 	// change of goal in that time, it must have had none for deferredFor.
 	unpermittedFor, deferredFor = 5 * time.Second, 17 * time.Second
-	// worthUsing is how much of a permit must be left when it arrives, for the judge to hold it against the host.
+	// worthUsing is how much of a permit must be left when it arrives, for the checker to hold it against the host.
 	worthUsing = 200 * ms
 )
 
-// A permitLog is the judge's own record of what an agent has asked for, and been told.
-type permitLog struct {
+// An agentRecord is the checker's own record of what one agent has asked for and been told. It is that agent's tracer.
+type agentRecord struct {
+	host *host
+	// goal is the newest that the agent has adopted.
+	goal *api.Goal
+	// answeredAt is when one of its asks was last answered, or else when it started.
+	answeredAt time.Duration
+
 	asks []loggedAsk
 	// permittedAt is when a permit last came that the host could use, or else when the agent started.
 	permittedAt time.Duration
@@ -30,25 +36,35 @@ type loggedAsk struct {
 	at time.Duration
 }
 
-func (l *permitLog) asked(now time.Duration, ask *api.Ask) {
+func (l *agentRecord) GoalAdopted(goal *api.Goal) {
+	if h := l.host; goal.Epoch < l.goal.GetEpoch() {
+		h.w.violate("P4", "%s went back from epoch %d to %d", h.Name, l.goal.Epoch, goal.Epoch)
+	}
+	l.goal = goal
+}
+
+func (l *agentRecord) Asked(ask *api.Ask) {
+	now := l.host.w.now()
 	l.asks = slices.DeleteFunc(l.asks, func(a loggedAsk) bool { return now-a.at > fleet.ExtendedPermitLife })
 	l.asks = append(l.asks, loggedAsk{ask, now})
 }
 
-func (l *permitLog) answered(now time.Duration, nonce []byte, grant *api.Grant, goal *api.Goal) {
+func (l *agentRecord) Answered(permit *api.Permit, grant *api.Grant) {
+	now, goal := l.host.w.now(), l.goal
+	l.answeredAt = now
 	if len(grant.Changing) > 0 {
 		l.toldToWaitAt = now
 	}
 	for _, a := range l.asks {
 		life := max(fleet.Life(grant, goal, fleet.ScopeOf(a.Activation)), fleet.Life(grant, goal, fleet.ScopeOf(a.StandIn)))
-		if slices.Equal(a.Nonce, nonce) && now+worthUsing < a.at+life {
+		if slices.Equal(a.Nonce, permit.Nonce) && now+worthUsing < a.at+life {
 			l.permittedAt = now
 		}
 	}
 }
 
-// cutOff reports whether P4's exception is open to a host that has nothing healthy.
-func (l *permitLog) cutOff(now time.Duration) bool {
+// cutOff reports whether a host that has nothing healthy may start its last good build without a permit, as P4 allows.
+func (l *agentRecord) cutOff(now time.Duration) bool {
 	if now-l.toldToWaitAt < unpermittedFor {
 		return now-l.permittedAt >= deferredFor
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
 const (
@@ -36,9 +37,9 @@ var degradedStates = []degradedState{
 	{enter: freezeAllRelaysButOne, takesOrders: true},
 }
 
-// endure puts a fleet that has converged into one degraded state, and demands progress while that lasts: hosts whose
+// degrade puts a fleet that has converged into one degraded state, and demands progress while that lasts: hosts whose
 // programs stop serve again and, if the state allows it, a success is withdrawn from every host.
-func (w *world) endure() {
+func (w *run) degrade() {
 	state := pick(w, degradedStates)
 	// Two sound builds in a row give every host a last good build, and one to go back to.
 	for range 2 {
@@ -46,7 +47,7 @@ func (w *world) endure() {
 		w.converge()
 	}
 	w.pass(5 * time.Second)
-	if len(w.violations) > 0 {
+	if w.failed() {
 		return
 	}
 
@@ -60,157 +61,143 @@ func (w *world) endure() {
 	}
 	w.note("no longer: %s", what)
 	undo()
-	w.activeFaults, w.calmSince = w.activeFaults-1, w.now
+	w.activeFaults, w.calmSince = w.activeFaults-1, w.now()
 }
 
-func (w *world) demandRestarts(state string) {
+func (w *run) demandRestarts(state string) {
 	for _, h := range w.hosts {
 		if w.chance(0.5) {
-			h.supervisor.crash(h.supervisor.serving())
+			h.CrashServing(serviceName)
 		} else {
 			h.powerOff()
-			h.boots()
+			h.boot()
 		}
 	}
-	w.demand("P8", state, servingWithin, "serves nothing", func(h *host) bool { return h.supervisor.serving().GetHealthy() })
+	w.demand("P8", state, servingWithin, "serves nothing", func(h *host) bool { return h.serving().GetHealthy() })
 }
 
 // demandWithdrawal gives the order while hosts are restarting the build, and sometimes just after the leader has changed. One
 // host is off, and must find out about the order before it starts anything.
-func (w *world) demandWithdrawal(state string) {
-	bad, absent := w.log.service().Stable(), pick(w, w.hosts)
+func (w *run) demandWithdrawal(state string) {
+	bad, absent := w.service().Stable(), pick(w, w.hosts)
 	absent.powerOff()
 	for _, h := range w.hosts {
-		h.after(w.between(0, 6*time.Second), func() { h.supervisor.crash(h.supervisor.serving()) })
+		h.Programs.After(w.between(0, 6*time.Second), func() { h.CrashServing(serviceName) })
 	}
 	w.pass(5 * time.Second)
 	if w.chance(0.3) {
-		w.log.current.end()
+		w.Log.Current.End()
 	}
 
 	// Nothing excuses a start of the build once it is withdrawn: every host can hear the leader.
-	w.judge.knownToAll = bad.Build
+	w.checker.knownToAll = bad.Build
 	order := &api.Command{By: "operator", Key: "withdrawal", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}}
 	withdrawn := func() bool {
 		w.people.send(order)
-		return w.log.service().Barred(bad.Build) != nil
+		return w.service().Barred(bad.Build) != nil
 	}
-	if !w.runUntil(w.now+backWhenDegradedWithin, withdrawn) && len(w.violations) == 0 {
+	if !w.runUntil(backWhenDegradedWithin, withdrawn) && !w.failed() {
 		w.violate("P5", "a withdrawal was not committed in %v (%s)", backWhenDegradedWithin, state)
 	}
 	w.pass(5 * time.Second)
-	absent.boots()
+	absent.boot()
 	w.demand("P5", state, backWhenDegradedWithin, "is not back from build "+fleet.Short(bad.Build), func(h *host) bool {
-		return h.supervisor.serving().GetRelease().GetId() == w.log.service().Stable().GetId()
+		return h.serving().GetRelease().GetId() == w.service().Stable().GetId()
 	})
-	w.judge.knownToAll = ""
+	w.checker.knownToAll = ""
 }
 
 // demand requires something to be true of every host before a limit.
-func (w *world) demand(promise, state string, limit time.Duration, orElse string, holds func(*host) bool) {
+func (w *run) demand(promise, state string, limit time.Duration, orElse string, holds func(*host) bool) {
 	laggard := func() int { return slices.IndexFunc(w.hosts, func(h *host) bool { return !holds(h) }) }
-	if !w.runUntil(w.now+limit, func() bool { return laggard() < 0 }) && len(w.violations) == 0 {
-		w.violate(promise, "after %v, %s %s (%s)", limit, w.hosts[laggard()].name, orElse, state)
+	if !w.runUntil(limit, func() bool { return laggard() < 0 }) && !w.failed() {
+		w.violate(promise, "after %v, %s %s (%s)", limit, w.hosts[laggard()].Name, orElse, state)
 	}
 }
 
-func (h *host) powerOff() {
-	h.w.judge.serves(h, nil)
-	h.agent, h.supervisor.programs = nil, nil
-	h.stop()
-}
-
-func (h *host) boots() {
-	h.powerOn()
-	h.start()
-}
-
 func together(first, second fault) fault {
-	return func(w *world) (string, func()) {
+	return func(w *run) (string, func()) {
 		one, undoOne := first(w)
 		other, undoOther := second(w)
 		return one + ", and " + other, func() { undoOne(); undoOther() }
 	}
 }
 
-// killControllers leaves so many running. The leader is the first to go, so that a new one has to start from nothing.
-func (w *world) killControllers(leaving int) (undo func()) {
-	leader := slices.Index(w.log.controllers, w.log.current.controller)
-	victims := slices.Concat(w.log.controllers[leader:], w.log.controllers[:leader])[:len(w.log.controllers)-leaving]
+// killControllers kills all but the given number. The leader is the first to go, so that a new one has to start from nothing.
+func (w *run) killControllers(leaving int) (undo func()) {
+	leader := slices.Index(w.Log.Controllers, w.Log.Current.Controller)
+	victims := slices.Concat(w.Log.Controllers[leader:], w.Log.Controllers[:leader])[:len(w.Log.Controllers)-leaving]
 	for _, c := range victims {
-		c.term.end()
-		c.stop()
+		c.Kill()
 	}
 	return func() {
 		for _, c := range victims {
-			c.powerOn()
-			c.forget()
+			c.Start()
 		}
 	}
 }
 
-func loseTheMajority(w *world) (string, func()) {
-	return "there is no majority", w.killControllers(w.log.majority() - 1)
+func loseTheMajority(w *run) (string, func()) {
+	return "there is no majority", w.killControllers(w.Log.Majority() - 1)
 }
 
-func leaveABareMajority(w *world) (string, func()) {
-	return "there is a bare majority", w.killControllers(w.log.majority())
+func leaveABareMajority(w *run) (string, func()) {
+	return "there is a bare majority", w.killControllers(w.Log.Majority())
 }
 
-func loseTheStores(w *world) (string, func()) {
+func loseTheStores(w *run) (string, func()) {
 	for _, s := range w.stores {
-		s.stop()
+		s.PowerOff()
 	}
 	return "there is no store", func() {
 		for _, s := range w.stores {
-			s.powerOn()
+			s.Start()
 		}
 	}
 }
 
-func freezeAllRelaysButOne(w *world) (string, func()) {
+func freezeAllRelaysButOne(w *run) (string, func()) {
 	spared := pick(w, w.relays)
 	frozen := slices.DeleteFunc(slices.Clone(w.relays), func(r *relay) bool { return r == spared })
 	for _, r := range frozen {
-		r.frozen, r.stallsDials = true, true
+		r.Freeze(true)
 	}
-	return "every relay but " + spared.name + " is frozen", func() {
+	return "every relay but " + spared.Name + " is frozen", func() {
 		for _, r := range frozen {
-			r.stallsDials = false
-			r.thaw()
+			r.Freeze(false)
 		}
 	}
 }
 
 // slowDownHosts gives some hosts a slow link to every relay.
-func slowDownHosts(w *world) (string, func()) {
-	slow := []*machine{pick(w, w.hosts).machine}
+func slowDownHosts(w *run) (string, func()) {
+	slow := []*world.Machine{pick(w, w.hosts).Machine}
 	for _, h := range w.hosts {
 		if w.chance(0.3) {
-			slow = append(slow, h.machine)
+			slow = append(slow, h.Machine)
 		}
 	}
 	return w.slowDown("some hosts", slow)
 }
 
 // slowDownControllers puts the slow link between the relays and the leader instead.
-func slowDownControllers(w *world) (string, func()) {
-	var slow []*machine
-	for _, c := range w.log.controllers {
-		slow = append(slow, c.machine)
+func slowDownControllers(w *run) (string, func()) {
+	var slow []*world.Machine
+	for _, c := range w.Log.Controllers {
+		slow = append(slow, c.Machine)
 	}
 	return w.slowDown("the controllers", slow)
 }
 
-// slowDown delays what some machines say to relays, and hear from them.
-func (w *world) slowDown(who string, slow []*machine) (string, func()) {
+// slowDown delays every message on the connections of some machines.
+func (w *run) slowDown(who string, slow []*world.Machine) (string, func()) {
 	roundTrip := w.between(leastSlowRoundTrip, mostSlowRoundTrip)
 	for _, m := range slow {
-		m.lag = roundTrip / 2
+		m.Lag = roundTrip / 2
 	}
 	return fmt.Sprintf("%s have a round trip of %v to the relays", who, roundTrip), func() {
 		for _, m := range slow {
-			m.lag = 0
+			m.Lag = 0
 		}
 	}
 }

@@ -4,20 +4,22 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
 const maxFaultLength = 100 * time.Second
 
-// A fault does its damage, and says what that was and how to undo it. With no undo, it found nothing to do.
-type fault func(w *world) (what string, undo func())
+// A fault does its damage, and says what that was and how to undo it. A nil undo means that it found nothing to strike.
+type fault func(w *run) (what string, undo func())
 
 var faults = []fault{
 	killController, killController, freezeMachine, freezeMachine, freezeMachine, cutMachine, cutMachine, partition,
-	strandBareMajority, skewClock, killRelay, stealRelay, killStore, cutHostPower, cutHostPower, killAgent, crashProgram, flipBit,
+	isolateBareMajority, skewClock, killRelay, stealRelay, killStore, cutHostPower, cutHostPower, killAgent, crashProgram, flipBit,
 }
 
-// keepBreaking injects faults for as long as the storm lasts. Each seed favours some of them, and its own pace.
-func (w *world) keepBreaking() {
+// keepBreaking injects faults for as long as the storm lasts. Each seed draws its own selection of them, and its own pace.
+func (w *run) keepBreaking() {
 	menu := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return w.chance(0.4) })
 	menu = append(menu, pick(w, faults))
 	gap := pick(w, []time.Duration{3 * time.Second, 10 * time.Second, 30 * time.Second})
@@ -39,77 +41,76 @@ func (w *world) keepBreaking() {
 		w.after(w.between(100*ms, pick(w, lengths)), func() {
 			w.note("undone: %s", what)
 			undo()
-			w.activeFaults, w.calmSince = w.activeFaults-1, w.now
+			w.activeFaults, w.calmSince = w.activeFaults-1, w.now()
 		})
 	}
 	w.after(5*time.Second, next)
 }
 
-// someController is the leader half of the time.
-func (w *world) someController() *controller {
-	if w.log.current != nil && w.chance(0.5) {
-		return w.log.current.controller
+// someController returns the leader half of the time.
+func (w *run) someController() *world.Controller {
+	if w.Log.Current != nil && w.chance(0.5) {
+		return w.Log.Current.Controller
 	}
-	return pick(w, w.log.controllers)
+	return pick(w, w.Log.Controllers)
 }
 
-// someHost is, if there is one, a host between its permit and its switch.
-func (w *world) someHost() *host {
+// someHost prefers a host that has just been given a permit, and is about to use it.
+func (w *run) someHost() *host {
 	for _, h := range w.hosts {
-		if h.agent != nil && w.now-h.agent.grantedAt < 300*ms && w.chance(0.5) {
+		if !h.Down() && w.now()-h.agent.answeredAt < 300*ms && w.chance(0.5) {
 			return h
 		}
 	}
 	return pick(w, w.hosts)
 }
 
-func (w *world) someMachine() *machine {
-	return pick(w, []*machine{w.someController().machine, pick(w, w.relays).machine, w.someHost().machine, w.someHost().machine})
+// someProcess returns a controller, a relay, or the programs of a host, which are up whenever its machine is.
+func (w *run) someProcess() *world.Process {
+	return pick(w, []*world.Process{w.someController().Process, pick(w, w.relays).Process, w.someHost().Programs, w.someHost().Programs})
 }
 
-func (w *world) machines() (all []*machine) {
-	for _, c := range w.log.controllers {
-		all = append(all, c.machine)
+func (w *run) machines() (all []*world.Machine) {
+	for _, c := range w.Log.Controllers {
+		all = append(all, c.Machine)
 	}
 	for _, s := range w.stores {
-		all = append(all, s.machine)
+		all = append(all, s.Machine)
 	}
 	for _, r := range w.relays {
-		all = append(all, r.machine)
+		all = append(all, r.Machine)
 	}
 	for _, h := range w.hosts {
-		all = append(all, h.machine)
+		all = append(all, h.Machine)
 	}
 	return all
 }
 
-// kill stops a machine, and returns how to start it again.
-func kill(m *machine, restart func()) (string, func()) {
-	if !m.running() {
+// kill is the fault of calling stop, if the process is running.
+func kill(p *world.Process, stop, restart func()) (string, func()) {
+	if !p.Running() {
 		return "", nil
 	}
-	m.stop()
-	return "kill " + m.name, func() { m.powerOn(); restart() }
+	stop()
+	return "kill " + p.Name, restart
 }
 
-func killController(w *world) (string, func()) {
+func killController(w *run) (string, func()) {
 	c := w.someController()
-	if c.running() {
-		c.term.end()
-	}
-	return kill(c.machine, c.forget)
+	return kill(c.Process, c.Kill, c.Start)
 }
 
-func killRelay(w *world) (string, func()) {
+func killRelay(w *run) (string, func()) {
 	r := pick(w, w.relays)
-	return kill(r.machine, r.start)
+	return kill(r.Process, r.PowerOff, r.Start)
 }
 
-// killStore wipes the store too, if the other has all that it has.
-func killStore(w *world) (string, func()) {
-	i := w.rng.IntN(2)
+// killStore may wipe the store too, but only if the other has every one of its builds.
+func killStore(w *run) (string, func()) {
+	i := w.Random.IntN(2)
 	s, other := w.stores[i], w.stores[1-i]
-	return kill(s.machine, func() {
+	return kill(s.Process, s.PowerOff, func() {
+		s.Start()
 		if w.chance(0.5) && !slices.ContainsFunc(s.builds, func(build string) bool { return !other.holds(build) }) {
 			s.builds = nil
 		}
@@ -117,113 +118,110 @@ func killStore(w *world) (string, func()) {
 }
 
 // cutHostPower brings the host back with its disk as it was, as it was some time ago, or empty.
-func cutHostPower(w *world) (string, func()) {
+func cutHostPower(w *run) (string, func()) {
 	h := w.someHost()
-	if h.running() {
-		w.judge.serves(h, nil)
-		h.agent, h.supervisor.programs = nil, nil
-	}
-	return kill(h.machine, func() {
+	return kill(h.Programs, h.powerOff, func() {
 		if w.chance(0.3) {
 			h.disk = pick(w, append(h.pastDisks, disk{}))
 			h.disk.builds = slices.Clone(h.disk.builds)
 		}
-		h.start()
+		h.boot()
 	})
 }
 
-func killAgent(w *world) (string, func()) {
+func killAgent(w *run) (string, func()) {
 	h := w.someHost()
-	if !h.running() || h.agent == nil {
+	if !h.Running() {
 		return "", nil
 	}
-	h.killAgent()
-	return "kill the agent of " + h.name, func() {
-		h.after(0, func() {
-			if h.agent == nil {
-				h.startAgent()
-			}
-		})
-	}
+	h.Kill()
+	// The agent is restarted by its machine, so not while that is frozen or off.
+	return "kill the agent of " + h.Name, func() { h.Programs.After(0, h.Start) }
 }
 
-func crashProgram(w *world) (string, func()) {
+func crashProgram(w *run) (string, func()) {
 	h := w.someHost()
-	if !h.running() {
+	if !h.Programs.Running() {
 		return "", nil
 	}
-	h.supervisor.crash(h.supervisor.serving())
-	return "crash the program on " + h.name, func() {}
+	h.CrashServing(serviceName)
+	return "crash the program on " + h.Name, func() {}
 }
 
-func flipBit(w *world) (string, func()) {
+func flipBit(w *run) (string, func()) {
 	h := w.someHost()
 	for i := range h.disk.builds {
 		if c := &h.disk.builds[i]; c.damagedAt == 0 {
-			c.damagedAt = w.now
+			c.damagedAt = w.now()
 		}
 	}
-	return "damage the builds on " + h.name, func() {}
+	return "damage the builds on " + h.Name, func() {}
 }
 
-func freezeMachine(w *world) (string, func()) {
-	m := w.someMachine()
-	if !m.running() {
+func freezeMachine(w *run) (string, func()) {
+	p := w.someProcess()
+	if !p.Running() {
 		return "", nil
 	}
-	m.frozen = true
-	return "freeze " + m.name, m.thaw
+	freeze := func(frozen bool) {
+		if h := w.hostNamed[p.Name]; h != nil {
+			h.Freeze(frozen)
+		}
+		p.Freeze(frozen)
+	}
+	freeze(true)
+	return "freeze " + p.Name, func() { freeze(false) }
 }
 
-func cutMachine(w *world) (string, func()) {
-	m, how := w.someMachine(), 1+w.rng.IntN(3)
-	m.mute, m.deaf = how&1 != 0, how&2 != 0
-	return fmt.Sprintf("cut off %s (mute %v, deaf %v)", m.name, m.mute, m.deaf), func() { m.mute, m.deaf = false, false }
+func cutMachine(w *run) (string, func()) {
+	m, how := w.someProcess(), 1+w.Random.IntN(3)
+	m.Mute, m.Deaf = how&1 != 0, how&2 != 0
+	return fmt.Sprintf("cut off %s (mute %v, deaf %v)", m.Name, m.Mute, m.Deaf), func() { m.Mute, m.Deaf = false, false }
 }
 
-func (w *world) setApart(apart []*machine) func() {
+func (w *run) setApart(apart []*world.Machine) func() {
 	side := w.counts.Faults + 1
 	for _, m := range apart {
-		m.side = side
+		m.Side = side
 	}
 	return func() {
 		for _, m := range apart {
-			if m.side == side {
-				m.side = 0
+			if m.Side == side {
+				m.Side = 0
 			}
 		}
 	}
 }
 
-func partition(w *world) (string, func()) {
-	apart := slices.DeleteFunc(w.machines(), func(*machine) bool { return w.chance(0.6) })
+func partition(w *run) (string, func()) {
+	apart := slices.DeleteFunc(w.machines(), func(*world.Machine) bool { return w.chance(0.6) })
 	return fmt.Sprintf("set %d machines apart", len(apart)), w.setApart(apart)
 }
 
-// strandBareMajority leaves the hosts a bare majority of controllers and no store, so that nothing can be durable.
-func strandBareMajority(w *world) (string, func()) {
-	var apart []*machine
-	for _, i := range w.rng.Perm(len(w.log.controllers))[w.log.majority():] {
-		apart = append(apart, w.log.controllers[i].machine)
+// isolateBareMajority leaves the hosts a bare majority of controllers and no store, so that no entry can be made durable.
+func isolateBareMajority(w *run) (string, func()) {
+	var apart []*world.Machine
+	for _, i := range w.Random.Perm(len(w.Log.Controllers))[w.Log.Majority():] {
+		apart = append(apart, w.Log.Controllers[i].Machine)
 	}
-	return "leave a bare majority with no store", w.setApart(append(apart, w.stores[0].machine, w.stores[1].machine))
+	return "leave a bare majority with no store", w.setApart(append(apart, w.stores[0].Machine, w.stores[1].Machine))
 }
 
-func skewClock(w *world) (string, func()) {
+func skewClock(w *run) (string, func()) {
 	c := w.someController()
-	c.wallOffset = pick(w, []time.Duration{-7 * time.Hour, -time.Hour, 2 * time.Hour})
-	return fmt.Sprintf("set the clock of %s off by %v", c.name, c.wallOffset), func() { c.wallOffset = 0 }
+	c.WallOffset = pick(w, []time.Duration{-7 * time.Hour, -time.Hour, 2 * time.Hour})
+	return fmt.Sprintf("set the clock of %s off by %v", c.Name, c.WallOffset), func() { c.WallOffset = 0 }
 }
 
 // stealRelay ends with a restart, since the thief has dropped messages.
-func stealRelay(w *world) (string, func()) {
+func stealRelay(w *run) (string, func()) {
 	r := pick(w, w.relays)
 	r.stolen = true
-	return "steal " + r.name, func() {
-		if r.stolen = false; !r.down {
-			r.stop()
-			r.powerOn()
-			r.start()
+	return "steal " + r.Name, func() {
+		r.stolen = false
+		if !r.Down() {
+			r.PowerOff()
+			r.Start()
 		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/hostdriver"
+	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
 const (
@@ -23,9 +25,10 @@ const (
 	electionCost = 5 * time.Second
 )
 
-// A judge sees everything, and holds it against the promises. It works from what hosts really do, not what they report.
-type judge struct {
-	w      *world
+// A checker is the world's Observer, and holds all that it sees against the promises. It works from what hosts really do,
+// and not from what they report.
+type checker struct {
+	w      *run
 	policy *api.Policy
 
 	rollouts []*watched
@@ -33,62 +36,87 @@ type judge struct {
 	goals    map[uint64]*api.Goal
 	// succeeded has every build that has ever been in a success.
 	succeeded map[string]bool
-	spells    map[*host][]spell
-	offGoal   map[*host]time.Duration
+	periods   map[*host][]period
+	// offGoal is when each host was last seen not to be serving a build that has been taken from it.
+	offGoal map[*host]time.Duration
+	orders  map[*api.SupervisorOrder]knowledge
+	// lastShown identifies the record that Shown last looked at.
 	lastShown uint64
 	// knownToAll is a build whose withdrawal every host is able to hear of, or else empty.
 	knownToAll string
 }
 
+// A watched is what the checker knows of one rollout.
 type watched struct {
 	id         string
 	acceptedAt time.Duration
-	elections  int
-	excused    time.Duration
-	waves      int
+	// elections is how many there had been when it was accepted, and excused how long no majority has existed since.
+	elections int
+	excused   time.Duration
+	waves     int
 	// When a leader last proposed that a wave was reached, and that the rollout had succeeded.
 	reachedAt, successAt time.Duration
-	// seenRunning is set once anybody could have been told that it was accepted, and ending once of how it ended.
+	// seenRunning is set once anybody could have been told that it was accepted, and ending once anybody could have been
+	// told how it ended. notDurable says that the ending was shown before it was durable.
 	seenRunning bool
 	ending      *api.Ending
 	notDurable  bool
 }
 
-// A spell is a time in which a host served one release, healthy and without a break. An open one has no end.
-type spell struct {
+// A period is a time in which a host served one release, healthy and without a break. An open one has no end.
+type period struct {
 	release  string
 	from, to time.Duration
 }
 
-func newJudge(w *world, policy *api.Policy) *judge {
-	return &judge{
-		w: w, policy: policy, started: map[string]string{}, goals: map[uint64]*api.Goal{}, succeeded: map[string]bool{},
-		spells: map[*host][]spell{}, offGoal: map[*host]time.Duration{},
+// knowledge is what an agent knew when it gave an order.
+type knowledge struct {
+	goal   *api.Goal
+	cutOff bool
+}
+
+func newChecker(w *run) *checker {
+	return &checker{
+		w: w, started: map[string]string{}, goals: map[uint64]*api.Goal{}, succeeded: map[string]bool{},
+		periods: map[*host][]period{}, offGoal: map[*host]time.Duration{}, orders: map[*api.SupervisorOrder]knowledge{},
 	}
 }
 
-func (j *judge) watching(id string) *watched {
+func (j *checker) watching(id string) *watched {
 	i := slices.IndexFunc(j.rollouts, func(r *watched) bool { return r.id == id })
 	if i < 0 {
-		j.rollouts = append(j.rollouts, &watched{id: id, acceptedAt: j.w.now, elections: j.w.counts.Elections})
+		j.rollouts = append(j.rollouts, &watched{id: id, acceptedAt: j.w.now(), elections: j.w.counts.Elections})
 		i = len(j.rollouts) - 1
 	}
 	return j.rollouts[i]
 }
 
-// proposed notes when the leader that can commit made a decision.
-func (j *judge) proposed(cmd *api.Command) {
+func (j *checker) Elected(t *world.Term, lostEntries int) {
+	j.w.counts.Elections++
+	if lostEntries > 0 {
+		j.w.counts.LossyElections++
+	}
+	j.w.note("%s leads term %d; %d entries are lost", t.Name, t.Number, lostEntries)
+}
+
+// Proposed notes when the leader that can commit made a decision.
+func (j *checker) Proposed(t *world.Term, cmd *api.Command) {
+	if t != j.w.Log.Current {
+		return
+	}
 	if reach := cmd.GetReachWave(); reach != nil {
-		j.watching(reach.Rollout).reachedAt = j.w.now
+		j.watching(reach.Rollout).reachedAt = j.w.now()
 	}
 	if success := cmd.GetSucceed(); success != nil {
-		j.watching(success.Rollout).successAt = j.w.now
+		j.watching(success.Rollout).successAt = j.w.now()
 	}
 }
 
-// committed looks at each entry as it is committed.
-func (j *judge) committed(cmd *api.Command, result state.Result) {
-	w, svc := j.w, j.w.log.service()
+func (j *checker) Committed(cmd *api.Command, result state.Result) {
+	if cmd.Service == "" && cmd.GetBeginTerm() == nil {
+		return
+	}
+	w, svc := j.w, j.w.service()
 	w.note("commit %T; epoch %d; rollout %q; error %v", cmd.Kind, svc.Goal.Epoch, result.Rollout, result.Err)
 	if result.Err != nil {
 		return
@@ -112,38 +140,38 @@ func (j *judge) committed(cmd *api.Command, result state.Result) {
 	case *api.Command_OpenWave:
 		r, seen := svc.Running(), j.watching(kind.OpenWave.Rollout)
 		if opened := len(r.Waves) > seen.waves; opened && len(r.Waves) > 1 && r.Waves[len(r.Waves)-2].PromotedBy == "" {
-			if baked := w.now - seen.reachedAt; baked < fleet.Millis(j.policy.BakeMs)*98/100 {
+			if baked := w.now() - seen.reachedAt; baked < fleet.Millis(j.policy.BakeMs)*98/100 {
 				w.violate("P6", "wave %d of rollout %s opened after a bake of %v", len(r.Waves), r.Id, baked)
 			}
 		}
 		seen.waves = len(r.Waves)
 	case *api.Command_Rollback:
-		_, undone, _ := w.log.truth.FindRollout(result.Rollout)
-		if undone.GetWithdrawal() != nil && svc.ChangedIndex == w.log.truth.Index() {
+		_, undone, _ := w.Log.Truth.FindRollout(result.Rollout)
+		if undone.GetWithdrawal() != nil && svc.ChangedIndex == w.Log.Truth.Index() {
 			w.counts.Withdrawals++
 		}
 	}
 }
 
 // checkSuccess counts the hosts that really were healthy through the last bake.
-func (j *judge) checkSuccess(r *api.Rollout) {
+func (j *checker) checkSuccess(r *api.Rollout) {
 	w, healthy := j.w, 0
 	j.succeeded[r.Release.Build] = true
 	decidedAt := j.watching(r.Id).successAt
 	for _, h := range w.hosts {
-		baked := slices.ContainsFunc(j.spells[h], func(s spell) bool {
+		baked := slices.ContainsFunc(j.periods[h], func(s period) bool {
 			if s.to == 0 {
-				s.to = w.now
+				s.to = w.now()
 			}
 			return s.release == r.Release.Id && s.to-s.from >= fleet.Millis(j.policy.BakeMs)*98/100 &&
 				s.to >= decidedAt-freshWithin
 		})
-		listed := slices.ContainsFunc(r.Ending.Missing, func(m *api.MissingHost) bool { return m.Name == h.name })
+		listed := slices.ContainsFunc(r.Ending.Missing, func(m *api.MissingHost) bool { return m.Name == h.Name })
 		switch {
 		case baked:
 			healthy++
 		case !listed:
-			w.violate("P6", "rollout %s counted %s, which was not healthy on it through the last bake", r.Id, h.name)
+			w.violate("P6", "rollout %s counted %s, which was not healthy on it through the last bake", r.Id, h.Name)
 		}
 	}
 	if healthy*1000 < len(w.hosts)*995 {
@@ -151,10 +179,10 @@ func (j *judge) checkSuccess(r *api.Rollout) {
 	}
 }
 
-// shown looks at what a leader would tell anybody who asked.
-func (j *judge) shown(t *term, svc *state.Service) {
+// Shown requires that nothing a leader has shown is ever taken back.
+func (j *checker) Shown(t *world.Term, svc *state.Service) {
 	w := j.w
-	mark := t.number<<32 | svc.ChangedIndex
+	mark := t.Number<<32 | svc.ChangedIndex
 	if mark == j.lastShown {
 		return
 	}
@@ -162,18 +190,18 @@ func (j *judge) shown(t *term, svc *state.Service) {
 	for _, seen := range j.rollouts {
 		i := slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == seen.id })
 		if i < 0 {
-			if seen.seenRunning && t == w.log.current {
+			if seen.seenRunning && t == w.Log.Current {
 				w.violate("P10", "rollout %s was accepted, and is gone", seen.id)
 			}
 			continue
 		}
 		switch ending := svc.Rollouts[i].Ending; {
-		case ending == nil && seen.ending != nil && t == w.log.current:
+		case ending == nil && seen.ending != nil && t == w.Log.Current:
 			w.violate("P1", "rollout %s had ended as %v, and is running again", seen.id, seen.ending.Outcome)
 		case ending == nil:
 			seen.seenRunning = true
 		case seen.ending == nil:
-			seen.ending, seen.notDurable = proto.CloneOf(ending), svc.EndedIndex > uint64(w.log.durable)
+			seen.ending, seen.notDurable = proto.CloneOf(ending), svc.EndedIndex > w.Log.Durable
 			w.note("rollout %s is shown as %v: %s", seen.id, ending.Outcome, ending.Reason)
 			if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
 				w.counts.Successes++
@@ -181,23 +209,56 @@ func (j *judge) shown(t *term, svc *state.Service) {
 				w.counts.Rollbacks++
 			}
 		case ending.Outcome != seen.ending.Outcome || !seen.notDurable && !proto.Equal(ending, seen.ending):
-			// A rollback that was shown not durable, at the deadline, may be repeated in other words.
+			// A rollback that was shown at the deadline, before it was durable, may be repeated in other words.
 			w.violate("P1", "the ending of rollout %s changed from %v to %v", seen.id, seen.ending, ending)
 		}
 	}
 }
 
-func (j *judge) goalShown(goal *api.Goal) {
+func (j *checker) GoalPublished(goal *api.Goal) {
 	if earlier := j.goals[goal.Epoch]; earlier != nil && !proto.Equal(earlier, goal) {
 		j.w.violate("P10", "two different goals have the epoch %d", goal.Epoch)
 	}
 	j.goals[goal.Epoch] = goal
 }
 
-func (j *judge) goalTaken(a *agent, goal *api.Goal) {
-	if goal.Epoch < a.goal.GetEpoch() {
-		j.w.violate("P4", "%s went back from epoch %d to %d", a.name, a.goal.Epoch, goal.Epoch)
+func (j *checker) AgentStarting(h *world.Host) hostdriver.Tracer {
+	host := j.w.hostNamed[h.Name]
+	host.agent = &agentRecord{host: host, answeredAt: j.w.now(), permittedAt: j.w.now()}
+	return host.agent
+}
+
+// Ordered notes what the agent knew, since a stop and a start without a permit are checked against that.
+func (j *checker) Ordered(s *world.Supervisor, order *api.SupervisorOrder) {
+	if order.Order != nil {
+		h := j.w.hostNamed[s.Host.Name]
+		j.orders[order] = knowledge{goal: h.agent.goal, cutOff: !h.serving().GetHealthy() && h.agent.cutOff(j.w.now())}
 	}
+}
+
+func (j *checker) ProgramChanging(e world.ProgramEvent) {
+	h, p, known := j.w.hostNamed[e.Host.Name], e.Program.Program, j.orders[e.Order]
+	j.w.note("%s: build %s %v", h.Name, fleet.Short(p.Release.Build), e.Change)
+	switch {
+	case e.Change == world.Starts:
+		j.checkAlone(e.Supervisor, e.Program)
+		j.checkIntact(h, p.Release)
+		j.checkActivation(h, p.Release, known.goal, known.cutOff)
+	case e.Change == world.TakesTraffic:
+		j.checkActivation(h, p.Release, known.goal, known.cutOff)
+		j.nowServing(h, p.Release)
+	case e.Change == world.IsStopped && e.Order.MakeWay != nil:
+		j.checkMakingWay(h, p, known.cutOff)
+	case e.Change == world.IsStopped:
+		j.checkStop(h, p, known.goal)
+	}
+	if p.Phase == api.Program_PHASE_SERVING { // Whatever happens to a program that is serving ends its healthy period.
+		j.nowServing(h, nil)
+	}
+}
+
+func (j *checker) Rejected(by *world.Process, err error) {
+	j.w.violate("bug", "%s rejected a message: %v", by.Name, err)
 }
 
 // allowed returns the releases that a goal lets a host activate: its own, and then its fallback.
@@ -210,75 +271,75 @@ func allowed(goal *api.Goal, h *host) []*api.Release {
 	return []*api.Release{goal.GetStable(), goal.GetFallback()}
 }
 
-func (j *judge) assigns(h *host, release *api.Release) bool {
-	return slices.ContainsFunc(allowed(j.w.log.service().Goal, h), func(r *api.Release) bool { return r.GetId() == release.Id })
+func (j *checker) assigns(h *host, release *api.Release) bool {
+	return slices.ContainsFunc(allowed(j.w.service().Goal, h), func(r *api.Release) bool { return r.GetId() == release.Id })
 }
 
-// activating is a start or a switch, at the instant that it happens.
-func (j *judge) activating(h *host, release *api.Release, known *api.Goal, cutOff bool) {
+// checkActivation looks at a start or a switch, as it happens.
+func (j *checker) checkActivation(h *host, release *api.Release, known *api.Goal, cutOff bool) {
 	j.w.counts.Activations++
 	switch lastGood := j.succeeded[release.Build] && !slices.Contains(known.GetWithdrawn(), release.Build); {
 	case cutOff && lastGood && release.Build != j.knownToAll:
 		j.w.counts.CutOffStarts++
 	case j.assigns(h, release):
-	case j.w.log.service().Barred(release.Build) != nil:
-		j.w.violate("P5", "%s activated build %s after its rollback", h.name, fleet.Short(release.Build))
+	case j.w.service().Barred(release.Build) != nil:
+		j.w.violate("P5", "%s activated build %s after its rollback", h.Name, fleet.Short(release.Build))
 	default:
-		j.w.violate("P4", "%s activated build %s, which the goal does not assign to it", h.name, fleet.Short(release.Build))
+		j.w.violate("P4", "%s activated build %s, which the goal does not assign to it", h.Name, fleet.Short(release.Build))
 	}
 }
 
-func (j *judge) starting(h *host, release *api.Release) {
-	if c := h.disk.find(release.Build); c == nil || c.damagedAt != 0 && j.w.now-c.damagedAt > unseenDamage {
-		j.w.violate("P2", "%s started build %s, which is missing or damaged there", h.name, fleet.Short(release.Build))
+func (j *checker) checkIntact(h *host, release *api.Release) {
+	if c := h.disk.find(release.Build); c == nil || c.damagedAt != 0 && j.w.now()-c.damagedAt > unseenDamage {
+		j.w.violate("P2", "%s started build %s, which is missing or damaged there", h.Name, fleet.Short(release.Build))
 	}
 }
 
-func (j *judge) stopping(h *host, p *api.Program, known *api.Goal) {
+func (j *checker) checkStop(h *host, p *api.Program, known *api.Goal) {
 	if p.Phase == api.Program_PHASE_SERVING && allowed(known, h)[0] != nil {
-		j.w.violate("P3", "%s stopped the program that was serving", h.name)
+		j.w.violate("P3", "%s stopped the program that was serving", h.Name)
 	}
 }
 
-// serves notes that a host has begun to serve a release, or nothing.
-func (j *judge) serves(h *host, release *api.Release) {
-	if spells := j.spells[h]; len(spells) > 0 && spells[len(spells)-1].to == 0 {
-		spells[len(spells)-1].to = j.w.now
+// nowServing notes that a host has begun to serve a release, or nothing.
+func (j *checker) nowServing(h *host, release *api.Release) {
+	if periods := j.periods[h]; len(periods) > 0 && periods[len(periods)-1].to == 0 {
+		periods[len(periods)-1].to = j.w.now()
 	}
 	if release != nil {
-		j.spells[h] = append(j.spells[h], spell{release: release.Id, from: j.w.now})
+		j.periods[h] = append(j.periods[h], period{release: release.Id, from: j.w.now()})
 	}
 }
 
-// watch checks, once a second, the promises that are about time.
-func (j *judge) watch() {
+// checkTimeLimits runs once a second.
+func (j *checker) checkTimeLimits() {
 	w := j.w
-	if len(w.log.electable()) == 0 {
+	if len(w.Log.Electable()) == 0 {
 		for _, seen := range j.rollouts {
 			seen.excused += time.Second
 		}
 	}
-	if r := w.log.service().Running(); r != nil {
+	if r := w.service().Running(); r != nil {
 		seen := j.watching(r.Id)
 		limit := deadline + seen.excused + electionCost*time.Duration(max(0, w.counts.Elections-seen.elections-1))
-		// One whose rollback was shown and then lost is not running for anybody: shown checks that it stays so.
-		if took := w.now - seen.acceptedAt; took > limit && seen.ending == nil {
+		// A rollout whose rollback was shown and then lost has ended for all who asked. Shown checks that it stays so.
+		if took := w.now() - seen.acceptedAt; took > limit && seen.ending == nil {
 			w.violate("P1", "rollout %s has had no ending for %v", r.Id, took)
 		}
 	}
 	for _, h := range w.hosts {
-		p := h.supervisor.serving()
-		if p == nil || j.assigns(h, p.Release) || w.activeFaults > 0 || w.log.service().Barred(p.Release.Build) == nil {
-			j.offGoal[h] = w.now
-		} else if w.now-max(j.offGoal[h], w.calmSince) > backWithin {
-			w.violate("P5", "%s still serves build %s, %v after its rollback", h.name, fleet.Short(p.Release.Build), backWithin)
+		p := h.serving()
+		if p == nil || j.assigns(h, p.Release) || w.activeFaults > 0 || w.service().Barred(p.Release.Build) == nil {
+			j.offGoal[h] = w.now()
+		} else if w.now()-max(j.offGoal[h], w.calmSince) > backWithin {
+			w.violate("P5", "%s still serves build %s, %v after its rollback", h.Name, fleet.Short(p.Release.Build), backWithin)
 		}
 	}
 }
 
-// unsettled says what has yet to happen before the fleet has converged, or nothing if it has.
-func (j *judge) unsettled() string {
-	w, svc := j.w, j.w.log.service()
+// unconverged says what has yet to happen before the fleet has converged, or nothing if it has.
+func (j *checker) unconverged() string {
+	w, svc := j.w, j.w.service()
 	if last := w.people.commits[len(w.people.commits)-1]; svc.CommitByID(last).GetShipped() == nil {
 		return fmt.Sprintf("%s has not shipped", last)
 	}
@@ -293,8 +354,8 @@ func (j *judge) unsettled() string {
 		}
 	}
 	for _, h := range w.hosts {
-		if h.supervisor.serving().GetRelease().GetId() != svc.Stable().GetId() {
-			return fmt.Sprintf("%s is not on its goal", h.name)
+		if h.serving().GetRelease().GetId() != svc.Stable().GetId() {
+			return fmt.Sprintf("%s is not on its goal", h.Name)
 		}
 	}
 	return ""

@@ -4,77 +4,52 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
-// A store holds builds, and copies those of the other.
-type store struct {
-	*machine
-	*api.Node
-	builds []string
-}
-
-func newStore(w *world, name, region string) *store {
-	s := &store{machine: w.newMachine(name), Node: &api.Node{Name: name, Role: api.Role_ROLE_STORE, Region: region}}
-	w.every(700*ms, func() {
-		for _, other := range w.stores {
-			for _, build := range other.builds {
-				if talk(s.machine, other.machine) {
-					s.add(build)
-				}
-			}
-		}
-	})
-	return s
-}
-
-func (s *store) holds(build string) bool { return slices.Contains(s.builds, build) }
-
-func (s *store) add(build string) {
-	if !s.holds(build) {
-		s.builds = append(s.builds, build)
-	}
-}
-
-// people are the developers, the builders and the operators.
+// people are the developers and the operators. They are also the builder's world.Repository.
 type people struct {
-	w          *world
-	faults     []behaviour
-	behaviours map[string]behaviour
+	w *run
+	// defects are the ways in which a build can be bad in this run.
+	defects []string
+	// builds lists every build, and behaviours has each one's kind of scenario.Behaviour.
 	builds     []string
+	behaviours map[string]string
 
-	// The branch, and what each commit builds into. A commit that does not build has no build.
-	commits  []string
-	buildOf  map[string]string
-	inSource behaviour
+	// commits is the branch. buildOf has what each commit builds into, and nothing for one that does not build.
+	commits []string
+	buildOf map[string]string
+	// inSource is the behaviour that the branch has at present.
+	inSource string
 	orders   int
 }
 
-func newPeople(w *world, policy *api.Policy) *people {
+func newPeople(w *run, policy *api.Policy) *people {
 	p := &people{
-		w: w, faults: []behaviour{crashesOnStart, neverReady}, behaviours: map[string]behaviour{},
-		buildOf: map[string]string{},
+		w: w, defects: []string{scenario.CrashOnStart, scenario.NeverReady}, inSource: healthy,
+		behaviours: map[string]string{}, buildOf: map[string]string{},
 	}
 	if policy.BakeMs > 0 {
-		p.faults = append(p.faults, crashesSoon)
+		p.defects = append(p.defects, scenario.CrashAfter)
 	}
-	w.every(500*ms, p.build)
 	return p
 }
 
-func (p *people) newBuild(b behaviour) string {
+const healthy = scenario.Healthy
+
+func (p *people) newBuild(b string) string {
 	sum := sha256.Sum256(fmt.Append(nil, len(p.builds)))
 	id := hex.EncodeToString(sum[:])
 	p.builds, p.behaviours[id] = append(p.builds, id), b
 	return id
 }
 
-func (p *people) merge(b behaviour, builds bool) {
+func (p *people) merge(b string, builds bool) {
 	id := fmt.Sprint("commit-", len(p.commits)+1)
 	if p.commits = append(p.commits, id); builds {
 		p.buildOf[id] = p.newBuild(b)
@@ -82,12 +57,12 @@ func (p *people) merge(b behaviour, builds bool) {
 	p.w.note("%s is merged", id)
 }
 
-// send gives a command to any controller that thinks that it leads.
+// send gives a command to every controller that believes that it leads.
 func (p *people) send(cmd *api.Command) {
 	cmd.Service = serviceName
-	for _, c := range p.w.log.controllers {
-		if c.term.live() {
-			c.term.order(proto.CloneOf(cmd))
+	for _, c := range p.w.Log.Controllers {
+		if c.Term != nil {
+			c.Term.Order(cmd, func(leaderdriver.Outcome) {})
 		}
 	}
 }
@@ -100,57 +75,50 @@ func (p *people) order(cmd *api.Command) {
 	p.w.after(p.w.between(0, 5*time.Second), func() { p.send(cmd) })
 }
 
+// publish registers a build, and uploads it to one store if that is running.
 func (p *people) publish(build, commit string) {
 	p.send(&api.Command{Kind: &api.Command_RegisterBuild{
 		RegisterBuild: &api.RegisterBuildRequest{Build: build, Commit: commit},
 	}})
 	p.w.after(p.w.between(0, time.Second), func() {
-		if s := pick(p.w, p.w.stores); s.running() {
+		if s := pick(p.w, p.w.stores); s.Running() {
 			s.add(build)
 		}
 	})
 }
 
-// build is a round of the builders' work: report new commits, and take one to build.
-func (p *people) build() {
-	t := p.w.log.current
-	if !t.live() || !t.running() || !t.leader.Begun() {
-		return
+func (p *people) Branch(string) []string { return p.commits }
+
+// Build sends each command only once, so that a fault can lose it and the leader has to hand the commit out again.
+func (p *people) Build(job *world.Job) {
+	done := &api.FinishCommitRequest{Commit: job.Commit, Build: p.buildOf[job.Commit], Attempt: job.Attempt}
+	if done.Build == "" {
+		done.Failure = "exit status 1"
+	} else {
+		p.publish(done.Build, job.Commit)
 	}
-	head := t.state.Services()[0].Head
-	if news := p.commits[slices.Index(p.commits, head)+1:]; len(news) > 0 {
-		seen := &api.ObserveCommitsRequest{After: head}
-		for _, id := range news {
-			seen.Commits = append(seen.Commits, &api.Commit{Id: id})
-		}
-		p.send(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: seen}})
-	}
-	if _, commit := t.leader.Claim(t.stamp(), "builder"); commit != nil {
-		done := &api.FinishCommitRequest{Commit: commit.Id, Build: p.buildOf[commit.Id], Attempt: commit.Rebuilds + 1}
-		if done.Build == "" {
-			done.Failure = "exit status 1"
-		} else {
-			p.publish(done.Build, commit.Id)
-		}
-		p.w.after(1200*ms, func() { p.send(&api.Command{Kind: &api.Command_FinishCommit{FinishCommit: done}}) })
-	}
+	p.w.after(1200*ms, func() {
+		p.send(&api.Command{Kind: &api.Command_FinishCommit{FinishCommit: done}})
+		job.End()
+	})
 }
 
-func (w *world) keepOrdering() {
+// keepOrdering merges, ships, rolls back, steers and thaws at random, for as long as the storm lasts.
+func (w *run) keepOrdering() {
 	if !w.storming {
 		return
 	}
 	w.after(w.between(0, 14*time.Second), w.keepOrdering)
 
-	p, running := w.people, w.log.service().Running().GetId()
-	switch roll := w.rng.IntN(20); {
+	p, running := w.people, w.service().Running().GetId()
+	switch roll := w.Random.IntN(20); {
 	case roll < 8:
 		if w.chance(0.3) {
-			p.inSource = pick(w, append([]behaviour{healthy, healthy, healthy}, p.faults...))
+			p.inSource = pick(w, append([]string{healthy, healthy, healthy}, p.defects...))
 		}
 		p.merge(p.inSource, w.chance(0.9))
 	case roll < 13:
-		build := p.newBuild(pick(w, append([]behaviour{healthy, healthy, healthy, healthy}, p.faults...)))
+		build := p.newBuild(pick(w, append([]string{healthy, healthy, healthy, healthy}, p.defects...)))
 		if w.chance(0.2) {
 			build = pick(w, p.builds)
 		}
@@ -162,7 +130,7 @@ func (w *world) keepOrdering() {
 		})
 	case roll < 16:
 		order := &api.RollbackRequest{}
-		if svc := w.log.service(); svc.Latest().GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK {
+		if svc := w.service(); svc.Latest().GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK {
 			order.Rollout = svc.Stable().GetRollout() // Without this, the order would be refused.
 		}
 		p.order(&api.Command{Kind: &api.Command_Rollback{Rollback: order}})
@@ -176,9 +144,9 @@ func (w *world) keepOrdering() {
 	}
 }
 
-// putRight is what people do after the storm, once their last orders have had their effect: thaw, and merge a fix.
-func (w *world) putRight() {
-	w.runUntil(w.now+30*time.Second, func() bool { return false })
+// repairService is what people do after the storm, once their last orders have had their effect: thaw, and merge a fix.
+func (w *run) repairService() {
+	w.pass(30 * time.Second)
 	w.people.order(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
 	w.people.merge(healthy, true)
 }

@@ -8,13 +8,14 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
 // FirstStopFirstSeed is the first of the seeds in which the service is run stop-first, most of the time.
 const FirstStopFirstSeed = 1_000_000_000
 
 // keepChangingReplace has an operator turn stop-first on and off, so that releases of both kinds meet.
-func (w *world) keepChangingReplace(service *api.Service) {
+func (w *run) keepChangingReplace(service *api.Service) {
 	w.after(w.between(0, 30*time.Second), func() {
 		if w.storming {
 			changed := proto.CloneOf(service)
@@ -31,24 +32,24 @@ func mustRunApart(a, b *api.Release) bool {
 	return slices.Contains([]api.Run_Replace{a.Run.Replace, b.Run.Replace}, api.Run_REPLACE_STOP_FIRST)
 }
 
-// checkAlone looks at a program as it starts.
-func (j *judge) checkAlone(k *supervisor, started *api.Program) {
-	for _, p := range k.programs {
+// checkAlone requires that a stop-first program never runs beside another.
+func (j *checker) checkAlone(s *world.Supervisor, started *world.Program) {
+	for _, p := range s.Programs {
 		if p != started && p.Phase != api.Program_PHASE_ENDED && mustRunApart(p.Release, started.Release) {
 			j.w.violate("P3", "%s started build %s beside build %s, and one of them is stop-first",
-				k.name, fleet.Short(started.Release.Build), fleet.Short(p.Release.Build))
+				s.Host.Name, fleet.Short(started.Release.Build), fleet.Short(p.Release.Build))
 		}
 	}
 }
 
-// makingWay is a stop for the sake of a successor, at the instant that it happens. The committed goal must assign one that
+// checkMakingWay looks at a stop for the sake of a successor, as it happens. The committed goal must assign one that
 // the host holds and that cannot run beside the old program, unless the host is cut off with nothing healthy.
-func (j *judge) makingWay(h *host, old *api.Program, cutOff bool) {
+func (j *checker) checkMakingWay(h *host, old *api.Program, cutOff bool) {
 	j.w.counts.StopsFirst++
 	succeeds := func(r *api.Release) bool {
 		return r != nil && h.disk.find(r.Build) != nil && mustRunApart(old.Release, r) && (r.Id != old.Release.Id || !old.Healthy)
 	}
-	if !cutOff && !slices.ContainsFunc(allowed(j.w.log.service().Goal, h), succeeds) {
-		j.w.violate("P3", "%s stopped the program that was serving, with no successor that needed that", h.name)
+	if !cutOff && !slices.ContainsFunc(allowed(j.w.service().Goal, h), succeeds) {
+		j.w.violate("P3", "%s stopped the program that was serving, with no successor that needed that", h.Name)
 	}
 }

@@ -8,9 +8,10 @@ import (
 
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
-// checkFaults refuses those that would strike something that the model does not have.
+// checkFaults refuses faults that would strike something that the model does not have.
 func checkFaults(s *scenario.Scenario) error {
 	var refusals []error
 	for i, f := range s.Faults {
@@ -53,19 +54,27 @@ func checkBehaviours(s *scenario.Scenario) error {
 	return errors.Join(refusals...)
 }
 
-// faults is what the director keeps about them.
+// faults is the director's record of the scenario's faults.
 type faults struct {
-	fired      map[int]int // by index in the scenario
-	firstAt    map[int]time.Duration
-	active     []*activeFault
-	partitions map[[2]string]int
-	joined     map[string]int
-	healed     bool
+	// fired counts the firings of each fault, by its index in the scenario, and firstAt is the time of the first.
+	fired   map[int]int
+	firstAt map[int]time.Duration
+	active  []*activeFault
+	// afflictions counts the active faults of each kind on each process, since they can overlap.
+	afflictions map[affliction]int
+	// joined counts the hosts that have joined each region.
+	joined map[string]int
+	healed bool
+}
+
+type affliction struct {
+	process *world.Process
+	kind    string
 }
 
 func newFaults() faults {
 	return faults{
-		fired: map[int]int{}, firstAt: map[int]time.Duration{}, partitions: map[[2]string]int{}, joined: map[string]int{},
+		fired: map[int]int{}, firstAt: map[int]time.Duration{}, afflictions: map[affliction]int{}, joined: map[string]int{},
 	}
 }
 
@@ -76,7 +85,7 @@ type activeFault struct {
 }
 
 // fireDue strikes the faults whose moment has come, and undoes those whose time is up.
-func (w *world) fireDue() {
+func (w *run) fireDue() {
 	if w.zero == 0 || w.healed {
 		return
 	}
@@ -85,11 +94,11 @@ func (w *world) fireDue() {
 		n := w.fired[i]
 		due := n == 0 && w.due(f.When) ||
 			n > 0 && n < f.When.Times && w.Now() >= w.firstAt[i]+time.Duration(n)*f.When.Every.Duration()
-		if !due || (f.Target.Leader != nil || f.SidesWithLeader()) && w.term == nil {
+		if !due || (f.Target.Leader != nil || f.SidesWithLeader()) && w.world.Log.Leader() == nil {
 			continue
 		}
 		if f.SidesWithLeader() {
-			f = f.WithLeaderIn(w.term.Region, &w.Fleet)
+			f = f.WithLeaderIn(w.world.Log.Leader().Region, &w.Fleet)
 		}
 		if w.fired[i]++; n == 0 {
 			w.firstAt[i] = w.Now()
@@ -98,7 +107,7 @@ func (w *world) fireDue() {
 	}
 }
 
-func (w *world) due(when scenario.When) bool {
+func (w *run) due(when scenario.When) bool {
 	if when.At != nil {
 		return w.Now() >= w.zero+when.At.Duration()
 	}
@@ -117,7 +126,7 @@ func (w *world) due(when scenario.When) bool {
 		return slices.ContainsFunc(st.rollouts(), func(r *shown) bool { return r.undoneAt() > 0 })
 	default:
 		return slices.ContainsFunc(st.builds(), func(build string) bool {
-			switch record, _ := w.state.Service(svc.Name); {
+			switch record, _ := w.world.Log.Truth.Service(svc.Name); {
 			case when.On == scenario.OnBuildReady:
 				return record.Build(build).GetReady() != nil
 			case when.HostsSwitchedPercent != nil:
@@ -130,7 +139,7 @@ func (w *world) due(when scenario.When) bool {
 	}
 }
 
-func (w *world) draw(f scenario.Fault, index, firing int) (nodes []scenario.Node) {
+func (w *run) draw(f scenario.Fault, index, firing int) (nodes []scenario.Node) {
 	switch f.Do {
 	case scenario.Partition:
 		return nil
@@ -153,15 +162,14 @@ func (w *world) draw(f scenario.Fault, index, firing int) (nodes []scenario.Node
 		}
 		return sent
 	}}
-	if w.term != nil {
-		now.Leader = w.term.Name
+	if w.world.Log.Leader() != nil {
+		now.Leader = w.world.Log.Leader().Name
 	}
 	return f.Target.Draw(w.nodes, now, w.Rand("fault", index, firing))
 }
 
-func (w *world) strike(f scenario.Fault, nodes []scenario.Node) {
+func (w *run) strike(f scenario.Fault, nodes []scenario.Node) {
 	w.result.FaultsApplied++
-	w.doubtHosts()
 	a := &activeFault{Fault: history.Fault{ID: w.result.FaultsApplied, Began: w.Now(), Spec: f}, until: forever}
 	if f.For != nil {
 		a.until = w.Now() + f.For.Duration()
@@ -179,10 +187,6 @@ func (w *world) strike(f scenario.Fault, nodes []scenario.Node) {
 			w.swarm.Add(n)
 		}
 		w.add(nodes)
-		if t := w.term; t != nil {
-			index := w.state.Index()
-			t.makeDurable(func() { t.leader.Durable(t.stamp(), index) })
-		}
 	default:
 		if len(nodes) == 0 {
 			w.violation("a fault (%s) found no node that matches its target", f.Do)
@@ -196,75 +200,69 @@ func (w *world) strike(f scenario.Fault, nodes []scenario.Node) {
 	w.say("fault", "do", f.Do, "nodes", len(nodes))
 }
 
-func (w *world) strikeNode(f scenario.Fault, p *process) (undo func()) {
+func (w *run) strikeNode(f scenario.Fault, m *machine) (undo func()) {
 	// The programs go first and come back first, so that a new agent finds new supervisors.
-	all, h := []*process{p}, w.hostNamed[p.Name]
-	if h != nil && f.StopsHost() {
-		all = []*process{h.programs, p}
+	processes := []*world.Process{m.Process}
+	if m.host != nil && f.StopsHost() {
+		processes = []*world.Process{m.host.Programs, m.Process}
 	}
-	each := func(change func(*process, int), by int) {
-		for _, p := range all {
-			change(p, by)
+	change := func(by int) {
+		for _, p := range processes {
+			w.afflict(m, p, f.Do, by)
 		}
 	}
-	var change func(*process, int)
-	switch f.Do {
-	case scenario.Kill, scenario.PowerLoss, scenario.Wipe:
-		change = (*process).kill
-	case scenario.Pause:
-		change = (*process).pause
-	case scenario.Isolate:
-		change = (*process).isolate
-	case scenario.Lie:
-		change = func(p *process, by int) { p.lying += by; p.bytes.Lies = p.lying > 0 }
-	case scenario.Slow, scenario.SlowDisk:
-		change = func(p *process, _ int) { w.setRates(p) }
+	change(+1)
+	if f.Do == scenario.Wipe && m.bytes != nil {
+		m.bytes.Wipe()
 	}
-	each(change, 1)
-	if f.Do == scenario.Wipe && p.bytes != nil {
-		if p.bytes.Wipe(); h != nil {
-			clear(h.saved)
-		}
+	if f.Do == scenario.Wipe && m.host != nil {
+		clear(m.host.saved)
 	}
-	return func() { each(change, -1) }
+	return func() { change(-1) }
 }
 
-func (p *process) kill(by int) {
-	switch p.killed += by; {
-	case by > 0 && p.killed == 1:
-		if p.life, p.backlog = p.life+1, nil; p.bytes != nil {
-			p.bytes.Kill()
-		}
-	case p.killed == 0:
-		if p.bytes != nil {
-			p.bytes.Start()
-			p.bytes.Freeze(p.paused > 0)
-		}
-		p.start()
+// afflict adds or removes one fault on one of a machine's processes, and brings that into the state that its faults demand.
+func (w *run) afflict(m *machine, p *world.Process, kind string, by int) {
+	if kind == scenario.PowerLoss || kind == scenario.Wipe {
+		kind = scenario.Kill
 	}
-}
+	w.afflictions[affliction{p, kind}] += by
+	has := func(kind string) bool { return w.afflictions[affliction{p, kind}] > 0 }
+	wasDown, inSwarm := p.Down(), p == m.Process && m.bytes != nil
 
-func (p *process) pause(by int) {
-	if p.paused += by; p.bytes != nil && p.killed == 0 {
-		p.bytes.Freeze(p.paused > 0)
+	switch {
+	case !inSwarm:
+	case kind == scenario.Kill && has(kind) && !wasDown:
+		m.bytes.Kill()
+	case kind == scenario.Kill && !has(kind):
+		m.bytes.Start()
+		m.bytes.Freeze(has(scenario.Pause))
+	case kind == scenario.Pause && !wasDown:
+		m.bytes.Freeze(has(kind))
+	case kind == scenario.Isolate:
+		m.bytes.Isolate(has(kind))
+	case kind == scenario.Lie:
+		m.bytes.Lies = has(kind)
+	case kind == scenario.Slow || kind == scenario.SlowDisk:
+		w.setRates(m)
 	}
-	backlog := p.backlog
-	p.backlog = nil
-	for _, do := range backlog {
-		p.run(p.life, do)
-	}
-}
 
-func (p *process) isolate(by int) {
-	if p.isolated += by; p.bytes != nil {
-		p.bytes.Isolate(p.isolated > 0)
+	switch {
+	case kind == scenario.Kill && has(kind):
+		p.Kill()
+	case kind == scenario.Kill:
+		p.Start()
+	case kind == scenario.Pause:
+		p.Freeze(has(kind))
+	case kind == scenario.Isolate:
+		p.Mute, p.Deaf = has(kind), has(kind)
 	}
 }
 
 // setRates gives a host's or a store's link and disk the rates of the latest faults on them, or else their own.
-func (w *world) setRates(p *process) {
+func (w *run) setRates(p *machine) {
 	mbit, disk := w.Fleet.StoreMbit, w.Fleet.DiskMBPerS
-	if p.Role == scenario.Host {
+	if p.host != nil {
 		mbit = w.Fleet.Region(p.Region).HostMbit
 	}
 	for _, a := range w.active {
@@ -278,24 +276,24 @@ func (w *world) setRates(p *process) {
 	}
 	p.bytes.SetRate(mbit)
 	p.bytes.SetDiskRate(disk)
-	if h := w.hostNamed[p.Name]; h != nil {
+	if h := p.host; h != nil {
 		h.diskRate = disk
 	}
 }
 
 // partition cuts both ways even if the fault says one, since everything here is TCP.
-func (w *world) partition(sides [][]string, by int) {
+func (w *run) partition(sides [][]string, by int) {
 	for i, side := range sides {
 		for _, a := range side {
 			for _, b := range slices.Concat(slices.Concat(sides[:i]...), slices.Concat(sides[i+1:]...)) {
-				w.partitions[[2]string{a, b}] += by
-				w.swarm.Cut(a, b, w.partitions[[2]string{a, b}] > 0)
+				w.world.Cuts[[2]string{a, b}] += by
+				w.swarm.Cut(a, b, w.world.Cuts[[2]string{a, b}] > 0)
 			}
 		}
 	}
 }
 
-func (w *world) undo(due func(*activeFault) bool) {
+func (w *run) undo(due func(*activeFault) bool) {
 	for i := slices.IndexFunc(w.active, due); i >= 0; i = slices.IndexFunc(w.active, due) {
 		a := w.active[i]
 		w.active = slices.Delete(w.active, i, i+1)
@@ -308,7 +306,7 @@ func (w *world) undo(due func(*activeFault) bool) {
 }
 
 // heal undoes every fault, and fires no more.
-func (w *world) heal() {
+func (w *run) heal() {
 	w.undo(func(*activeFault) bool { return true })
 	w.healed = true
 	for i, f := range w.Faults {
@@ -320,9 +318,9 @@ func (w *world) heal() {
 	}
 }
 
-// reachable says whether the controllers can get at a host.
-func (w *world) reachable(h *host) bool {
-	return h.running() && h.isolated == 0 && !slices.ContainsFunc(w.active, func(a *activeFault) bool {
-		return a.Spec.Do == scenario.Partition && a.Spec.CutsOff(&w.Fleet, nil, h.Node)
+// reachable reports whether a host is running and can reach the controllers.
+func (w *run) reachable(h *host) bool {
+	return h.Running() && !h.Deaf && !slices.ContainsFunc(w.active, func(a *activeFault) bool {
+		return a.Spec.Do == scenario.Partition && a.Spec.CutsOff(&w.Fleet, nil, h.spec)
 	})
 }

@@ -5,21 +5,21 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
 // traffic reads the counters of every link.
-func (w *world) traffic() network.Traffic {
+func (w *run) traffic() network.Traffic {
 	t := network.Traffic{
 		Into: map[string]int64{}, OutOf: map[string]int64{}, IntoRack: map[string]int64{}, IntoRegion: map[string]int64{},
 		OutOfStore: map[string]int64{},
 	}
 	for _, h := range w.hosts {
 		t.Into[h.Name], t.OutOf[h.Name] = h.bytes.Traffic()
-		t.IntoRack[h.node.Rack] = h.bytes.RackTraffic()
+		t.IntoRack[h.Rack] = h.bytes.RackTraffic()
 	}
 	for _, s := range w.stores {
 		_, t.OutOfStore[s.Name] = s.bytes.Traffic()
@@ -117,7 +117,7 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 		}
 		st.sayTrain(r)
 	}
-	known, _ := st.w.state.Service(st.service.Name)
+	known, _ := st.w.world.Log.Truth.Service(st.service.Name)
 	var sound []time.Duration
 	for i, r := range st.carriers() {
 		c := st.commits[i]
@@ -131,7 +131,7 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 			sound = append(sound, r.endedAt-c.mergedAt)
 		}
 	}
-	// Percentiles of only those that arrived would flatter.
+	// Percentiles over only the commits that shipped would look better than the truth.
 	if lost := st.unshipped(); len(lost) > 0 {
 		st.w.violation("P9: step %d: no successful rollout contains the sound commits %v", st.number, lost)
 	} else {
@@ -142,7 +142,7 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 // sayTrain shows where a commit's time went.
 func (st *step) sayTrain(r *shown) {
 	c := st.service.branch[st.service.place(r.Release.Commit)]
-	since := func(at *api.Stamp) time.Duration { return (fleet.Millis(at.GetFleetMs()) - c.mergedAt).Round(100 * ms) }
+	since := func(at *api.Stamp) time.Duration { return (world.TimeOf(at) - c.mergedAt).Round(100 * ms) }
 	var waves []time.Duration
 	for _, wave := range r.Waves {
 		waves = append(waves, since(wave.Opened))
@@ -151,7 +151,7 @@ func (st *step) sayTrain(r *shown) {
 		"waves", waves, "ended", since(r.Ending.GetEnded()), "outcome", r.outcome(), "because", r.ChosenBecause)
 }
 
-// retried is when the build of a rollout was next rolled out. What happens to it from then on is another story.
+// retried is when the build of a rollout was next rolled out. What happens to it after that is not counted against this one.
 func (st *step) retried(r *shown) time.Duration {
 	for _, later := range st.service.shown {
 		if later.at > r.at && later.Release.Build == r.Release.Build {
@@ -174,7 +174,7 @@ func (st *step) endings(record *result.Record) (out *result.Ending, mostExposed 
 		}
 		hosts := record.Exposed(st.service.Name, r.Release.Build, st.began, st.retried(r))
 		exposed, mostExposed = append(exposed, hosts...), max(mostExposed, len(hosts))
-		took := record.RollbackTime(st.service.Name, r.Release.Build, fleet.Millis(r.Ending.Decided.GetFleetMs()), st.retried(r))
+		took := record.RollbackTime(st.service.Name, r.Release.Build, world.TimeOf(r.Ending.Decided), st.retried(r))
 		if out.Rollback != nil && (took == nil || *took > *out.Rollback) {
 			out.Rollback = took
 		}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -25,7 +26,7 @@ const deltaOverhead = 0.0006
 // A service is one of the scenario's, with its builds and its branch.
 type service struct {
 	*scenario.Service
-	w     *world
+	w     *run
 	hosts []*host
 	// offGoal is the index of the host that was last found not to be on its goal.
 	offGoal int
@@ -39,7 +40,8 @@ type service struct {
 	orders int
 }
 
-// A payload has no bytes. It knows how many of each part have been rewritten since the last one that was fresh.
+// A payload stands for a build's content, and has no bytes. Payloads that descend from the same fresh one share a lineage,
+// and each records how many bytes of each of its parts have been rewritten since then.
 type payload struct {
 	number, lineage int
 	size            int64
@@ -47,6 +49,7 @@ type payload struct {
 	rewritten       []int
 }
 
+// A build is one version of a service. If confined lists any hosts, only those show its behaviour.
 type build struct {
 	*swarmsim.Build
 	*payload
@@ -57,7 +60,7 @@ type build struct {
 	gains map[string]*moments
 }
 
-// moments may be added to from any clock.
+// moments is a list of times, which may be added to from any clock.
 type moments struct {
 	lock sync.Mutex
 	all  []time.Duration
@@ -76,15 +79,16 @@ type commit struct {
 	build    *build
 	mergedAt time.Duration
 	// flaked says that the first build of a flaky commit has failed.
-	flaked bool
+	flaked atomic.Bool
 }
 
+// A shown is a rollout as people have seen it, with the times at which they first could see its start and its ends.
 type shown struct {
 	*api.Rollout
 	at, endedAt, withdrawnAt time.Duration
 }
 
-func (w *world) service(name string) *service {
+func (w *run) service(name string) *service {
 	if i := slices.IndexFunc(w.services, func(s *service) bool { return s.Name == name }); i >= 0 {
 		return w.services[i]
 	}
@@ -141,7 +145,7 @@ func (svc *service) fresh(size int64) *payload {
 }
 
 // cut says how many pieces a build has.
-func (w *world) cut(service string, size int64, whole bool) int {
+func (w *run) cut(service string, size int64, whole bool) int {
 	all, kind := truePieces(size), "fresh builds"
 	pieces := min(all, w.res.Pieces)
 	// Small pieces cross a link as several segments, as they do in life. Large ones would take too many events.
@@ -157,7 +161,7 @@ func (w *world) cut(service string, size int64, whole bool) int {
 	return pieces
 }
 
-// segmentSlack is room for what goes with a piece.
+// segmentSlack is room in a segment for a piece's header.
 const segmentSlack = 64
 
 func (svc *service) edited(c scenario.Content) *payload {
@@ -184,7 +188,7 @@ func (b *build) delta(base *payload, piece int) int {
 }
 
 // definition is the order that defines the service, as in a real run. The first build goes out in one wave, with no bake.
-func (svc *service) definition(inEarnest bool) *api.Command {
+func (svc *service) definition(afterWarmUp bool) *api.Command {
 	millis := func(s scenario.Seconds) int64 { return s.Duration().Milliseconds() }
 	var longestStart scenario.Seconds
 	for _, b := range svc.w.builds {
@@ -199,7 +203,7 @@ func (svc *service) definition(inEarnest bool) *api.Command {
 		Hosts:  &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: svc.Regions}}},
 		Policy: &api.Policy{DeadlineMs: millis(svc.Deadline), RollbackDeadlineMs: millis(svc.RollbackDeadline)},
 	}
-	if inEarnest {
+	if afterWarmUp {
 		spec.Policy.WavesPercent, spec.Policy.BakeMs = svc.WavesPercent, millis(svc.Bake)
 	}
 	if len(svc.branch) > 0 {
@@ -219,23 +223,23 @@ func (svc *service) ship(b *build, shipper scenario.Shipper, then func(rollout s
 	registerKey, startKey := svc.key(), svc.key()
 	reading := svc.w.shippersRead(b, shipper)
 	if shipper.Dies > 0 {
-		p.after(shipper.Dies.Duration(), func() { then("", errors.New("the shipper was killed while it read the program")) })
+		p.After(shipper.Dies.Duration(), func() { then("", errors.New("the shipper was killed while it read the program")) })
 		return
 	}
-	p.after(reading, func() {
-		p.announce(b, registerKey, func(r state.Result) {
+	p.After(reading, func() {
+		p.register(b, "", registerKey, func(r state.Result) {
 			if r.Err != nil {
 				then("", r.Err)
 				return
 			}
 			p.upload(b, func() {})
-			p.order(&api.Command{Key: startKey, Service: svc.Name, Kind: &api.Command_StartRollout{StartRollout: start}},
+			p.Order(&api.Command{Key: startKey, Service: svc.Name, Kind: &api.Command_StartRollout{StartRollout: start}},
 				func(r state.Result) { then(r.Rollout, r.Err) })
 		})
 	})
 }
 
-func (w *world) shippersRead(b *build, shipper scenario.Shipper) time.Duration {
+func (w *run) shippersRead(b *build, shipper scenario.Shipper) time.Duration {
 	return max(readTime(b.size, w.Fleet.DiskMBPerS), shipper.Read.Duration())
 }
 
@@ -308,5 +312,5 @@ func (svc *service) count(is func(*host) bool) (n int) {
 }
 
 func (svc *service) serves(h *host, build string) bool {
-	return h.programs.killed == 0 && h.supervisors[svc.Name].serving().GetRelease().GetBuild() == build
+	return h.Serving(svc.Name).GetRelease().GetBuild() == build
 }

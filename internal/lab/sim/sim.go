@@ -1,15 +1,11 @@
 // Package sim plays a scenario in virtual time: it is `fleetwave-lab sim`.
 //
-// Everything that decides is the product's own code: replicated state, rollout, aggregate, switchover, swarm, and the order in which a
-// store fetches. Links and disks are package swarmsim's model. Raft, builders, supervisors and programs are sketches here.
-// docs/SCALE.md lists what that leaves out.
+// The fleet is package world's. This package adds package swarmsim's model of links and disks, on which the product's own
+// swarm moves the builds, and plays the scenario's steps and faults. docs/SCALE.md lists what that leaves out.
 //
-// Each region has a clock of its own, and in a large run so has each rack and each relay. They run side by side, so a
-// process may touch only what is on its own clock, and must send to anything else.
-//
-// Between two windows of time the director runs alone: it plays the steps, strikes the faults, elects the leader and
-// makes the connections. Only it may touch two clocks, so what it changes, any process may read. A run depends on the
-// scenario and the Resolution, and on nothing else.
+// Each region has a clock of its own, and in a large run so has each rack and each relay. They run in parallel, a window
+// of time at a time. Between two windows the director runs alone: it plays the steps, causes the faults and tends the
+// world. A run depends on the scenario and the Resolution, and on nothing else.
 package sim
 
 import (
@@ -34,7 +30,7 @@ func Run(s *scenario.Scenario, res Resolution, log *slog.Logger) (*result.Result
 		return nil, nil, err
 	}
 	res = res.orDefault(s)
-	w := newWorld(res.fold(s), res, log)
+	w := newRun(res.fold(s), res, log)
 	w.result = &result.Result{Scenario: s.Name, Mode: mode, Shaped: true, Hosts: len(s.Fleet.Hosts()), Notes: res.notes(s)}
 	if s.Readers.Count+s.Writers.Count > 0 {
 		w.note("readers and writers are not simulated")
@@ -44,7 +40,7 @@ func Run(s *scenario.Scenario, res Resolution, log *slog.Logger) (*result.Result
 		return nil, nil, err
 	}
 
-	w.populate()
+	w.add(w.Fleet.Nodes())
 	if w.warmUp() {
 		w.playSteps()
 		w.converge()
@@ -67,9 +63,9 @@ func Run(s *scenario.Scenario, res Resolution, log *slog.Logger) (*result.Result
 }
 
 // warmUp has every service running its first build. The bytes are on the disks already, and there are no bakes.
-func (w *world) warmUp() bool {
+func (w *run) warmUp() bool {
 	for _, svc := range w.services {
-		w.apply(svc.definition(false))
+		w.checkSetUp(w.world.Log.Insert(svc.definition(false)))
 		for _, m := range slices.Concat(w.swarm.Stores, svc.machines()) {
 			m.Put(svc.first.Build, 0, svc.first.Pieces)
 		}
@@ -80,9 +76,9 @@ func (w *world) warmUp() bool {
 		return false
 	}
 	for _, svc := range w.services {
-		w.operator.order(svc.definition(true), func(r state.Result) { must(r.Err) })
+		w.operator.Order(svc.definition(true), func(r state.Result) { w.checkSetUp(r.Err) })
 	}
-	w.await(settleTime, func() bool { return false })
+	w.await(warmUpPause, func() bool { return false })
 	w.zero = w.Now()
 	w.record(history.Event{Phase: history.ClockStarted})
 	return true
@@ -90,22 +86,22 @@ func (w *world) warmUp() bool {
 
 const (
 	warmUpLimit = 5 * time.Minute
-	// settleTime lets the permits of the warm-up run out, and the leader hear every host.
-	settleTime = 6 * time.Second
+	// warmUpPause lets the permits of the warm-up run out, and the leader hear every host.
+	warmUpPause = 6 * time.Second
 )
 
 // converge undoes the faults, and waits for every host to be on its goal.
-func (w *world) converge() {
+func (w *run) converge() {
 	w.heal()
 	w.record(history.Event{Phase: history.Healed})
 	var limit time.Duration
 	for _, svc := range w.services {
 		limit = max(limit, (svc.Deadline + svc.RollbackDeadline).Duration())
 	}
-	settled := func() bool {
+	converged := func() bool {
 		return !slices.ContainsFunc(w.steps, func(st *step) bool { return !st.done() }) && w.onGoal()
 	}
-	if !w.await(limit, settled) && !w.onGoal() {
+	if !w.await(limit, converged) && !w.onGoal() {
 		w.violation("P6: some hosts were not on their goal %v after the last fault was undone", limit)
 	}
 	for _, st := range w.steps {
@@ -113,15 +109,15 @@ func (w *world) converge() {
 	}
 }
 
-func (w *world) onGoal() bool {
+func (w *run) onGoal() bool {
 	for _, svc := range w.services {
-		record, err := w.state.Service(svc.Name)
+		record, err := w.world.Log.Truth.Service(svc.Name)
 		if err != nil || record.Stable() == nil || record.Running() != nil {
 			return false
 		}
 		// The search begins where it last ended, since this is asked after every window and that host is likely still off.
 		for range svc.hosts {
-			p := svc.hosts[svc.offGoal].supervisors[svc.Name].serving()
+			p := svc.hosts[svc.offGoal].Serving(svc.Name)
 			if !p.GetHealthy() || p.Release.Id != record.Stable().Id {
 				return false
 			}

@@ -31,7 +31,7 @@ const (
 
 type step struct {
 	scenario.Step
-	w       *world
+	w       *run
 	number  int
 	service *service // nil for a wait
 
@@ -52,7 +52,7 @@ type step struct {
 }
 
 // prepare makes the services, and every step's builds.
-func (w *world) prepare() (err error) {
+func (w *run) prepare() (err error) {
 	for i := range w.Services {
 		svc := &service{Service: &w.Services[i], w: w, places: map[string]int{}}
 		w.services = append(w.services, svc)
@@ -90,7 +90,7 @@ func (st *step) prepareCommits() error {
 }
 
 // playSteps starts the steps in order. One with at_s starts then, and any other when all before it have ended.
-func (w *world) playSteps() {
+func (w *run) playSteps() {
 	allEnded := func() bool {
 		return !slices.ContainsFunc(w.steps, func(st *step) bool { return st.began > 0 && st.ended == 0 })
 	}
@@ -129,10 +129,10 @@ func (st *step) start() {
 	case st.Rollback != nil:
 		st.giveUpAt = st.began + svc.RollbackDeadline.Duration() + slack
 		order := &api.RollbackRequest{Service: svc.Name, Reason: "the scenario says so"}
-		if record, _ := w.state.Service(svc.Name); record.Running() == nil {
+		if record, _ := w.world.Log.Truth.Service(svc.Name); record.Running() == nil {
 			order.Rollout = record.Stable().GetRollout() // The step means it, even just after an automatic rollback.
 		}
-		w.operator.order(&api.Command{Key: svc.key(), Service: svc.Name, Kind: &api.Command_Rollback{Rollback: order}},
+		w.operator.Order(&api.Command{Key: svc.key(), Service: svc.Name, Kind: &api.Command_Rollback{Rollback: order}},
 			func(r state.Result) { answered(r.Rollout, r.Err) })
 	case st.Commits != nil:
 		for i, after := range w.MergeTimes(st.number) {
@@ -159,7 +159,7 @@ func (st *step) watch() {
 	w.record(history.Event{Step: &history.Step{Number: st.number, Ended: true, Outcome: st.outcome()}})
 	w.say("step ended", "number", st.number, "outcome", st.outcome(), "after", (st.ended - st.began).Round(ms))
 	if st.Rollback != nil && st.refusal == nil {
-		w.operator.order(&api.Command{Service: st.service.Name, Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}},
+		w.operator.Order(&api.Command{Service: st.service.Name, Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}},
 			func(state.Result) {})
 	}
 	if st.Rollback != nil {
@@ -192,7 +192,7 @@ func (st *step) commitsDone() bool {
 	if last.build.behaviour.Sound() || st.ended > 0 {
 		return true
 	}
-	record, _ := st.w.state.Service(st.service.Name)
+	record, _ := st.w.world.Log.Truth.Service(st.service.Name)
 	known := record.CommitByID(last.id)
 	if record.Running() != nil || known.GetBuilt() == nil || known.Build != "" && record.Barred(known.Build) == nil {
 		st.busyAt = now

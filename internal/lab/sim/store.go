@@ -17,71 +17,49 @@ const (
 	uploadPatience = 500 * ms
 )
 
-// A store fetches what the catalogue lists, and tells the leader what it holds. It never drops a build.
-type store struct {
-	*process
-	session *session
+// A store is the world.StoreDisk of a machine. It never drops a build.
+type store struct{ *machine }
+
+func (w *run) addStore(m *machine) {
+	s := &store{m}
+	node := w.world.AddStore(m.Process, s)
+	m.gained = func(*build) { s.After(syncTime, node.BuildsChanged) }
+	w.stores = append(w.stores, s)
 }
 
-func newStore(p *process) *store {
-	s := &store{process: p}
-	p.gained = func(*build) { s.after(syncTime, s.tellInventory) }
-	return s
-}
+func (s *store) Whole() []string { return s.bytes.Whole() }
 
-func (s *store) link(session *session) {
-	s.session = session
-	session.hangUp = func() { s.session = nil }
-	session.hear = func(m *api.FromLeader) {
-		if m.Catalogue == nil {
-			return
-		}
-		wanted := storerole.FetchOrder(m.Catalogue, s.bytes.Flow)
-		for _, svc := range s.w.services {
-			s.bytes.WantStages(svc.Name, wanted[svc.Name])
-		}
-	}
-	s.tellInventory()
-}
-
-func (s *store) tellInventory() {
-	if s.session != nil && s.session.down.life == s.life {
-		s.session.say(&api.ToLeader{Inventory: &api.Inventory{Builds: s.bytes.Whole()}})
+func (s *store) Fetch(catalogue *api.Catalogue) {
+	wanted := storerole.FetchOrder(catalogue, s.bytes.Flow)
+	for _, svc := range s.w.services {
+		s.bytes.WantStages(svc.Name, wanted[svc.Name])
 	}
 }
 
-// register cuts a commit's build and makes it known, as a builder does.
-func (p *process) register(c *commit, then func(state.Result)) {
-	b := c.build
-	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size, Commit: c.id}
-	p.after(readTime(b.size, p.w.Fleet.DiskMBPerS), func() {
-		p.order(&api.Command{Service: b.service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}, then)
-	})
-}
-
-func (p *process) announce(b *build, key string, then func(state.Result)) {
-	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size}
-	p.order(&api.Command{Key: key, Service: b.service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}, then)
+// register makes a build known to the leader. A builder names the commit, and an operator gives the order a key.
+func (p *machine) register(b *build, commit, key string, then func(state.Result)) {
+	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size, Commit: commit}
+	p.Order(&api.Command{Key: key, Service: b.service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}, then)
 }
 
 // upload puts a build into the first store that answers, and into the next if that one fails. Across regions it goes
 // at the link's rate, but neither waits for other traffic nor is counted with it.
-func (p *process) upload(b *build, then func()) {
+func (p *machine) upload(b *build, then func()) {
 	var to *store
 	life, done := 0, false
 	try := func() bool {
-		if done || to != nil && to.life == life && p.talks(to.process) {
+		if done || to != nil && to.Life() == life && p.Talks(to.Process) {
 			return !done
 		}
-		i := slices.IndexFunc(p.w.stores, func(s *store) bool { return p.talks(s.process) })
+		i := slices.IndexFunc(p.w.stores, func(s *store) bool { return p.Talks(s.Process) })
 		if to = nil; i < 0 {
 			return true
 		}
-		s, own := p.w.stores[i], p.life
-		to, life = s, s.life
-		p.send(s.process, func() {
+		s, own := p.w.stores[i], p.Life()
+		to, life = s, s.Life()
+		p.Send(s.Process, func() {
 			s.receive(p, own, b, 0, func() {
-				s.send(p, func() {
+				s.Send(p.Process, func() {
 					if !done {
 						done = true
 						then()
@@ -92,11 +70,12 @@ func (p *process) upload(b *build, then func()) {
 		return true
 	}
 	try()
-	p.while(uploadPatience, try)
+	p.While(uploadPatience, try)
 }
 
-func (s *store) receive(from *process, life int, b *build, first int, done func()) {
-	if from.life != life || !from.talks(s.process) {
+// receive writes an upload from the piece first onwards, for as long as the given life of the sender lasts.
+func (s *store) receive(from *machine, life int, b *build, first int, done func()) {
+	if from.Life() != life || !from.Talks(s.Process) {
 		return
 	}
 	s.bytes.Put(b.Build, 0, 0)
@@ -113,7 +92,7 @@ func (s *store) receive(from *process, life int, b *build, first int, done func(
 	}
 	end := min(b.Pieces, first+max(1, int(rate*uploadStep.Seconds())/b.ChunkBytes))
 	bytes := (end - first) * b.ChunkBytes
-	s.after(max(time.Duration(float64(bytes)/rate*float64(time.Second)), s.bytes.Write(bytes)), func() {
+	s.After(max(time.Duration(float64(bytes)/rate*float64(time.Second)), s.bytes.Write(bytes)), func() {
 		s.bytes.Put(b.Build, first, end)
 		s.receive(from, life, b, end, done)
 	})

@@ -1,0 +1,164 @@
+package explore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash"
+	"hash/fnv"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
+	"github.com/fleetwave/fleetwave/internal/lab/world"
+)
+
+const (
+	ms = time.Millisecond
+	// tendEvery is the gap between a leader's idle steps and between rounds of replication. It is longer than in the
+	// product, which makes a seed several times cheaper.
+	tendEvery = 100 * ms
+)
+
+// A run is one seed's world, with the people and the faults that act on it. It is that world's Model. Everything is on
+// one clock, so any event may act as the director.
+type run struct {
+	*world.World
+	stores    []*store
+	relays    []*relay
+	hosts     []*host
+	hostNamed map[string]*host
+	people    *people
+	checker   *checker
+
+	// storming is set while faults and orders are being drawn.
+	storming     bool
+	activeFaults int
+	// calmSince is when a fault was last undone.
+	calmSince time.Duration
+
+	trace      io.Writer
+	digest     hash.Hash64
+	counts     Counts
+	violations []string
+}
+
+func newRun(seed uint64, trace io.Writer) *run {
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], seed)
+	w := &run{trace: trace, digest: fnv.New64a(), hostNamed: map[string]*host{}}
+	w.checker = newChecker(w)
+	w.World = world.New(world.Config{
+		Model: w, Observer: w.checker, Clock: &swarmsim.Clock{}, Random: rand.New(rand.NewChaCha8(key)),
+		StepEvery: tendEvery, LosesEntries: true,
+	})
+	w.every(tendEvery, w.Tend)
+	return w
+}
+
+// newProcess gives the process a clock that runs up to 1% fast or slow.
+func (w *run) newProcess(n *api.Node) *world.Process {
+	p := w.NewProcess(n, w.Clock, w.Random)
+	p.ClockRate = 0.991 + 0.018*w.Random.Float64()
+	return p
+}
+
+func (w *run) Delay(_ *world.Process, op world.Operation) time.Duration {
+	switch op {
+	case world.Election:
+		takes := time.Second
+		for w.chance(0.5) {
+			takes += tendEvery
+		}
+		return takes
+	case world.Launch:
+		return w.between(10*ms, pick(w, []time.Duration{100 * ms, 3 * time.Second}))
+	}
+	return w.between(delays[op].least, delays[op].most)
+}
+
+var delays = [...]struct{ least, most time.Duration }{
+	world.StepDown:        {500 * ms, 8 * time.Second},
+	world.Commit:          {5 * ms, 150 * ms},
+	world.MakeDurable:     {0, 60 * ms},
+	world.ReachMajority:   {ms, 80 * ms},
+	world.Comparison:      {0, 2 * time.Second},
+	world.SaveMemory:      {ms, 40 * ms},
+	world.Recheck:         {0, 20 * ms},
+	world.OrderSupervisor: {0, 30 * ms},
+	world.HearSupervisor:  {0, 10 * ms},
+	world.Drain:           {0, time.Second},
+}
+
+// Latency now and then holds a message up for seconds, but only during a storm.
+func (w *run) Latency(_, _ *world.Process) time.Duration {
+	if w.storming && w.chance(0.005) {
+		return w.between(0, 3*time.Second)
+	}
+	return w.between(ms, 80*ms)
+}
+
+// Behaviour has a program that crashes after it is ready do so within the shortest bake.
+func (w *run) Behaviour(_ *world.Host, build string) scenario.Behaviour {
+	return scenario.Behaviour{Kind: w.people.behaviours[build], S: scenario.Seconds(w.between(0, 700*ms).Seconds())}
+}
+
+func (w *run) Compare(request *rollout.Analysis) rollout.Finding {
+	return world.Verdict(w.people.behaviours[request.New.Build] == scenario.Healthy)
+}
+
+// service returns the true record of the fleet's one service.
+func (w *run) service() *state.Service { return w.Log.Truth.Services()[0] }
+
+func (w *run) now() time.Duration { return w.Clock.Now() }
+
+func (w *run) after(d time.Duration, do func()) { w.Clock.After(d, do) }
+
+func (w *run) every(d time.Duration, do func()) {
+	w.after(d, func() {
+		do()
+		w.every(d, do)
+	})
+}
+
+// runUntil reports whether done came true within the limit. It asks once a second, and stops at the first violation.
+func (w *run) runUntil(limit time.Duration, done func() bool) bool {
+	for end := w.now() + limit; w.now() < end && !w.failed(); {
+		w.Clock.RunUntil(time.Second, w.failed)
+		w.checker.checkTimeLimits()
+		if done() {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *run) pass(d time.Duration) { w.runUntil(d, func() bool { return false }) }
+
+func (w *run) failed() bool { return len(w.violations) > 0 }
+
+// note adds a line to the trace and to the digest.
+func (w *run) note(format string, args ...any) {
+	line := fmt.Appendf(fmt.Appendf(nil, "%9.3f  ", w.now().Seconds()), format+"\n", args...)
+	w.digest.Write(line)
+	if w.trace != nil {
+		w.trace.Write(line)
+	}
+}
+
+func (w *run) violate(promise, format string, args ...any) {
+	w.violations = append(w.violations, fmt.Sprintf("%s at %.3f s: %s", promise, w.now().Seconds(), fmt.Sprintf(format, args...)))
+	w.note("VIOLATION %s", w.violations[len(w.violations)-1])
+}
+
+func (w *run) chance(p float64) bool { return w.Random.Float64() < p }
+
+func (w *run) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.Random.Int64N(int64(most-least)+1))
+}
+
+func pick[T any](w *run, from []T) T { return from[w.Random.IntN(len(from))] }

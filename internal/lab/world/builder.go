@@ -1,0 +1,142 @@
+package world
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/builder"
+	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
+)
+
+// These are as in package builder.
+const (
+	pollEvery   = time.Second
+	extendEvery = 400 * ms
+	// claimWait is how long a builder's request for work waits at the leader.
+	claimWait = 2 * time.Second
+)
+
+// A Repository is the source that a builder follows, and what it takes to build that.
+type Repository interface {
+	// Branch returns the commits that have been merged for a service, oldest first.
+	Branch(service string) []string
+	// Build builds and publishes a commit, reports the result to the leader, and calls Job.End.
+	Build(job *Job)
+}
+
+// A builderNode reports new commits to the leader, and builds those that the leader hands it.
+type builderNode struct {
+	*Process
+	repository Repository
+	// idle counts the free places for jobs. While there is one, the builder has one request for work under way.
+	idle int
+}
+
+// A Job is a builder's claim on one commit.
+type Job struct {
+	Service, Commit string
+	Attempt         uint32
+	// Over is set once the job has ended, or the leader has taken the claim away.
+	Over bool
+
+	builder *builderNode
+}
+
+// AddBuilder makes a process a builder for some services.
+func (w *World) AddBuilder(p *Process, repository Repository, services []string) {
+	b := &builderNode{Process: p, repository: repository}
+	p.onStart = func() {
+		for _, service := range services {
+			b.After(time.Duration(p.Random.Int64N(int64(pollEvery))), func() { b.watch(service) })
+		}
+		b.idle = builder.DefaultJobs
+		b.claim()
+	}
+	p.onStart()
+}
+
+// watch tells the leader of the commits that come after the last one that it knows.
+func (b *builderNode) watch(service string) {
+	// The leader of the term informed is known to have the first so many commits.
+	var informed *Term
+	known := 0
+	b.While(pollEvery, func() bool {
+		branch := b.repository.Branch(service)
+		if len(branch) == known && informed == b.World.Log.Leader() {
+			return true
+		}
+		b.call(func(t *Term, reply func(func())) {
+			record, _ := t.state.Service(service)
+			seen := &api.ObserveCommitsRequest{Service: service, After: record.Head}
+			head := slices.Index(branch, record.Head)
+			for _, id := range branch[head+1:] {
+				seen.Commits = append(seen.Commits, &api.Commit{Id: id})
+			}
+			// A head that is not on the branch is newer than this call, which another builder has overtaken.
+			if len(seen.Commits) == 0 || head < 0 && record.Head != "" {
+				reply(func() { informed, known = t, len(branch) })
+				return
+			}
+			cmd := &api.Command{By: b.Name, Service: service, Kind: &api.Command_ObserveCommits{ObserveCommits: seen}}
+			t.Order(cmd, func(leaderdriver.Outcome) { reply(func() {}) })
+		}, nil)
+		return true
+	})
+}
+
+func (b *builderNode) claim() {
+	life := b.life
+	b.call(func(t *Term, reply func(func())) {
+		giveUpAt := t.Now() + claimWait
+		t.While(2*t.World.StepEvery, func() bool {
+			if t.over || b.life != life {
+				return false
+			}
+			if svc, commit := t.driver.Leader.Claim(t.stamp(), b.Name); commit != nil {
+				job := &Job{Service: svc.Name(), Commit: commit.Id, Attempt: commit.Rebuilds + 1, builder: b}
+				reply(job.begin)
+				return false
+			}
+			if t.Now() >= giveUpAt {
+				reply(b.claim)
+			}
+			return t.Now() < giveUpAt
+		})
+	}, nil)
+}
+
+func (j *Job) begin() {
+	b := j.builder
+	b.idle--
+	if b.idle > 0 {
+		b.claim()
+	}
+	b.While(extendEvery, func() bool {
+		if !j.Over {
+			b.call(j.extend, nil)
+		}
+		return !j.Over
+	})
+	b.repository.Build(j)
+}
+
+func (j *Job) extend(t *Term, reply func(func())) {
+	if t.driver.Leader.ExtendClaim(t.stamp(), j.builder.Name, j.Service, j.Commit) {
+		reply(func() {})
+	} else {
+		reply(j.End)
+	}
+}
+
+// End frees the job's place for another commit.
+func (j *Job) End() {
+	if j.Over {
+		return
+	}
+	j.Over = true
+	j.builder.idle++
+	if j.builder.idle == 1 {
+		j.builder.claim()
+	}
+}

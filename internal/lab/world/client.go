@@ -1,0 +1,76 @@
+package world
+
+import (
+	"errors"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A call is repeated when the leader has changed, or after callTimeout. The caller looks every callPoll.
+const (
+	callPoll    = 200 * ms
+	callTimeout = 5 * time.Second
+)
+
+var errNoMajority = errors.New("no majority of controllers can be reached")
+
+// call runs handle at the leader, again and again until it has used reply to run something in the caller. If no leader
+// can be reached within a client's patience, call runs refused instead. With a nil refused it waits for ever.
+func (p *Process) call(handle func(t *Term, reply func(do func())), refused func()) {
+	var asked *Term
+	began, askedAt, life, over := p.Now(), p.Now(), p.life, false
+	try := func() bool {
+		t := p.World.Log.Leader()
+		switch {
+		case over:
+		case t != nil && p.reaches(t.Process) && (t != asked || p.Now() > askedAt+callTimeout):
+			asked, askedAt = t, p.Now()
+			reply := func(do func()) {
+				t.Send(p, func() {
+					if !over && p.life == life {
+						over = true
+						do()
+					}
+				})
+			}
+			p.Send(t.Process, func() { t.onceBegun(func() { handle(t, reply) }) })
+		case asked == nil && refused != nil && p.Now() > began+fleet.ClientPatience:
+			over = true
+			refused()
+		}
+		return !over
+	}
+	try()
+	p.While(callPoll, try)
+}
+
+func (t *Term) onceBegun(do func()) {
+	if !t.driver.Leader.Begun() {
+		t.later(t.World.StepEvery, func() { t.onceBegun(do) })
+	} else if !t.over {
+		do()
+	}
+}
+
+// Order has the leader carry out a command. One with a key is an operator's, and is refused if there is no leader or the
+// leader will not propose it. Any other is repeated until it has been committed.
+func (p *Process) Order(cmd *api.Command, then func(state.Result)) {
+	cmd.By = p.Name
+	var refused func()
+	if cmd.Key != "" {
+		refused = func() { then(state.Result{Err: errNoMajority}) }
+	}
+	p.call(func(t *Term, reply func(func())) {
+		t.Order(cmd, func(out leaderdriver.Outcome) {
+			if out.Err == nil {
+				reply(func() { then(out.Result) })
+			} else if cmd.Key != "" {
+				reply(func() { then(state.Result{Err: out.Err}) })
+			}
+		})
+	}, refused)
+}

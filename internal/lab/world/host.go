@@ -1,0 +1,158 @@
+package world
+
+import (
+	"log/slog"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/hostdriver"
+)
+
+var silent = slog.New(slog.DiscardHandler)
+
+// A Disk holds a host's builds and its memory. It calls Host.BuildsChanged when a build has arrived.
+type Disk interface {
+	hostdriver.Builds
+	// Load is called once by each agent, as it starts.
+	Load() []*api.HostMemory
+	Save(service string, memory *api.HostMemory)
+	// Verify is called at the end of the reading, which takes VerifyTime.
+	VerifyTime(build string) time.Duration
+	Verify(build string) error
+	Untouched(build string) bool
+}
+
+// A Host is a machine with two processes. The embedded one is the agent's.
+type Host struct {
+	*Process
+	// Programs stands for the supervisors and all that they run, which outlive an agent.
+	Programs *Process
+
+	disk        Disk
+	agent       *agent
+	supervisors map[string]*Supervisor
+}
+
+// AddHost makes a process a host's agent. Its node must be the enrolled one, which has the host's number.
+func (w *World) AddHost(p *Process, disk Disk) *Host {
+	h := &Host{Process: p, Programs: w.NewProcess(p.Node, p.Clock, p.Random), disk: disk, supervisors: map[string]*Supervisor{}}
+	h.Programs.Machine = p.Machine
+	h.Programs.onStop = func() { clear(h.supervisors) }
+	p.onStart, p.onStop = h.startAgent, h.stopAgent
+	h.startAgent()
+	return h
+}
+
+// BuildsChanged tells the agent that the disk holds something new.
+func (h *Host) BuildsChanged() { h.agent.later(0, h.agent.driver.BuildsChanged) }
+
+// Serving returns the program that has a service's traffic, or nil.
+func (h *Host) Serving(service string) *api.Program {
+	if s := h.supervisors[service]; s != nil && s.serving() != nil {
+		return s.serving().Program
+	}
+	return nil
+}
+
+// CrashServing crashes the program that has a service's traffic, if there is one.
+func (h *Host) CrashServing(service string) {
+	if s := h.supervisors[service]; s != nil && s.serving() != nil {
+		s.crash(s.serving())
+		s.announce()
+	}
+}
+
+// An agent runs a hostdriver.Agent for one life of the host's process, and is its Environment.
+type agent struct {
+	*Host
+	driver *hostdriver.Agent
+	conns  []*hostConn
+	// wakeAt is the time of the earliest step that has been scheduled, on the boot clock.
+	wakeAt time.Duration
+}
+
+func (h *Host) startAgent() {
+	a := &agent{Host: h}
+	h.agent = a
+	a.driver = hostdriver.New(hostdriver.Config{
+		Env: a, Identity: identity{h}, Builds: h.disk, Entropy: entropy{h.Random}, Random: h.Random, Log: silent,
+		Tracer: h.World.Observer.AgentStarting(h),
+	}, h.disk.Load())
+	a.later(0, func() {})
+}
+
+func (h *Host) stopAgent() {
+	for !h.poweredOff && len(h.agent.conns) > 0 {
+		h.agent.conns[0].Close()
+	}
+}
+
+// do runs an event, and then lets the driver decide.
+func (a *agent) do(event func()) {
+	event()
+	if wake := a.driver.Step(); a.wakeAt <= a.boot() || wake < a.wakeAt {
+		a.wakeAt = wake
+		a.later(a.until(wake), func() {})
+	}
+}
+
+// later is do after a delay, unless this agent has stopped by then.
+func (a *agent) later(d time.Duration, event func()) {
+	a.After(d, func() {
+		if a.agent == a {
+			a.do(event)
+		}
+	})
+}
+
+func (a *agent) Now() time.Duration { return a.boot() }
+
+// RefreshMemberList has nothing to do, since every simulated host knows every relay.
+func (a *agent) RefreshMemberList() {}
+
+func (a *agent) Save(service string, memory *api.HostMemory, done func(error)) {
+	a.later(a.delay(SaveMemory), func() {
+		a.disk.Save(service, memory)
+		done(nil)
+	})
+}
+
+func (a *agent) Verify(build string, done func(ended time.Duration, err error)) {
+	a.later(a.disk.VerifyTime(build), func() { done(a.boot(), a.disk.Verify(build)) })
+}
+
+func (a *agent) Recheck(build string, done func(untouched bool)) {
+	a.later(a.delay(Recheck), func() { done(a.disk.Untouched(build)) })
+}
+
+func (a *agent) ConnectSupervisor(service string, changed func(*api.SupervisorState)) hostdriver.Supervisor {
+	s := a.supervisors[service]
+	if s == nil {
+		s = &Supervisor{Host: a.Host, Service: service}
+		a.supervisors[service] = s
+	}
+	s.client = &supervisorClient{supervisor: s, agent: a, changed: changed}
+	s.announce()
+	return s.client
+}
+
+// identity is a host's hostdriver.Identity.
+type identity struct{ host *Host }
+
+func (id identity) Node() *api.Node                                { return id.host.Node }
+func (id identity) ProofKey() []byte                               { return fleet.ProofKey(fleetSecret, id.host.Node) }
+func (id identity) Open(s *api.Signed, into proto.Message) error   { return id.host.World.open(s, into) }
+func (id identity) Recall(s *api.Signed, into proto.Message) error { return id.Open(s, into) }
+func (id identity) MemberList() *api.MemberList                    { return id.host.World.memberList }
+func (id identity) AdoptMemberList(*api.Signed) error              { return nil }
+
+// Servers is only ever asked for the relays.
+func (id identity) Servers(api.Role) (relays []*api.Node) {
+	for _, r := range id.host.World.Relays {
+		relays = append(relays, r.Node)
+	}
+	return relays
+}

@@ -1,0 +1,200 @@
+package world
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	// termLeap is how far the boot guard raises the term when the stores vouch for a controller. Epochs follow it.
+	termLeap = 1_000_000
+	// wallClockStart is what a true wall clock reads when the run begins. It leaves room for clocks that are hours behind.
+	wallClockStart = 1000 * time.Hour
+)
+
+// A Log gives what Raft and the boot guard guarantee, and no more. There is one true sequence of entries, a deposed leader
+// may not know that it is, and entries that are not yet durable can be lost. It belongs to the current leader's clock.
+type Log struct {
+	Controllers []*Controller
+	// Truth has every entry applied at the moment that it is committed.
+	Truth *state.State
+	// Durable is the index of the last entry that cannot be lost.
+	Durable uint64
+	// Current is the latest term. No other can commit or confirm.
+	Current *Term
+
+	w       *World
+	entries []*api.Command
+	// electAt is when the next election can succeed. It is zero while the leader has a majority.
+	electAt time.Duration
+	// lostEntries stays set from a loss until a term has committed an entry.
+	lostEntries bool
+}
+
+// A Controller is one replica.
+type Controller struct {
+	*Process
+	// Term is nil unless the controller believes that it leads.
+	Term *Term
+	// WallOffset is how wrong its wall clock is.
+	WallOffset time.Duration
+
+	state      *state.State
+	fleetClock state.Clock
+}
+
+// AddController makes a process a controller.
+func (w *World) AddController(p *Process) {
+	c := &Controller{Process: p}
+	p.onStart, p.onStop = c.forget, func() { c.Term.End() }
+	c.forget()
+	w.Log.Controllers = append(w.Log.Controllers, c)
+}
+
+func (c *Controller) forget() { c.state, c.fleetClock = state.New(), state.StartClock(c.boot()) }
+
+// catchUp applies the entries that the controller lacks, and returns the result of the last.
+func (c *Controller) catchUp(entries []*api.Command) (last state.Result) {
+	for i := c.state.Index(); i < uint64(len(entries)); i++ {
+		last = c.state.Apply(i+1, proto.CloneOf(entries[i]))
+		if c.Term == nil {
+			c.fleetClock.Follow(c.boot(), c.state)
+		}
+	}
+	return last
+}
+
+func (c *Controller) stamp() *api.Stamp {
+	return &api.Stamp{
+		FleetMs:    c.fleetClock.Read(c.boot()).Milliseconds(),
+		WallUnixMs: (wallClockStart + c.Now() + c.WallOffset).Milliseconds(),
+	}
+}
+
+// TimeOf returns the true time of a stamp, if the wall clock that made it was right.
+func TimeOf(stamp *api.Stamp) time.Duration {
+	return fleet.Millis(stamp.GetWallUnixMs()) - wallClockStart
+}
+
+// Leader returns the latest term, or nil if that has ended.
+func (l *Log) Leader() *Term {
+	if l.Current == nil || l.Current.over {
+		return nil
+	}
+	return l.Current
+}
+
+// Insert lets the director write an entry without an order or an election, to set the fleet up.
+func (l *Log) Insert(cmd *api.Command) error {
+	t := l.Leader()
+	cmd.At = &api.Stamp{FleetMs: l.Truth.Now().GetFleetMs(), WallUnixMs: (wallClockStart + l.w.Clock.Now()).Milliseconds()}
+	if t != nil {
+		cmd.At = t.stamp()
+	}
+	result := l.append(cmd)
+	l.Durable = l.Truth.Index()
+	if t != nil {
+		t.catchUp(l.entries)
+		t.driver.MakeDurable()
+	}
+	return result.Err
+}
+
+func (l *Log) append(cmd *api.Command) state.Result {
+	l.entries = append(l.entries, proto.CloneOf(cmd))
+	result := l.Truth.Apply(uint64(len(l.entries)), proto.CloneOf(cmd))
+	l.w.Observer.Committed(cmd, result)
+	return result
+}
+
+// Majority is the number of controllers that makes one.
+func (l *Log) Majority() int { return len(l.Controllers)/2 + 1 }
+
+// backers counts the controllers that c can talk to, itself included.
+func (l *Log) backers(c *Controller) (n int) {
+	for _, other := range l.Controllers {
+		if c.Talks(other.Process) {
+			n++
+		}
+	}
+	return n
+}
+
+// backs reports whether a term could commit an entry now.
+func (l *Log) backs(t *Term) bool {
+	return t != nil && t == l.Leader() && l.backers(t.Controller) >= l.Majority()
+}
+
+// Electable returns the controllers that can talk to a majority.
+func (l *Log) Electable() []*Controller {
+	return slices.DeleteFunc(slices.Clone(l.Controllers), func(c *Controller) bool { return l.backers(c) < l.Majority() })
+}
+
+func (l *Log) tend() {
+	for _, c := range l.Controllers {
+		if c.Term != nil && c.Running() {
+			c.Term.stepDownIfUnbacked()
+		}
+	}
+	if l.backs(l.Current) {
+		l.electAt = 0
+		for _, c := range l.Controllers {
+			if c.Term == nil && c.Talks(l.Current.Process) {
+				c.catchUp(l.entries)
+			}
+		}
+		return
+	}
+
+	now := l.w.Clock.Now()
+	if l.electAt == 0 {
+		l.electAt = now + l.Controllers[0].delay(Election)
+	}
+	if candidates := l.Electable(); len(candidates) > 0 && now >= l.electAt {
+		l.elect(candidates[l.w.Random.IntN(len(candidates))])
+	}
+}
+
+func (l *Log) elect(c *Controller) {
+	random, number := l.w.Random, uint64(1)
+	if old := l.Current; old != nil {
+		number = old.Number + 1
+		// Some of what the old leader had proposed may have reached the winner.
+		for _, p := range old.pending[:random.IntN(len(old.pending)+1)] {
+			l.append(p.cmd)
+		}
+	}
+	c.Term.End()
+
+	lost := 0
+	if unsafe := len(l.entries) - int(l.Durable); l.w.LosesEntries && unsafe > 0 && random.IntN(2) == 0 {
+		lost = 1 + random.IntN(unsafe)
+		l.truncate(len(l.entries) - lost)
+		c.forget()
+		number += termLeap
+	}
+	c.catchUp(l.entries)
+	l.Current, l.electAt = newTerm(c, number, l.lostEntries), 0
+	l.w.Observer.Elected(l.Current, lost)
+}
+
+// truncate stands for a controller that comes back with an old disk, makes up a bare majority, and is vouched for by
+// the stores.
+func (l *Log) truncate(keep int) {
+	l.entries, l.lostEntries = l.entries[:keep:keep], true
+	l.Truth = state.New()
+	for i, cmd := range l.entries {
+		l.Truth.Apply(uint64(i+1), proto.CloneOf(cmd))
+	}
+	for _, c := range l.Controllers {
+		if c.state.Index() > uint64(keep) {
+			c.state = state.New()
+		}
+	}
+}

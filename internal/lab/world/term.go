@@ -1,0 +1,193 @@
+package world
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+)
+
+// durableRetry is how often a leader tries again to make entries durable.
+const durableRetry = 100 * ms
+
+// A Term runs a leaderdriver.Term on a simulated controller.
+type Term struct {
+	*Controller
+	Number uint64
+
+	driver *leaderdriver.Term
+	// state stays the term's own, even if the controller has to discard its copy.
+	state *state.State
+	over  bool
+	// stepDownAt is when a leader that has lost its majority finds out. It is zero while it has one.
+	stepDownAt time.Duration
+	// woken says that a step has been scheduled.
+	woken bool
+
+	// pending are the proposals that are not committed yet, in order.
+	pending []proposal
+	// answers are those to committed orders. Each is given when its entry is durable.
+	answers []answer
+}
+
+type proposal struct {
+	cmd  *api.Command
+	due  time.Duration
+	done func(leaderdriver.Outcome)
+}
+
+type answer struct {
+	index uint64
+	give  func()
+}
+
+func newTerm(c *Controller, number uint64, lostEntries bool) *Term {
+	t := &Term{Controller: c, Number: number, state: c.state}
+	c.Term = t
+	t.driver = leaderdriver.New(environment{t}, number, t.state, rollout.Config{
+		Begin: &api.BeginTerm{LostEntries: lostEntries}, Secret: fleetSecret, Entropy: entropy{c.Random},
+	})
+	t.While(t.World.StepEvery, func() bool {
+		t.commitDue()
+		t.step()
+		return !t.over
+	})
+	environment{t}.Wake()
+	return t
+}
+
+// End has the leader step down. It does nothing to a nil term.
+func (t *Term) End() {
+	if t != nil && !t.over {
+		t.over, t.Controller.Term = true, nil
+		t.driver.End()
+	}
+}
+
+func (t *Term) stepDownIfUnbacked() {
+	if t.World.Log.backs(t) {
+		t.stepDownAt = 0
+		return
+	}
+	if t.stepDownAt == 0 {
+		t.stepDownAt = t.Now() + t.delay(StepDown)
+	}
+	if t.Now() >= t.stepDownAt {
+		t.End()
+	}
+}
+
+// later sets a timer that lapses with the term.
+func (t *Term) later(d time.Duration, do func()) {
+	t.After(d, func() {
+		if !t.over {
+			do()
+		}
+	})
+}
+
+func (t *Term) step() {
+	if t.over {
+		return
+	}
+	for _, goal := range t.driver.Step() {
+		t.World.Observer.GoalPublished(goal)
+	}
+	for _, svc := range t.state.Services() {
+		if t.driver.Leader.MayShow(svc) {
+			t.World.Observer.Shown(t, svc)
+		}
+	}
+}
+
+func (t *Term) commitDue() {
+	log := t.World.Log
+	for len(t.pending) > 0 && t.pending[0].due <= t.Now() && log.backs(t) {
+		p := t.pending[0]
+		t.pending = t.pending[1:]
+		log.append(p.cmd)
+		log.lostEntries = false
+		result := t.catchUp(log.entries)
+		p.done(leaderdriver.Outcome{Result: result, Index: t.state.Index()})
+	}
+}
+
+// Order does what the controller's API does with an order: it confirms the majority, submits the command, and replies
+// when the outcome is durable. There is no reply if the term cannot say what became of it.
+func (t *Term) Order(cmd *api.Command, reply func(leaderdriver.Outcome)) {
+	cmd = proto.CloneOf(cmd)
+	environment{t}.Confirm(func(backed bool) {
+		if !backed || !t.driver.Leader.Begun() {
+			return
+		}
+		t.driver.Order(cmd, func(out leaderdriver.Outcome) {
+			switch {
+			case errors.Is(out.Err, leaderdriver.ErrTermOver):
+			case out.Err != nil:
+				reply(out)
+			default:
+				t.answers = append(t.answers, answer{out.Index, func() { reply(out) }})
+			}
+		})
+	})
+}
+
+// environment is a term's leaderdriver.Environment.
+type environment struct{ *Term }
+
+func (e environment) Now() *api.Stamp                  { return e.stamp() }
+func (e environment) Sign(m proto.Message) *api.Signed { return sign(m) }
+func (e environment) MemberList() *api.Signed          { return e.World.signedMemberList }
+
+func (e environment) Wake() {
+	if !e.woken {
+		e.woken = true
+		e.later(ms, func() {
+			e.woken = false
+			e.step()
+		})
+	}
+}
+
+func (e environment) Compare(request *rollout.Analysis, done func(rollout.Finding)) {
+	e.later(e.delay(Comparison), func() { done(e.World.Model.Compare(request)) })
+}
+
+func (e environment) Commit(cmd *api.Command, done func(leaderdriver.Outcome)) {
+	e.World.Observer.Proposed(e.Term, cmd)
+	takes := e.delay(Commit)
+	e.pending = append(e.pending, proposal{cmd, e.Clock.Now() + takes, done})
+	e.later(takes, e.commitDue)
+}
+
+// Confirm takes two trips, and the leader can be frozen or deposed between them.
+func (e environment) Confirm(done func(backed bool)) {
+	e.later(e.delay(ReachMajority), func() {
+		backed := e.World.Log.backs(e.Term)
+		e.later(e.delay(ReachMajority), func() { done(backed) })
+	})
+}
+
+// MakeDurable needs one controller more than a majority, or else a store to witness the entries.
+func (e environment) MakeDurable(index uint64, done func()) {
+	e.later(e.delay(MakeDurable), func() {
+		log := e.World.Log
+		witnessed := slices.ContainsFunc(e.World.stores, func(s *Store) bool { return e.Talks(s.Process) })
+		if !log.backs(e.Term) || !witnessed && log.backers(e.Controller) == log.Majority() {
+			e.later(durableRetry, func() { e.MakeDurable(index, done) })
+			return
+		}
+		log.Durable = max(log.Durable, index)
+		done()
+		for len(e.answers) > 0 && e.answers[0].index <= index {
+			e.answers[0].give()
+			e.answers = e.answers[1:]
+		}
+	})
+}
