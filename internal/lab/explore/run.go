@@ -6,6 +6,7 @@ import (
 	"hash"
 	"hash/fnv"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -54,10 +55,23 @@ func newRun(seed uint64, trace io.Writer) *run {
 	w.checker = newChecker(w)
 	w.World = world.New(world.Config{
 		Model: w, Observer: w.checker, Clock: &swarmsim.Clock{}, Random: rand.New(rand.NewChaCha8(key)),
-		StepEvery: tendEvery, LosesEntries: true,
+		StepEvery: tendEvery, LosesEntries: true, AgentLog: w.agentLog(),
 	})
 	w.every(tendEvery, w.Tend)
 	return w
+}
+
+// agentLog adds the agents' own logs to the trace, in virtual time. They are no part of the digest.
+func (w *run) agentLog() *slog.Logger {
+	if w.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(w.trace, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.String("at", fmt.Sprintf("%.3f", w.now().Seconds()))
+		}
+		return a
+	}}))
 }
 
 // newProcess gives the process a clock that runs up to 1% fast or slow.

@@ -1,7 +1,6 @@
 package world
 
 import (
-	"log/slog"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -10,8 +9,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/hostdriver"
 )
-
-var silent = slog.New(slog.DiscardHandler)
 
 // A Disk holds a host's builds and its memory. It calls Host.BuildsChanged when a build has arrived.
 type Disk interface {
@@ -78,8 +75,8 @@ func (h *Host) startAgent() {
 	a := &agent{Host: h}
 	h.agent = a
 	a.driver = hostdriver.New(hostdriver.Config{
-		Env: a, Identity: identity{h}, Builds: h.disk, Entropy: entropy{h.Random}, Random: h.Random, Log: silent,
-		Tracer: h.World.Observer.AgentStarting(h),
+		Env: a, Identity: identity{h}, Builds: h.disk, Entropy: entropy{h.Random}, Random: h.Random,
+		Log: h.World.AgentLog.With("host", h.Name), Tracer: h.World.Observer.AgentStarting(h),
 	}, h.disk.Load())
 	a.later(0, func() {})
 }

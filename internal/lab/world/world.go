@@ -12,6 +12,7 @@ package world
 
 import (
 	"crypto/sha256"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -90,6 +91,8 @@ type Config struct {
 	PlansSwarm bool
 	// LosesEntries lets an election lose entries that were not yet durable.
 	LosesEntries bool
+	// AgentLog gets the logs of all the agents.
+	AgentLog *slog.Logger
 }
 
 // A World is one run's fleet.
