@@ -21,8 +21,9 @@ const (
 	firstRedial, maxRedial = 100 * time.Millisecond, 2 * time.Second
 	// How long a host stays with a relay that has no leader. It outlasts an election, and doubles while moving does not help.
 	firstPatience, maxPatience = 4 * time.Second, 30 * time.Second
-	// urgentPatience is how long a relay has to bring a permit to a host whose clients are waiting for one.
-	urgentPatience = 2 * time.Second
+	// urgentPatience is how long a relay has to bring a permit to a host whose clients are waiting for one. A move
+	// loses the answers that are on their way, so it must cover the longest round trip.
+	urgentPatience = fleet.RelayStepTimeout
 	// How long a host stays away from its preferred relay. It doubles while that relay stays broken.
 	firstBackoff, maxBackoff = 15 * time.Second, 5 * time.Minute
 	// With these, 120,000 hosts that can reach no relay make about a thousand calls a second to the controllers.
@@ -92,6 +93,9 @@ type Situation struct {
 	HeardAt time.Duration
 	// Blocked says that some service has clients waiting, and needs a permit before it can serve them.
 	Blocked bool
+	// Searching says that the host is asking the other relays for a permit over spare connections. A move could then
+	// find nothing more. It would lose answers, and close the spare connection to the relay that it moved to.
+	Searching bool
 }
 
 // Effects are what a Step asks of the driver, in this order.
@@ -120,7 +124,7 @@ func (l *Link) Step(now time.Duration, host Situation) Effects {
 		l.unblockedAt = now
 	}
 	if l.race == nil && now >= l.dialAt {
-		l.considerDialling(now)
+		l.considerDialling(now, host)
 	}
 	if l.race != nil {
 		l.advanceRace(now)
@@ -151,7 +155,7 @@ func (l *Link) silentAt(host Situation) time.Duration {
 }
 
 // considerDialling starts a race if there is no connection, or a reason to want another.
-func (l *Link) considerDialling(now time.Duration) {
+func (l *Link) considerDialling(now time.Duration, host Situation) {
 	c := l.current
 	switch {
 	case c == nil && l.mayBeRestart:
@@ -159,6 +163,7 @@ func (l *Link) considerDialling(now time.Duration) {
 		l.startRace(now, relays[:min(len(relays), 1)], 0)
 	case c == nil:
 		l.startRace(now, l.Preferred(), 0)
+	case host.Searching:
 	case c.trials > 0 && c.leaveAt != 0:
 		l.avoid(c.relay.Name)
 		l.startRace(now, l.betterRelays(), c.trials-1)

@@ -73,3 +73,20 @@ func TestASilentRelayIsLeftAndTriedLast(t *testing.T) {
 		t.Errorf("after %s failed, the order is %v", first.Name, order)
 	}
 }
+
+func TestABlockedHostWaitsForARoundTripAndDoesNotMoveWhileItSearches(t *testing.T) {
+	l, began := newLink("h"), time.Second
+	l.Connected(began, l.Step(began, Situation{}).Dial)
+	moves := func(after time.Duration, searching bool) bool {
+		return l.Step(began+after, Situation{HeardAt: began + after, Blocked: true, Searching: searching}).Dial != nil
+	}
+	if moves(fleet.RelayStepTimeout, false) {
+		t.Error("it moved before the slowest answer could have come")
+	}
+	if moves(2*fleet.RelayStepTimeout, true) {
+		t.Error("it moved while it was searching")
+	}
+	if !moves(2*fleet.RelayStepTimeout, false) {
+		t.Error("it stayed with a relay that brings no permit")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/failover"
+	"github.com/fleetwave/fleetwave/internal/host/reconcile"
 )
 
 const (
@@ -65,7 +66,11 @@ type linkConn struct {
 
 func (a *Agent) stepLink() (wake time.Duration) {
 	l, now := &a.link, a.Env.Now()
-	host := failover.Situation{Blocked: slices.ContainsFunc(a.services, func(s *service) bool { return s.machine.NeedsAnotherRelay() })}
+	var host failover.Situation
+	for _, s := range a.services {
+		host.Blocked = host.Blocked || s.machine.NeedsAnotherRelay()
+		host.Searching = host.Searching || s.need == reconcile.NeedsMoreRelays
+	}
 	if l.current != nil {
 		host.HeardAt = l.current.HeardAt()
 	}
