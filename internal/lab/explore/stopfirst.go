@@ -33,10 +33,10 @@ func mustRunApart(a, b *api.Release) bool {
 }
 
 // checkAlone requires that a stop-first program never runs beside another.
-func (j *checker) checkAlone(s *world.Supervisor, started *world.Program) {
+func (c *checker) checkAlone(s *world.Supervisor, started *world.Program) {
 	for _, p := range s.Programs {
 		if p != started && p.Phase != api.Program_PHASE_ENDED && mustRunApart(p.Release, started.Release) {
-			j.w.violate("P3", "%s started build %s beside build %s, and one of them is stop-first",
+			c.w.violate("P3", "%s started build %s beside build %s, and one of them is stop-first",
 				s.Host.Name, fleet.Short(started.Release.Build), fleet.Short(p.Release.Build))
 		}
 	}
@@ -44,12 +44,12 @@ func (j *checker) checkAlone(s *world.Supervisor, started *world.Program) {
 
 // checkMakingWay looks at a stop for the sake of a successor, as it happens. The committed goal must assign one that
 // the host holds and that cannot run beside the old program, unless the host is cut off with nothing healthy.
-func (j *checker) checkMakingWay(h *host, old *api.Program, cutOff bool) {
-	j.w.counts.StopsFirst++
+func (c *checker) checkMakingWay(h *host, old *api.Program, cutOff bool) {
+	c.w.counts.StopsFirst++
 	succeeds := func(r *api.Release) bool {
 		return r != nil && h.disk.find(r.Build) != nil && mustRunApart(old.Release, r) && (r.Id != old.Release.Id || !old.Healthy)
 	}
-	if !cutOff && !slices.ContainsFunc(allowed(j.w.service().Goal, h), succeeds) {
-		j.w.violate("P3", "%s stopped the program that was serving, with no successor that needed that", h.Name)
+	if !cutOff && !slices.ContainsFunc(allowed(c.w.service().Goal, h), succeeds) {
+		c.w.violate("P3", "%s stopped the program that was serving, with no successor that needed that", h.Name)
 	}
 }

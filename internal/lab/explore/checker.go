@@ -82,65 +82,65 @@ func newChecker(w *run) *checker {
 	}
 }
 
-func (j *checker) watching(id string) *watched {
-	i := slices.IndexFunc(j.rollouts, func(r *watched) bool { return r.id == id })
+func (c *checker) watching(id string) *watched {
+	i := slices.IndexFunc(c.rollouts, func(r *watched) bool { return r.id == id })
 	if i < 0 {
-		j.rollouts = append(j.rollouts, &watched{id: id, acceptedAt: j.w.now(), elections: j.w.counts.Elections})
-		i = len(j.rollouts) - 1
+		c.rollouts = append(c.rollouts, &watched{id: id, acceptedAt: c.w.now(), elections: c.w.counts.Elections})
+		i = len(c.rollouts) - 1
 	}
-	return j.rollouts[i]
+	return c.rollouts[i]
 }
 
-func (j *checker) Elected(t *world.Term, lostEntries int) {
-	j.w.counts.Elections++
+func (c *checker) Elected(t *world.Term, lostEntries int) {
+	c.w.counts.Elections++
 	if lostEntries > 0 {
-		j.w.counts.LossyElections++
+		c.w.counts.LossyElections++
 	}
-	j.w.note("%s leads term %d; %d entries are lost", t.Name, t.Number, lostEntries)
+	c.w.note("%s leads term %d; %d entries are lost", t.Name, t.Number, lostEntries)
 }
 
 // Proposed notes when the leader that can commit made a decision.
-func (j *checker) Proposed(t *world.Term, cmd *api.Command) {
-	if t != j.w.Log.Current {
+func (c *checker) Proposed(t *world.Term, cmd *api.Command) {
+	if t != c.w.Log.Current {
 		return
 	}
 	if reach := cmd.GetReachWave(); reach != nil {
-		j.watching(reach.Rollout).reachedAt = j.w.now()
+		c.watching(reach.Rollout).reachedAt = c.w.now()
 	}
 	if success := cmd.GetSucceed(); success != nil {
-		j.watching(success.Rollout).successAt = j.w.now()
+		c.watching(success.Rollout).successAt = c.w.now()
 	}
 }
 
-func (j *checker) Committed(cmd *api.Command, result state.Result) {
+func (c *checker) Committed(cmd *api.Command, result state.Result) {
 	if cmd.Service == "" && cmd.GetBeginTerm() == nil {
 		return
 	}
-	w, svc := j.w, j.w.service()
+	w, svc := c.w, c.w.service()
 	w.note("commit %T; epoch %d; rollout %q; error %v", cmd.Kind, svc.Goal.Epoch, result.Rollout, result.Err)
 	if result.Err != nil {
 		return
 	}
 	if r := svc.Running(); r != nil {
-		j.watching(r.Id)
+		c.watching(r.Id)
 	}
 	switch kind := cmd.Kind.(type) {
 	case *api.Command_StartRollout:
-		if first := j.started[cmd.Key]; first != result.Rollout &&
+		if first := c.started[cmd.Key]; first != result.Rollout &&
 			slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == first }) {
 			w.violate("P8", "one order started both rollout %s and rollout %s", first, result.Rollout)
 		}
-		j.started[cmd.Key] = result.Rollout
+		c.started[cmd.Key] = result.Rollout
 	case *api.Command_BuildStored:
 		if b := svc.Build(kind.BuildStored.Build); b.GetReady() != nil && len(b.Stores) < 2 {
 			w.violate("P7", "build %s is ready, but is only in %v", fleet.Short(b.Id), b.Stores)
 		}
 	case *api.Command_Succeed:
-		j.checkSuccess(svc.Latest())
+		c.checkSuccess(svc.Latest())
 	case *api.Command_OpenWave:
-		r, seen := svc.Running(), j.watching(kind.OpenWave.Rollout)
+		r, seen := svc.Running(), c.watching(kind.OpenWave.Rollout)
 		if opened := len(r.Waves) > seen.waves; opened && len(r.Waves) > 1 && r.Waves[len(r.Waves)-2].PromotedBy == "" {
-			if baked := w.now() - seen.reachedAt; baked < fleet.Millis(j.policy.BakeMs)*98/100 {
+			if baked := w.now() - seen.reachedAt; baked < fleet.Millis(c.policy.BakeMs)*98/100 {
 				w.violate("P6", "wave %d of rollout %s opened after a bake of %v", len(r.Waves), r.Id, baked)
 			}
 		}
@@ -154,16 +154,16 @@ func (j *checker) Committed(cmd *api.Command, result state.Result) {
 }
 
 // checkSuccess counts the hosts that really were healthy through the last bake.
-func (j *checker) checkSuccess(r *api.Rollout) {
-	w, healthy := j.w, 0
-	j.succeeded[r.Release.Build] = true
-	decidedAt := j.watching(r.Id).successAt
+func (c *checker) checkSuccess(r *api.Rollout) {
+	w, healthy := c.w, 0
+	c.succeeded[r.Release.Build] = true
+	decidedAt := c.watching(r.Id).successAt
 	for _, h := range w.hosts {
-		baked := slices.ContainsFunc(j.periods[h], func(s period) bool {
+		baked := slices.ContainsFunc(c.periods[h], func(s period) bool {
 			if s.to == 0 {
 				s.to = w.now()
 			}
-			return s.release == r.Release.Id && s.to-s.from >= fleet.Millis(j.policy.BakeMs)*98/100 &&
+			return s.release == r.Release.Id && s.to-s.from >= fleet.Millis(c.policy.BakeMs)*98/100 &&
 				s.to >= decidedAt-freshWithin
 		})
 		listed := slices.ContainsFunc(r.Ending.Missing, func(m *api.MissingHost) bool { return m.Name == h.Name })
@@ -180,14 +180,14 @@ func (j *checker) checkSuccess(r *api.Rollout) {
 }
 
 // Shown requires that nothing a leader has shown is ever taken back.
-func (j *checker) Shown(t *world.Term, svc *state.Service) {
-	w := j.w
+func (c *checker) Shown(t *world.Term, svc *state.Service) {
+	w := c.w
 	mark := t.Number<<32 | svc.ChangedIndex
-	if mark == j.lastShown {
+	if mark == c.lastShown {
 		return
 	}
-	j.lastShown = mark
-	for _, seen := range j.rollouts {
+	c.lastShown = mark
+	for _, seen := range c.rollouts {
 		i := slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == seen.id })
 		if i < 0 {
 			if seen.seenRunning && t == w.Log.Current {
@@ -215,50 +215,50 @@ func (j *checker) Shown(t *world.Term, svc *state.Service) {
 	}
 }
 
-func (j *checker) GoalPublished(goal *api.Goal) {
-	if earlier := j.goals[goal.Epoch]; earlier != nil && !proto.Equal(earlier, goal) {
-		j.w.violate("P10", "two different goals have the epoch %d", goal.Epoch)
+func (c *checker) GoalPublished(goal *api.Goal) {
+	if earlier := c.goals[goal.Epoch]; earlier != nil && !proto.Equal(earlier, goal) {
+		c.w.violate("P10", "two different goals have the epoch %d", goal.Epoch)
 	}
-	j.goals[goal.Epoch] = goal
+	c.goals[goal.Epoch] = goal
 }
 
-func (j *checker) AgentStarting(h *world.Host) hostdriver.Tracer {
-	host := j.w.hostNamed[h.Name]
-	host.agent = &agentRecord{host: host, answeredAt: j.w.now(), permittedAt: j.w.now()}
+func (c *checker) AgentStarting(h *world.Host) hostdriver.Tracer {
+	host := c.w.hostNamed[h.Name]
+	host.agent = &agentRecord{host: host, answeredAt: c.w.now(), permittedAt: c.w.now()}
 	return host.agent
 }
 
 // Ordered notes what the agent knew, since a stop and a start without a permit are checked against that.
-func (j *checker) Ordered(s *world.Supervisor, order *api.SupervisorOrder) {
+func (c *checker) Ordered(s *world.Supervisor, order *api.SupervisorOrder) {
 	if order.Order != nil {
-		h := j.w.hostNamed[s.Host.Name]
-		j.orders[order] = knowledge{goal: h.agent.goal, cutOff: !h.serving().GetHealthy() && h.agent.cutOff(j.w.now())}
+		h := c.w.hostNamed[s.Host.Name]
+		c.orders[order] = knowledge{goal: h.agent.goal, cutOff: !h.serving().GetHealthy() && h.agent.cutOff(c.w.now())}
 	}
 }
 
-func (j *checker) ProgramChanging(e world.ProgramEvent) {
-	h, p, known := j.w.hostNamed[e.Host.Name], e.Program.Program, j.orders[e.Order]
-	j.w.note("%s: build %s %v", h.Name, fleet.Short(p.Release.Build), e.Change)
+func (c *checker) ProgramChanging(e world.ProgramEvent) {
+	h, p, known := c.w.hostNamed[e.Host.Name], e.Program.Program, c.orders[e.Order]
+	c.w.note("%s: build %s %v", h.Name, fleet.Short(p.Release.Build), e.Change)
 	switch {
 	case e.Change == world.Starts:
-		j.checkAlone(e.Supervisor, e.Program)
-		j.checkIntact(h, p.Release)
-		j.checkActivation(h, p.Release, known.goal, known.cutOff)
+		c.checkAlone(e.Supervisor, e.Program)
+		c.checkIntact(h, p.Release)
+		c.checkActivation(h, p.Release, known.goal, known.cutOff)
 	case e.Change == world.TakesTraffic:
-		j.checkActivation(h, p.Release, known.goal, known.cutOff)
-		j.nowServing(h, p.Release)
+		c.checkActivation(h, p.Release, known.goal, known.cutOff)
+		c.nowServing(h, p.Release)
 	case e.Change == world.IsStopped && e.Order.MakeWay != nil:
-		j.checkMakingWay(h, p, known.cutOff)
+		c.checkMakingWay(h, p, known.cutOff)
 	case e.Change == world.IsStopped:
-		j.checkStop(h, p, known.goal)
+		c.checkStop(h, p, known.goal)
 	}
 	if p.Phase == api.Program_PHASE_SERVING { // Whatever happens to a program that is serving ends its healthy period.
-		j.nowServing(h, nil)
+		c.nowServing(h, nil)
 	}
 }
 
-func (j *checker) Rejected(by *world.Process, err error) {
-	j.w.violate("bug", "%s rejected a message: %v", by.Name, err)
+func (c *checker) Rejected(by *world.Process, err error) {
+	c.w.violate("bug", "%s rejected a message: %v", by.Name, err)
 }
 
 // allowed returns the releases that a goal lets a host activate: its own, and then its fallback.
@@ -271,56 +271,56 @@ func allowed(goal *api.Goal, h *host) []*api.Release {
 	return []*api.Release{goal.GetStable(), goal.GetFallback()}
 }
 
-func (j *checker) assigns(h *host, release *api.Release) bool {
-	return slices.ContainsFunc(allowed(j.w.service().Goal, h), func(r *api.Release) bool { return r.GetId() == release.Id })
+func (c *checker) assigns(h *host, release *api.Release) bool {
+	return slices.ContainsFunc(allowed(c.w.service().Goal, h), func(r *api.Release) bool { return r.GetId() == release.Id })
 }
 
 // checkActivation looks at a start or a switch, as it happens.
-func (j *checker) checkActivation(h *host, release *api.Release, known *api.Goal, cutOff bool) {
-	j.w.counts.Activations++
-	switch lastGood := j.succeeded[release.Build] && !slices.Contains(known.GetWithdrawn(), release.Build); {
-	case cutOff && lastGood && release.Build != j.knownToAll:
-		j.w.counts.CutOffStarts++
-	case j.assigns(h, release):
-	case j.w.service().Barred(release.Build) != nil:
-		j.w.violate("P5", "%s activated build %s after its rollback", h.Name, fleet.Short(release.Build))
+func (c *checker) checkActivation(h *host, release *api.Release, known *api.Goal, cutOff bool) {
+	c.w.counts.Activations++
+	switch lastGood := c.succeeded[release.Build] && !slices.Contains(known.GetWithdrawn(), release.Build); {
+	case cutOff && lastGood && release.Build != c.knownToAll:
+		c.w.counts.CutOffStarts++
+	case c.assigns(h, release):
+	case c.w.service().Barred(release.Build) != nil:
+		c.w.violate("P5", "%s activated build %s after its rollback", h.Name, fleet.Short(release.Build))
 	default:
-		j.w.violate("P4", "%s activated build %s, which the goal does not assign to it", h.Name, fleet.Short(release.Build))
+		c.w.violate("P4", "%s activated build %s, which the goal does not assign to it", h.Name, fleet.Short(release.Build))
 	}
 }
 
-func (j *checker) checkIntact(h *host, release *api.Release) {
-	if c := h.disk.find(release.Build); c == nil || c.damagedAt != 0 && j.w.now()-c.damagedAt > unseenDamage {
-		j.w.violate("P2", "%s started build %s, which is missing or damaged there", h.Name, fleet.Short(release.Build))
+func (c *checker) checkIntact(h *host, release *api.Release) {
+	if held := h.disk.find(release.Build); held == nil || held.damagedAt != 0 && c.w.now()-held.damagedAt > unseenDamage {
+		c.w.violate("P2", "%s started build %s, which is missing or damaged there", h.Name, fleet.Short(release.Build))
 	}
 }
 
-func (j *checker) checkStop(h *host, p *api.Program, known *api.Goal) {
+func (c *checker) checkStop(h *host, p *api.Program, known *api.Goal) {
 	if p.Phase == api.Program_PHASE_SERVING && allowed(known, h)[0] != nil {
-		j.w.violate("P3", "%s stopped the program that was serving", h.Name)
+		c.w.violate("P3", "%s stopped the program that was serving", h.Name)
 	}
 }
 
 // nowServing notes that a host has begun to serve a release, or nothing.
-func (j *checker) nowServing(h *host, release *api.Release) {
-	if periods := j.periods[h]; len(periods) > 0 && periods[len(periods)-1].to == 0 {
-		periods[len(periods)-1].to = j.w.now()
+func (c *checker) nowServing(h *host, release *api.Release) {
+	if periods := c.periods[h]; len(periods) > 0 && periods[len(periods)-1].to == 0 {
+		periods[len(periods)-1].to = c.w.now()
 	}
 	if release != nil {
-		j.periods[h] = append(j.periods[h], period{release: release.Id, from: j.w.now()})
+		c.periods[h] = append(c.periods[h], period{release: release.Id, from: c.w.now()})
 	}
 }
 
 // checkTimeLimits runs once a second.
-func (j *checker) checkTimeLimits() {
-	w := j.w
+func (c *checker) checkTimeLimits() {
+	w := c.w
 	if len(w.Log.Electable()) == 0 {
-		for _, seen := range j.rollouts {
+		for _, seen := range c.rollouts {
 			seen.excused += time.Second
 		}
 	}
 	if r := w.service().Running(); r != nil {
-		seen := j.watching(r.Id)
+		seen := c.watching(r.Id)
 		limit := deadline + seen.excused + electionCost*time.Duration(max(0, w.counts.Elections-seen.elections-1))
 		// A rollout whose rollback was shown and then lost has ended for all who asked. Shown checks that it stays so.
 		if took := w.now() - seen.acceptedAt; took > limit && seen.ending == nil {
@@ -329,17 +329,17 @@ func (j *checker) checkTimeLimits() {
 	}
 	for _, h := range w.hosts {
 		p := h.serving()
-		if p == nil || j.assigns(h, p.Release) || w.activeFaults > 0 || w.service().Barred(p.Release.Build) == nil {
-			j.offGoal[h] = w.now()
-		} else if w.now()-max(j.offGoal[h], w.calmSince) > backWithin {
+		if p == nil || c.assigns(h, p.Release) || w.activeFaults > 0 || w.service().Barred(p.Release.Build) == nil {
+			c.offGoal[h] = w.now()
+		} else if w.now()-max(c.offGoal[h], w.calmSince) > backWithin {
 			w.violate("P5", "%s still serves build %s, %v after its rollback", h.Name, fleet.Short(p.Release.Build), backWithin)
 		}
 	}
 }
 
 // unconverged says what has yet to happen before the fleet has converged, or nothing if it has.
-func (j *checker) unconverged() string {
-	w, svc := j.w, j.w.service()
+func (c *checker) unconverged() string {
+	w, svc := c.w, c.w.service()
 	if last := w.people.commits[len(w.people.commits)-1]; svc.CommitByID(last).GetShipped() == nil {
 		return fmt.Sprintf("%s has not shipped", last)
 	}
@@ -348,7 +348,7 @@ func (j *checker) unconverged() string {
 			return fmt.Sprintf("%s has been lost", id)
 		}
 	}
-	for _, seen := range j.rollouts {
+	for _, seen := range c.rollouts {
 		if seen.seenRunning && seen.ending == nil {
 			return fmt.Sprintf("rollout %s has no ending to show", seen.id)
 		}

@@ -36,37 +36,37 @@ type loggedAsk struct {
 	at time.Duration
 }
 
-func (l *agentRecord) GoalAdopted(goal *api.Goal) {
-	if h := l.host; goal.Epoch < l.goal.GetEpoch() {
-		h.w.violate("P4", "%s went back from epoch %d to %d", h.Name, l.goal.Epoch, goal.Epoch)
+func (r *agentRecord) GoalAdopted(goal *api.Goal) {
+	if h := r.host; goal.Epoch < r.goal.GetEpoch() {
+		h.w.violate("P4", "%s went back from epoch %d to %d", h.Name, r.goal.Epoch, goal.Epoch)
 	}
-	l.goal = goal
+	r.goal = goal
 }
 
-func (l *agentRecord) Asked(ask *api.Ask) {
-	now := l.host.w.now()
-	l.asks = slices.DeleteFunc(l.asks, func(a loggedAsk) bool { return now-a.at > fleet.ExtendedPermitLife })
-	l.asks = append(l.asks, loggedAsk{ask, now})
+func (r *agentRecord) Asked(ask *api.Ask) {
+	now := r.host.w.now()
+	r.asks = slices.DeleteFunc(r.asks, func(a loggedAsk) bool { return now-a.at > fleet.ExtendedPermitLife })
+	r.asks = append(r.asks, loggedAsk{ask, now})
 }
 
-func (l *agentRecord) Answered(permit *api.Permit, grant *api.Grant) {
-	now, goal := l.host.w.now(), l.goal
-	l.answeredAt = now
+func (r *agentRecord) Answered(permit *api.Permit, grant *api.Grant) {
+	now, goal := r.host.w.now(), r.goal
+	r.answeredAt = now
 	if len(grant.Changing) > 0 {
-		l.toldToWaitAt = now
+		r.toldToWaitAt = now
 	}
-	for _, a := range l.asks {
+	for _, a := range r.asks {
 		life := max(fleet.Life(grant, goal, fleet.ScopeOf(a.Activation)), fleet.Life(grant, goal, fleet.ScopeOf(a.StandIn)))
 		if slices.Equal(a.Nonce, permit.Nonce) && now+worthUsing < a.at+life {
-			l.permittedAt = now
+			r.permittedAt = now
 		}
 	}
 }
 
 // cutOff reports whether a host that has nothing healthy may start its last good build without a permit, as P4 allows.
-func (l *agentRecord) cutOff(now time.Duration) bool {
-	if now-l.toldToWaitAt < unpermittedFor {
-		return now-l.permittedAt >= deferredFor
+func (r *agentRecord) cutOff(now time.Duration) bool {
+	if now-r.toldToWaitAt < unpermittedFor {
+		return now-r.permittedAt >= deferredFor
 	}
-	return now-l.permittedAt >= unpermittedFor
+	return now-r.permittedAt >= unpermittedFor
 }
