@@ -147,7 +147,8 @@ type ChangeControllerRequest_Action int32
 
 const (
 	ChangeControllerRequest_ACTION_UNSPECIFIED ChangeControllerRequest_Action = 0
-	// Its credentials are made from another controller's, so that the fleet's key never travels.
+	// Adds the controller to the member list. Its credentials are made from another controller's, so that the fleet's
+	// key never crosses the network.
 	ChangeControllerRequest_ACTION_ADD ChangeControllerRequest_Action = 1
 	// Waits a few seconds for it to catch up, and is safe to repeat until it has.
 	ChangeControllerRequest_ACTION_PROMOTE ChangeControllerRequest_Action = 2
@@ -300,8 +301,9 @@ type ApplyServiceResponse struct {
 	HostCount uint32                 `protobuf:"varint,1,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	// The run section differs from what hosts are running. It takes effect with the next rollout.
 	NeedsRollout bool `protobuf:"varint,2,opt,name=needs_rollout,json=needsRollout,proto3" json:"needs_rollout,omitempty"`
-	// The builds that were barred under the settings that this order replaces, oldest first. With retry, they are barred no
-	// longer; and if the settings are unchanged, they are those that the last change named.
+	// The builds that were barred under the settings that this order replaces, oldest first. With retry, their bars have
+	// been lifted. If retry is set and the settings are unchanged, these are the builds barred under the previous
+	// settings.
 	BarredBuilds []string `protobuf:"bytes,10,rep,name=barred_builds,json=barredBuilds,proto3" json:"barred_builds,omitempty"`
 	// If the settings that were applied last had been withdrawn: the rollout that they were withdrawn with.
 	SettingsWithdrawnWith string `protobuf:"bytes,11,opt,name=settings_withdrawn_with,json=settingsWithdrawnWith,proto3" json:"settings_withdrawn_with,omitempty"`
@@ -844,7 +846,7 @@ type RegisterBuildRequest struct {
 	Service   string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Build     string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
 	SizeBytes int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	// From a builder: the commit that it is the build of.
+	// Set by a builder: the commit that was built.
 	Commit        string `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -970,7 +972,7 @@ func (x *RegisterBuildResponse) GetBase() string {
 	return ""
 }
 
-// The fleet's word that a manifest came from a builder, or from an operator who may deploy.
+// Once signed by the fleet, this certifies that a manifest came from a builder, or from an operator who may deploy.
 type BuildSignature struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -1568,7 +1570,7 @@ type GetCommitResponse struct {
 	Rollout     string `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	LiveHosts   uint32 `protobuf:"varint,6,opt,name=live_hosts,json=liveHosts,proto3" json:"live_hosts,omitempty"`
 	HostCount   uint32 `protobuf:"varint,7,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
-	// How its time divides, so far.
+	// How long the commit has spent in each phase so far.
 	QueueMs    int64 `protobuf:"varint,8,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`
 	BuildMs    int64 `protobuf:"varint,9,opt,name=build_ms,json=buildMs,proto3" json:"build_ms,omitempty"`
 	TransferMs int64 `protobuf:"varint,10,opt,name=transfer_ms,json=transferMs,proto3" json:"transfer_ms,omitempty"`
@@ -1956,7 +1958,7 @@ func (x *ListHostsRequest) GetLimit() uint32 {
 type ListHostsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hosts []*HostStatus          `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	// Of all that match, beyond the limit too.
+	// How many hosts match, including those beyond the limit.
 	Total         uint32 `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2076,7 +2078,7 @@ type HostService struct {
 	Trouble      string                 `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// How often the release that the goal assigns has failed here, whoever was at fault. It stops rising at 20.
 	Failures uint32 `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"`
-	// The undone rollout from which the host is not back, although the rollback deadline has passed.
+	// Set if the host has missed a rollback deadline: the rollout that was rolled back.
 	OverdueFrom   string `protobuf:"bytes,20,opt,name=overdue_from,json=overdueFrom,proto3" json:"overdue_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2649,13 +2651,13 @@ type DescribeResponse struct {
 	WaitingBecause string  `protobuf:"bytes,6,opt,name=waiting_because,json=waitingBecause,proto3" json:"waiting_because,omitempty"`
 	WallUnixMs     int64   `protobuf:"varint,7,opt,name=wall_unix_ms,json=wallUnixMs,proto3" json:"wall_unix_ms,omitempty"`
 	Servers        []*Node `protobuf:"bytes,8,rep,name=servers,proto3" json:"servers,omitempty"`
-	// From the leader only: the relays and stores that it hears.
+	// Set by the leader only: the relays and stores that are connected to it.
 	Linked           []string `protobuf:"bytes,9,rep,name=linked,proto3" json:"linked,omitempty"`
 	HostCount        uint32   `protobuf:"varint,10,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	PresentHostCount uint32   `protobuf:"varint,11,opt,name=present_host_count,json=presentHostCount,proto3" json:"present_host_count,omitempty"`
 	// The controllers that have a vote, as far as this one knows.
 	Voters []string `protobuf:"bytes,20,rep,name=voters,proto3" json:"voters,omitempty"`
-	// Why this leader cannot show its decisions. Empty if it can.
+	// Why this leader cannot make its decisions durable, and so cannot publish them. Empty if it can.
 	UnsecuredBecause string `protobuf:"bytes,21,opt,name=unsecured_because,json=unsecuredBecause,proto3" json:"unsecured_because,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2830,7 +2832,7 @@ type ChangeControllerRequest struct {
 	state  protoimpl.MessageState         `protogen:"open.v1"`
 	Key    string                         `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Action ChangeControllerRequest_Action `protobuf:"varint,2,opt,name=action,proto3,enum=fleetwave.v1.ChangeControllerRequest_Action" json:"action,omitempty"`
-	// All that its certificate says to add it, and otherwise only its name.
+	// For ACTION_ADD, everything that the controller's certificate says. For the other actions, only its name.
 	Controller    *Node `protobuf:"bytes,3,opt,name=controller,proto3" json:"controller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3181,7 +3183,7 @@ func (x *StatusRequest) GetWithRacks() bool {
 type StatusResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Services []*ServiceStatus       `protobuf:"bytes,1,rep,name=services,proto3" json:"services,omitempty"`
-	// How long ago the answering node last heard the leader.
+	// How long ago the answering node last had a message from the leader.
 	AgeMs int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The fleet's time now, as near as that node can tell. A status is stamped only when it changes.
 	FleetMs       int64 `protobuf:"varint,3,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
@@ -3438,10 +3440,10 @@ func (x *ServiceStatus) GetOverdue() *OverdueHosts {
 // The hosts that are not back from a rollback, although its deadline has passed. ListHosts has them all.
 type OverdueHosts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those that the leader hears, and up to 10 of their names.
+	// How many of them are reporting, and up to 10 of their names.
 	Present      uint32   `protobuf:"varint,1,opt,name=present,proto3" json:"present,omitempty"`
 	PresentNames []string `protobuf:"bytes,2,rep,name=present_names,json=presentNames,proto3" json:"present_names,omitempty"`
-	// Those that it does not hear, and which may still serve what was taken back.
+	// How many are silent, and so may still be serving the release that was rolled back.
 	Silent        uint32   `protobuf:"varint,3,opt,name=silent,proto3" json:"silent,omitempty"`
 	SilentNames   []string `protobuf:"bytes,4,rep,name=silent_names,json=silentNames,proto3" json:"silent_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3514,7 +3516,7 @@ type Counts struct {
 	Assigned uint32                 `protobuf:"varint,4,opt,name=assigned,proto3" json:"assigned,omitempty"`
 	Serving  uint32                 `protobuf:"varint,5,opt,name=serving,proto3" json:"serving,omitempty"`
 	Healthy  uint32                 `protobuf:"varint,6,opt,name=healthy,proto3" json:"healthy,omitempty"`
-	// Those on which it has failed at least once, whoever was at fault.
+	// The hosts on which the release has failed at least once, whether the build or the host was at fault.
 	Faltered      uint32 `protobuf:"varint,7,opt,name=faltered,proto3" json:"faltered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3819,7 +3821,7 @@ type EnrolRequest struct {
 	TokenSecret []byte                 `protobuf:"bytes,1,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`
 	// Name, region, rack, address, labels and public key. The token decides the role.
 	Node *Node `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	// By the node's own key, over "fleetwave enrolment", a zero byte and the token's secret.
+	// Made with the node's own key, over "fleetwave enrolment", a zero byte and the token's secret.
 	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4258,7 +4260,7 @@ func (x *ExtendClaimRequest) GetCommit() string {
 
 type ExtendClaimResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Another builder has it, or it is no longer needed.
+	// The claim has ended: another builder has the commit, or it no longer needs building.
 	Lost          bool `protobuf:"varint,1,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4309,8 +4311,8 @@ type FinishCommitRequest struct {
 	Build   string                 `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	Failure string                 `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	TookMs  int64                  `protobuf:"varint,5,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
-	// One more than the commit's rebuilds when it was claimed. A failure counts only if this is still so, which keeps a
-	// repeated or late report from counting twice. Older builders send 0, and their first failure is final.
+	// One more than the commit's count of rebuilds when it was claimed. A failure counts only if that count has not
+	// changed, which keeps a repeated or late report from counting twice.
 	Attempt       uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -33,7 +33,7 @@ const (
 	Program_PHASE_READY    Program_Phase = 2
 	Program_PHASE_SERVING  Program_Phase = 3
 	Program_PHASE_DRAINING Program_Phase = 4
-	// It ended unasked, and is listed until the agent stops it.
+	// The program exited without being told to. It stays listed until the agent stops it.
 	Program_PHASE_ENDED Program_Phase = 5
 )
 
@@ -331,7 +331,7 @@ type SupervisorOrder struct {
 	//	*SupervisorOrder_Stop
 	//	*SupervisorOrder_Exit
 	Order isSupervisorOrder_Order `protobuf_oneof:"order"`
-	// Goes with a stop whose purpose is to let another program start.
+	// Set on a stop order whose purpose is to let another program start.
 	MakeWay       *MakeWay `protobuf:"bytes,6,opt,name=make_way,json=makeWay,proto3" json:"make_way,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -516,7 +516,7 @@ type StartProgram struct {
 	// The end of the permit. After it the program is not started.
 	ByNs           int64 `protobuf:"varint,3,opt,name=by_ns,json=byNs,proto3" json:"by_ns,omitempty"`
 	StartTimeoutMs int64 `protobuf:"varint,4,opt,name=start_timeout_ms,json=startTimeoutMs,proto3" json:"start_timeout_ms,omitempty"`
-	// The host's particulars: the build's folder, the address for clients, and the FLEETWAVE_ variables.
+	// What is specific to this host: the build's folder, the address for clients, and the FLEETWAVE_ variables.
 	Dir           string            `protobuf:"bytes,5,opt,name=dir,proto3" json:"dir,omitempty"`
 	Listen        string            `protobuf:"bytes,6,opt,name=listen,proto3" json:"listen,omitempty"`
 	Env           map[string]string `protobuf:"bytes,7,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -659,8 +659,8 @@ func (x *SwitchProgram) GetByNs() int64 {
 // Sent when an agent connects, after each order, and whenever it changes.
 type SupervisorState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of this protocol. A supervisor runs on through upgrades of the agent, which must understand every earlier version.
-	// Zero means that no supervisor is running.
+	// The version of this protocol. A supervisor keeps running through upgrades of the agent, which must therefore
+	// understand every earlier version. Zero means that no supervisor is running.
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The last order on this connection that has been dealt with.
 	Done uint64 `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
@@ -743,7 +743,7 @@ type Program struct {
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Release *Release               `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
 	Phase   Program_Phase          `protobuf:"varint,3,opt,name=phase,proto3,enum=fleetwave.v1.Program_Phase" json:"phase,omitempty"`
-	// The first thing that went wrong. It stays, even if the program recovers.
+	// The program's first fault. It stays set even if the program recovers.
 	Fault   Program_Fault `protobuf:"varint,4,opt,name=fault,proto3,enum=fleetwave.v1.Program_Fault" json:"fault,omitempty"`
 	Why     string        `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
 	Healthy bool          `protobuf:"varint,6,opt,name=healthy,proto3" json:"healthy,omitempty"`
@@ -876,7 +876,7 @@ func (x *Program) GetRan() bool {
 // What an agent keeps on disk about one service.
 type HostMemory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The highest epoch seen.
+	// The goal with the highest epoch that the host has seen.
 	Goal *Signed `protobuf:"bytes,1,opt,name=goal,proto3" json:"goal,omitempty"`
 	// The releases held here that are known to have succeeded, newest first.
 	Good    []*Release `protobuf:"bytes,2,rep,name=good,proto3" json:"good,omitempty"`

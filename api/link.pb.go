@@ -104,7 +104,7 @@ type HostToRelay struct {
 	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	Ask    *Ask                   `protobuf:"bytes,2,opt,name=ask,proto3" json:"ask,omitempty"`
 	Proof  *Proof                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
-	// All that the last report on this connection said is still so. Only for a relay that has said takes_repeats.
+	// The last report on this connection is still true. Sent only to a relay that has set takes_repeats.
 	Repeat        bool `protobuf:"varint,4,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -177,7 +177,8 @@ type RelayToHost struct {
 	Challenge      *Challenge             `protobuf:"bytes,5,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// True in the answer to a report while the relay hears no leader, so that the host can try another relay.
 	Leaderless bool `protobuf:"varint,6,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
-	// How many hosts the relay has. The more there are, the longer each should hesitate before it leaves.
+	// How many hosts are connected to the relay. The more there are, the more jitter each adds before it moves to
+	// another.
 	FanIn uint32 `protobuf:"varint,7,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"`
 	// Comes with the member list, and holds for the connection.
 	TakesRepeats  bool `protobuf:"varint,8,opt,name=takes_repeats,json=takesRepeats,proto3" json:"takes_repeats,omitempty"`
@@ -271,7 +272,7 @@ func (x *RelayToHost) GetTakesRepeats() bool {
 	return false
 }
 
-// Everything that a host has to say. It replaces the one before, and expires.
+// A host's complete state. Each report replaces the one before, and expires unless it is repeated.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -329,7 +330,7 @@ type ServiceReport struct {
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Facts   []*Fact                `protobuf:"bytes,3,rep,name=facts,proto3" json:"facts,omitempty"`
-	// Why the host is not healthy on its goal, or lately was not, in words. Empty if all is going to plan.
+	// A sentence on why the host is not, or recently was not, healthy on its goal. Empty if nothing is wrong.
 	Trouble       string  `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	Flows         []*Flow `protobuf:"bytes,5,rep,name=flows,proto3" json:"flows,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -467,7 +468,7 @@ type Ask struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Nonce      []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Activation *Activation            `protobuf:"bytes,2,opt,name=activation,proto3" json:"activation,omitempty"`
-	// The goal's fallback, which a host with nothing healthy will start if it can get a permit only for that.
+	// The host's fallback. A host with nothing healthy starts that if it is the only release that it gets a permit for.
 	StandIn       *Activation `protobuf:"bytes,3,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -603,7 +604,8 @@ func (x *Activation) GetExtended() bool {
 	return false
 }
 
-// What the leader signs, having just confirmed its majority. An activation that it holds back is left out.
+// The leader's signed answer to a batch of asks, made just after it has confirmed that it still has a majority. It
+// omits the activations that it does not permit.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Merkle root of the hosts' nonces.
@@ -726,7 +728,7 @@ func (x *Permit) GetPath() [][]byte {
 	return nil
 }
 
-// The leader's call for proofs, before it commits a success.
+// The leader's request that hosts attest their health, which it makes before it commits a success.
 type Challenge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -795,11 +797,12 @@ func (x *Challenge) GetHealthyForMs() int64 {
 	return 0
 }
 
-// A host's word, which no relay can forge, that it has been healthy on the release for as long as was asked.
+// A host's attestation that it has been healthy on the release for as long as the challenge asked. No relay can forge
+// it.
 type Proof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// Empty if it has not.
+	// Empty if the host does not meet the challenge.
 	Mac           []byte `protobuf:"bytes,2,opt,name=mac,proto3" json:"mac,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -972,8 +975,8 @@ func (x *Greeting) GetDirectoryVersion() uint64 {
 	return 0
 }
 
-// The leader sends one at least twice a second, and expects as much back. Fields hold only what has changed; the first
-// has everything.
+// The leader sends one of these at least twice a second, and expects a message back as often. The first on a connection
+// is complete, and later ones hold only what has changed.
 type FromLeader struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Term       uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1483,7 +1486,7 @@ type CatalogueEntry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Stage   *Stage                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
-	// No host needs it yet and no newer build is ready. The next train can take whichever of these is ready first.
+	// No host needs this build yet, but no newer build is ready either, so the next train may take it as soon as it is.
 	Contender     bool `protobuf:"varint,3,opt,name=contender,proto3" json:"contender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -32,13 +32,14 @@ type Command struct {
 	// A second command with the same `by` and key changes nothing, and gets the first one's answer.
 	Key     string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Service string `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`
-	// When the leader first wanted this. It may then have waited for permits to run out.
+	// When the leader decided on the command or received the order. It may then have waited for permits to run out.
 	Decided *Stamp `protobuf:"bytes,5,opt,name=decided,proto3" json:"decided,omitempty"`
 	// The permits that the leader has seen run out, and is holding back until this command has been applied. The command
 	// is rejected if it would revoke any others.
 	Drained []*PermitScope `protobuf:"bytes,6,rep,name=drained,proto3" json:"drained,omitempty"`
-	// Who ordered it, if the log did not know that key then. A rotation that gets into the log first refuses the command.
-	Stranger *Node `protobuf:"bytes,7,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	// The caller, if the state did not know its key when it gave the order. The command is rejected if a key rotation is
+	// applied first.
+	UnknownCaller *Node `protobuf:"bytes,7,opt,name=unknown_caller,json=unknownCaller,proto3" json:"unknown_caller,omitempty"`
 	// With apply_service: the builds whose bars are lifted, because the settings that it replaces were at fault.
 	LiftBars []string `protobuf:"bytes,82,rep,name=lift_bars,json=liftBars,proto3" json:"lift_bars,omitempty"`
 	// Types that are valid to be assigned to Kind:
@@ -152,9 +153,9 @@ func (x *Command) GetDrained() []*PermitScope {
 	return nil
 }
 
-func (x *Command) GetStranger() *Node {
+func (x *Command) GetUnknownCaller() *Node {
 	if x != nil {
-		return x.Stranger
+		return x.UnknownCaller
 	}
 	return nil
 }
@@ -665,7 +666,7 @@ type BeginTerm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The election may have lost entries that a bare majority had committed without a witness.
 	LostEntries bool `protobuf:"varint,1,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
-	// Versions and epochs go on from at least here.
+	// With lost entries: the least serial from which versions and epochs continue.
 	MinSerial uint64 `protobuf:"varint,2,opt,name=min_serial,json=minSerial,proto3" json:"min_serial,omitempty"`
 	// The controllers that the fleet was created with. Ignored once the log names any.
 	Founders []*Node `protobuf:"bytes,3,rep,name=founders,proto3" json:"founders,omitempty"`
@@ -1034,7 +1035,7 @@ type OpenWave struct {
 	Rollout  string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Wave     uint32                 `protobuf:"varint,2,opt,name=wave,proto3" json:"wave,omitempty"`
 	AddHosts []byte                 `protobuf:"bytes,3,opt,name=add_hosts,json=addHosts,proto3" json:"add_hosts,omitempty"`
-	// About the wave before.
+	// What the comparisons found at the end of the previous wave.
 	Findings []string `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
 	// For the wave that is already open: failures have interrupted its bake, and it must be reached again.
 	RestartBake   bool `protobuf:"varint,5,opt,name=restart_bake,json=restartBake,proto3" json:"restart_bake,omitempty"`
@@ -1171,7 +1172,7 @@ func (x *ReachWave) GetFailures() uint32 {
 type Succeed struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	// The hosts whose proofs the leader checked, and what it knows of the others.
+	// The hosts whose proofs the leader verified and, by host number, why each of the others gave none.
 	ProvenHosts   []byte            `protobuf:"bytes,2,opt,name=proven_hosts,json=provenHosts,proto3" json:"proven_hosts,omitempty"`
 	Reasons       map[uint32]string `protobuf:"bytes,3,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Findings      []string          `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
@@ -1297,7 +1298,7 @@ func (x *Fail) GetReason() string {
 	return ""
 }
 
-// All that the log has added up to. This is what a snapshot holds.
+// The whole replicated state, as a snapshot stores it.
 type Snapshot struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
@@ -1307,7 +1308,8 @@ type Snapshot struct {
 	Now          *Stamp `protobuf:"bytes,4,opt,name=now,proto3" json:"now,omitempty"`
 	// Rises with every change. Epochs and versions are drawn from it.
 	Serial uint64 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
-	// The serial after the last jump. Copies of the directory from before then may hold entries that were lost.
+	// The serial just after it last jumped ahead because entries may have been lost. A copy of the directory from before
+	// then may hold lost entries, and must be replaced.
 	JumpedTo   uint64           `protobuf:"varint,6,opt,name=jumped_to,json=jumpedTo,proto3" json:"jumped_to,omitempty"`
 	Nodes      []*Node          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Tokens     []*Token         `protobuf:"bytes,8,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -1475,7 +1477,7 @@ type ServiceRecord struct {
 	Outbox []*Notice `protobuf:"bytes,17,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	// Counts the changes to the run section of spec.
 	SettingsRevision uint32 `protobuf:"varint,40,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
-	// The rollout that this revision was withdrawn with, if it was.
+	// Set if this revision has been withdrawn: the rollout whose rollback withdrew it.
 	SettingsWithdrawnWith string `protobuf:"bytes,41,opt,name=settings_withdrawn_with,json=settingsWithdrawnWith,proto3" json:"settings_withdrawn_with,omitempty"`
 	// The most recent rollbacks that hosts had to follow, oldest first.
 	Recalls       []*Recall `protobuf:"bytes,42,rep,name=recalls,proto3" json:"recalls,omitempty"`
@@ -1808,14 +1810,15 @@ func (x *Notice) GetRollout() string {
 	return ""
 }
 
-// A rejected build. If the fleet's stable release has the same bytes, only that way of running them is barred.
+// Forbids rolling out a build. If the stable release has the same build, only_release limits the bar to the settings
+// that failed.
 type Bar struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Build       string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
 	OnlyRelease string                 `protobuf:"bytes,2,opt,name=only_release,json=onlyRelease,proto3" json:"only_release,omitempty"`
 	Cause       Cause                  `protobuf:"varint,3,opt,name=cause,proto3,enum=fleetwave.v1.Cause" json:"cause,omitempty"`
 	Reason      string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	// That of the rollout in which it was rejected.
+	// The settings revision of the rollout in which the build was rejected.
 	SettingsRevision uint32 `protobuf:"varint,10,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1966,15 +1969,15 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xcc\x10\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xd7\x10\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12-\n" +
 	"\adecided\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x123\n" +
-	"\adrained\x18\x06 \x03(\v2\x19.fleetwave.v1.PermitScopeR\adrained\x12.\n" +
-	"\bstranger\x18\a \x01(\v2\x12.fleetwave.v1.NodeR\bstranger\x12\x1b\n" +
+	"\adrained\x18\x06 \x03(\v2\x19.fleetwave.v1.PermitScopeR\adrained\x129\n" +
+	"\x0eunknown_caller\x18\a \x01(\v2\x12.fleetwave.v1.NodeR\runknownCaller\x12\x1b\n" +
 	"\tlift_bars\x18R \x03(\tR\bliftBars\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
@@ -2204,7 +2207,7 @@ var file_log_proto_depIdxs = []int32{
 	18, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
 	18, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
 	19, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	20, // 3: fleetwave.v1.Command.stranger:type_name -> fleetwave.v1.Node
+	20, // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	1,  // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
 	2,  // 5: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
 	20, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node

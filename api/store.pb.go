@@ -88,7 +88,7 @@ func (x *Offer) GetBase() string {
 	return ""
 }
 
-// A piece follows it, outside any message so that it is never copied.
+// Announces a piece. The piece's bytes follow on the stream, outside any message so that they are never copied.
 type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Chunk         uint32                 `protobuf:"varint,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
@@ -143,7 +143,7 @@ func (x *Delivery) GetPieceBytes() uint32 {
 
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Chunks to send.
+	// The chunks that the publisher should send.
 	Lacks []uint32 `protobuf:"varint,1,rep,packed,name=lacks,proto3" json:"lacks,omitempty"`
 	// Plain bytes of the build that the store has.
 	DoneBytes int64 `protobuf:"varint,2,opt,name=done_bytes,json=doneBytes,proto3" json:"done_bytes,omitempty"`

@@ -11,6 +11,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 |---|---|
 | [replicated state-and-leader](replicated state-and-leader.md) | Decisions go in the log, and reports stay in the leader's memory. |
 | [permits-without-a-halt](permits-without-a-halt.md) | A goal changes only when its permits are dead, and that needs no extra entry. |
+| [assignments](assignments.md) | A goal is a list of assignments, and what a change revokes is found by comparing two goals. |
 | [answers-and-permits](answers-and-permits.md) | When a host is cut off; extended permits for slow links; trying other regions. |
 | [proofs-of-health](proofs-of-health.md) | A success rests on a roll call, because a relay can say anything. |
 | [blame](blame.md) | A build is blamed on the word of two hosts, and how a wave of one gets its second. |

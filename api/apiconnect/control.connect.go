@@ -146,7 +146,7 @@ type ControlClient interface {
 	// Ends the running rollout or, if there is none, withdraws the last success. Either way the build is barred. If the
 	// running rollout only repeats the last success, it does both, and answers with the success.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error)
-	// An admin's word that a barred build was not at fault. The build runs again only through a new rollout.
+	// Lifts the bar on a build that an admin says was not at fault. The build runs again only through a new rollout.
 	LiftBar(context.Context, *api.LiftBarRequest) (*api.Done, error)
 	Steer(context.Context, *api.SteerRequest) (*api.Rollout, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
@@ -156,13 +156,13 @@ type ControlClient interface {
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
 	ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error)
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
-	// Ends every token that is in force. Nodes that have enrolled stay.
+	// Revokes every enrolment token. Nodes that have already enrolled are not affected.
 	RevokeTokens(context.Context, *api.RevokeTokensRequest) (*api.Done, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
 	// Puts a controller in the member list, gives it a vote, or takes both away.
 	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
-	// Everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
+	// Streams a backup of everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
 	Backup(context.Context, *api.BackupRequest) (*connect.ServerStreamForClient[api.BackupPart], error)
 	// Puts a new root and a new secret in use. The former ones stay trusted.
 	RotateKeys(context.Context, *api.KeysRequest) (*api.Done, error)
@@ -172,10 +172,10 @@ type ControlClient interface {
 	Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error)
 	// Lets the controller that is asked vote without having been vouched for. It can lose confirmed decisions.
 	Overrule(context.Context, *api.OverruleRequest) (*api.Done, error)
-	// Founds the cluster anew on the controller that is asked, which must have no leader. It loses what is not in the
-	// backup or, if the parts hold no data, in that controller's own log.
+	// Starts a new cluster from a backup on the controller that is asked, which must have no leader. If the parts hold no
+	// data, it uses that controller's own log instead. Anything that is not in the backup or the log is lost.
 	Restore(context.Context) (*connect.ClientStreamForClientSimple[api.BackupPart, api.RestoreResponse], error)
-	// For controllers only: puts an overruling on record, once there is a leader to record it.
+	// For controllers only: adds an Overrule call to the audit log, once there is a leader to record it.
 	Record(context.Context, *api.RecordRequest) (*api.Done, error)
 }
 
@@ -703,7 +703,7 @@ type ControlHandler interface {
 	// Ends the running rollout or, if there is none, withdraws the last success. Either way the build is barred. If the
 	// running rollout only repeats the last success, it does both, and answers with the success.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error)
-	// An admin's word that a barred build was not at fault. The build runs again only through a new rollout.
+	// Lifts the bar on a build that an admin says was not at fault. The build runs again only through a new rollout.
 	LiftBar(context.Context, *api.LiftBarRequest) (*api.Done, error)
 	Steer(context.Context, *api.SteerRequest) (*api.Rollout, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
@@ -713,13 +713,13 @@ type ControlHandler interface {
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
 	ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error)
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
-	// Ends every token that is in force. Nodes that have enrolled stay.
+	// Revokes every enrolment token. Nodes that have already enrolled are not affected.
 	RevokeTokens(context.Context, *api.RevokeTokensRequest) (*api.Done, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
 	// Puts a controller in the member list, gives it a vote, or takes both away.
 	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
-	// Everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
+	// Streams a backup of everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
 	Backup(context.Context, *api.BackupRequest, *connect.ServerStream[api.BackupPart]) error
 	// Puts a new root and a new secret in use. The former ones stay trusted.
 	RotateKeys(context.Context, *api.KeysRequest) (*api.Done, error)
@@ -729,10 +729,10 @@ type ControlHandler interface {
 	Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error)
 	// Lets the controller that is asked vote without having been vouched for. It can lose confirmed decisions.
 	Overrule(context.Context, *api.OverruleRequest) (*api.Done, error)
-	// Founds the cluster anew on the controller that is asked, which must have no leader. It loses what is not in the
-	// backup or, if the parts hold no data, in that controller's own log.
+	// Starts a new cluster from a backup on the controller that is asked, which must have no leader. If the parts hold no
+	// data, it uses that controller's own log instead. Anything that is not in the backup or the log is lost.
 	Restore(context.Context, *connect.ClientStream[api.BackupPart]) (*api.RestoreResponse, error)
-	// For controllers only: puts an overruling on record, once there is a leader to record it.
+	// For controllers only: adds an Overrule call to the audit log, once there is a leader to record it.
 	Record(context.Context, *api.RecordRequest) (*api.Done, error)
 }
 

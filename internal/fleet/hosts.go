@@ -35,7 +35,8 @@ func Selects(s *api.Selector, host *api.Node) bool {
 // MayBeMissing is how many of the counted hosts a success can do without: 0.5%, rounded down.
 func MayBeMissing(counted int) int { return counted / 200 }
 
-// MaxFailuresReported is where a host's count of a release's failures stops rising. Relays keep a set of hosts for each count.
+// MaxFailuresReported is the highest count of a release's failures that a host reports. The cap is needed because
+// relays keep a set of hosts for each count.
 const MaxFailuresReported = 20
 
 // EncodeHosts serialises a set of host numbers.
@@ -49,17 +50,17 @@ func EncodeHosts(set *roaring.Bitmap) []byte {
 	return data
 }
 
-// MaxHostNumber bounds the fleet, and with it the work that a set from outside can cause.
+// MaxHostNumber limits the size of a fleet, and so the work that decoding an untrusted set of hosts can cause.
 const MaxHostNumber = 1 << 24
 
-// DecodeHosts parses a set of host numbers that may come from anywhere. No bytes are the empty set.
+// DecodeHosts parses a set of host numbers from an untrusted source. Empty input is the empty set.
 func DecodeHosts(data []byte) (set *roaring.Bitmap, err error) {
 	set = roaring.New()
 	if len(data) == 0 {
 		return set, nil
 	}
 	defer func() {
-		// The library trusts its input in places.
+		// The library can panic on malformed input.
 		if p := recover(); p != nil {
 			set, err = nil, fmt.Errorf("malformed set of hosts: %v", p)
 		}

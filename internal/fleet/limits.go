@@ -17,7 +17,7 @@ const (
 // MaxSmallRequestBytes bounds a request, once it is decompressed, from a caller that is not trusted.
 const MaxSmallRequestBytes = 16 << 10
 
-// MaxTroubleBytes bounds a host's account of what is wrong with it.
+// MaxTroubleBytes limits the error text in a host's report.
 const MaxTroubleBytes = 300
 
 // MaxBuildLogBytes bounds what is kept of a build command's output.

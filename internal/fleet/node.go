@@ -48,7 +48,8 @@ func CheckNode(n *api.Node) error {
 	if len(n.GetLabels()) > maxLabels {
 		return fmt.Errorf("a node may have %d labels at most", maxLabels)
 	}
-	// In order, because the replicated state keeps these words, and every controller must come to the same ones.
+	// The labels are checked in order because this error is stored in the replicated state, and so must be the same on
+	// every controller.
 	for _, key := range slices.Sorted(maps.Keys(n.GetLabels())) {
 		problems = append(problems, CheckName("label", key), CheckName("label value", n.Labels[key]))
 	}

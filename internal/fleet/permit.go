@@ -41,7 +41,7 @@ func NewNonceTree(nonces [][]byte) *NonceTree {
 	return t
 }
 
-// Root is what the leader signs.
+// Root returns the hash that the leader signs in a grant.
 func (t *NonceTree) Root() []byte { return t.levels[len(t.levels)-1][0] }
 
 // Path returns the hashes that lead from the i-th nonce to the root.
@@ -56,7 +56,8 @@ func (t *NonceTree) Path(i int) [][]byte {
 	return path
 }
 
-// Answers reports whether the grant was made after, and in answer to, the ask with this nonce.
+// Answers reports whether the path leads from a nonce to the grant's root. If so, the grant was made after the ask that
+// carried the nonce.
 func Answers(g *api.Grant, nonce []byte, path [][]byte) bool {
 	if len(path) > maxPathLength {
 		return false

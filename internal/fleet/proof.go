@@ -16,8 +16,8 @@ func ProofKey(fleetSecret []byte, host *api.Node) []byte {
 	return mac(fleetSecret, binary.BigEndian.AppendUint32(nil, host.GetNumber()), host.GetPublicKey())
 }
 
-// Prove is a host's answer to a challenge that it meets. A MAC and not a signature, because the leader checks one for
-// every host in the fleet while the rollout waits.
+// Prove returns the proof with which a host attests that it meets a challenge. It is a MAC rather than a signature
+// because the leader checks one for every host in the fleet while the rollout waits.
 func Prove(proofKey []byte, c *api.Challenge) []byte {
 	healthyFor := binary.BigEndian.AppendUint64(nil, uint64(c.GetHealthyForMs()))
 	return mac(proofKey, []byte(c.GetService()), []byte(c.GetRelease()), c.GetNonce(), healthyFor)[:ProofBytes]

@@ -20,12 +20,12 @@ func CheckName(what, name string) error {
 // Short abbreviates a hash for people.
 func Short(id string) string { return Clip(id, 12) }
 
-// Clip shortens text without leaving half a character, which no message could carry.
+// Clip shortens text to at most maxBytes without splitting a character, since protobuf refuses invalid UTF-8.
 func Clip(text string, maxBytes int) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxBytes)], "")
 }
 
-// Line is Clip for words from outside that will be shown in a terminal, which control characters could give orders to.
+// Line clips untrusted text and replaces its control characters with spaces, so that it is safe to print in a terminal.
 func Line(text string, maxBytes int) string {
 	return strings.Map(func(r rune) rune {
 		if unicode.IsControl(r) {

@@ -67,15 +67,15 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 	who := caller(ctx)
 	err := t.awaitDurable(ctx, func() bool {
 		confirmed = time.Since(t.majorityAt) < recentMajority
-		cmd.Stranger = t.state.Stranger(who)
-		introduce, denied = t.state.Recognise(who, cmd)
+		cmd.UnknownCaller = t.state.UnknownCaller(who)
+		introduce, denied = t.state.AdmitCaller(who, cmd)
 		return true
 	})
 	if err == nil && !confirmed {
 		err = t.raft.Confirm(ctx)
 	}
 	if err = cmp.Or(err, denied); err == nil && introduce {
-		err = t.submit(&api.Command{Stranger: who, Kind: &api.Command_Introduce{Introduce: who}}).Err
+		err = t.submit(&api.Command{UnknownCaller: who, Kind: &api.Command_Introduce{Introduce: who}}).Err
 	}
 	if cmd.By == "" {
 		cmd.By = who.GetName()

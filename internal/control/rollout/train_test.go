@@ -100,7 +100,7 @@ func TestACommitThatMayBeTheFixIsNotCalledHeld(t *testing.T) {
 	r := newRig(t, 3, nil)
 	r.mergeAndBuild("c1")
 	r.Merge("c2", "c3")
-	r.Must(&api.Command{Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: "c2", Failure: "no"}}})
+	r.Broke("c2")
 	r.leader.Claim(r.Stamp(), "b1")
 	if stages := []string{r.stageOf("c2"), r.stageOf("c3")}; !slices.Equal(stages, []string{"failed", "building"}) {
 		t.Errorf("the stages are %v", stages)

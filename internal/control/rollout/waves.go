@@ -102,7 +102,7 @@ func (l *Leader) advance(svc *state.Service, r *api.Rollout, lane *lane) decisio
 	l.noteApproach(v)
 
 	// A verdict stands. A lost build may turn up, and the replicated state would then refuse to end the rollout for that.
-	if v.failure.GetFail().GetCause() == api.Cause_CAUSE_OVERTAKEN && !svc.Stranded(r) {
+	if v.failure.GetFail().GetCause() == api.Cause_CAUSE_OVERTAKEN && !svc.BuildLost(r) {
 		v.failure = nil
 	}
 	if l.time() >= state.GiveUpAt(r) && (v.failure == nil || !l.mayDecide()) {
@@ -119,7 +119,7 @@ func (l *Leader) advance(svc *state.Service, r *api.Rollout, lane *lane) decisio
 		return l.fail(v, api.Cause_CAUSE_STALLED, reason)
 	}
 	// Waiting out the deadline for bytes that nobody has would hold up every commit behind this one.
-	if v.suppliedAt == 0 || v.staged || !svc.Stranded(r) {
+	if v.suppliedAt == 0 || v.staged || !svc.BuildLost(r) {
 		v.suppliedAt = l.time()
 	} else if l.time() > v.suppliedAt+lostAfter {
 		return l.fail(v, api.Cause_CAUSE_OVERTAKEN, "every store has lost or damaged its build, and a later one is ready")

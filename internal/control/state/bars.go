@@ -9,7 +9,7 @@ import (
 
 type barKey struct{ build, onlyRelease string }
 
-// Barred returns the reason why a build may not be rolled out as the service now runs it, or nil.
+// Barred returns the bar that forbids rolling out a build with the service's present settings, or nil.
 func (svc *Service) Barred(build string) *api.Bar {
 	if bar := svc.bars[barKey{build: build}]; bar != nil || build != svc.Stable().GetBuild() {
 		return bar
@@ -17,7 +17,8 @@ func (svc *Service) Barred(build string) *api.Bar {
 	return svc.bars[barKey{build, fleet.ReleaseID(build, svc.settings())}]
 }
 
-// bar rejects a rollout's release. Its build goes with it, unless those are the very bytes that the fleet returns to.
+// bar forbids rolling out a rollout's release again. It bars the whole build, unless the stable release has the same
+// build: then it bars only this combination of build and settings.
 func (svc *Service) bar(r *api.Rollout, cause api.Cause, reason string) {
 	release := r.Release
 	bar := &api.Bar{Build: release.Build, Cause: cause, Reason: reason, SettingsRevision: r.SettingsRevision}
@@ -27,7 +28,8 @@ func (svc *Service) bar(r *api.Rollout, cause api.Cause, reason string) {
 	case stable.GetBuild() == release.Build:
 		bar.OnlyRelease = release.Id
 	case cause == api.Cause_CAUSE_OPERATOR || slices.ContainsFunc(svc.Good, withBuild(release.Build)):
-		// Hosts may remember it as a good build to start when they are cut off.
+		// Hosts may remember this as a good build and start it when they are cut off, so the goal must tell them not
+		// to.
 		svc.Withdrawn = newest(append(svc.Withdrawn, release.Build), keptWithdrawals)
 		svc.Good = slices.DeleteFunc(svc.Good, withBuild(release.Build))
 	}
@@ -54,8 +56,8 @@ func (s *State) liftBarOnOrder(svc *Service, by string, req *api.LiftBarRequest)
 	return err
 }
 
-// liftBar lets a build be rolled out again, and takes back the blame of the commits that it was built from. It changes no
-// assignment: a withdrawn build stays withdrawn, so that no host starts it, until a new rollout brings it.
+// liftBar lets a build be rolled out again, and clears the blame from the commits that it was built from. It changes no
+// assignment. A withdrawn build stays withdrawn until a new rollout of it succeeds.
 func (s *State) liftBar(svc *Service, by, build, reason string) {
 	ofBuild := func(bar *api.Bar) bool { return bar.Build == build }
 	if !slices.ContainsFunc(svc.Bars, ofBuild) {

@@ -45,7 +45,7 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 		return reject(Invalid, "a build's size cannot be negative")
 	}
 
-	// Registering again makes a build young again, so that it is not collected during the upload.
+	// Registering a build again resets its age, so that it is not collected during the upload.
 	b := svc.Build(req.Build)
 	if b == nil {
 		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: svc.Name()}
@@ -67,7 +67,7 @@ func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
 	return nil
 }
 
-// forgetStore takes back all that a store has said it holds.
+// forgetStore removes a store from the holders of every build.
 func (s *State) forgetStore(name string) {
 	for _, svc := range s.Services() {
 		for _, b := range svc.Builds {
@@ -107,7 +107,7 @@ func (svc *Service) Base() string {
 	return svc.Stable().GetBuild()
 }
 
-// Catalogue lists the builds that stores must keep: first those that hosts need, then the rest from new to old.
+// Catalogue lists the builds that stores must keep: first those that hosts need, and then the rest, newest first.
 func (s *State) Catalogue() *api.Catalogue {
 	var needed, rest []*api.CatalogueEntry
 	for _, svc := range s.Services() {
@@ -118,7 +118,8 @@ func (s *State) Catalogue() *api.Catalogue {
 		}
 		contender := true
 		for _, b := range slices.Backward(svc.Builds) {
-			if contender = contender && b.Ready == nil; !staged[b.Id] {
+			contender = contender && b.Ready == nil
+			if !staged[b.Id] {
 				stage := newStage(b.Id, b.SizeBytes, svc.Base())
 				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: stage, Contender: contender})
 			}

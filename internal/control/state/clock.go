@@ -10,8 +10,8 @@ import (
 // the newest entry that it has applied, plus what has passed on its own boot clock since. So a new leader goes on from
 // where the old one would be, and no wall clock comes into it.
 //
-// An estimate is behind by the time that an entry took to arrive, which costs a little of a deadline's slack. It must
-// not be ahead, or an election would cut a bake short. So a follower goes back when the leader is behind it.
+// A follower's estimate lags by the time that the entry took to arrive, which uses up a little of a deadline's slack.
+// It must never run ahead, or an election would shorten a bake, so Follow also sets the clock back when necessary.
 type Clock struct {
 	offset time.Duration
 }

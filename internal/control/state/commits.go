@@ -79,8 +79,9 @@ func (svc *Service) NextBuild() *api.Build { return svc.Build(buildOf(svc.Commit
 
 func buildOf(c *api.Commit) string { return cmp.Or(c.GetBuild(), c.GetStoring()) }
 
-// Stranded reports whether every store has lost a train's build, while another that carries its commits is ready.
-func (svc *Service) Stranded(r *api.Rollout) bool {
+// BuildLost reports whether no store holds a train's build any more, while another build that contains its commits is
+// ready to replace it.
+func (svc *Service) BuildLost(r *api.Rollout) bool {
 	return r.ToSeq != 0 && len(svc.Build(r.Release.Build).GetStores()) == 0 &&
 		slices.ContainsFunc(svc.Queue(), func(c *api.Commit) bool { return c.Seq >= r.ToSeq && svc.Shippable(c) })
 }
@@ -127,16 +128,18 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 	case done.Build != "" && svc.Build(done.Build) == nil:
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.Build))
 	case !svc.MayBuild(c) && (c.Build != "" || done.Build == ""):
-		// Another builder was first. Only a success overrules a failure.
+		// Another builder finished first. A later result replaces the earlier one only if it is a success and that was
+		// a failure.
 		return nil
 	}
-	if done.Failure != "" && done.Attempt != 0 {
+	if done.Failure != "" {
 		if done.Attempt != c.Rebuilds+1 {
 			return nil
 		}
-		if c.FailedOn = append(c.FailedOn, builder); len(c.FailedOn) < failuresToBlame {
+		c.FailedOn = append(c.FailedOn, builder)
+		if len(c.FailedOn) < failuresToBlame {
 			c.FirstFailure, c.FirstFailed = fleet.Clip(done.Failure, maxFailureBytes), s.data.Now
-			svc.sendBack(c)
+			svc.requeue(c)
 			return nil
 		}
 	}
@@ -146,7 +149,8 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 		c.FailedOn, c.FirstFailure, c.FirstFailed = nil, "", nil
 	}
 
-	// Builds finish in any order, so this may settle the question for the next commit too.
+	// A commit broke the build if it fails and its parent builds. Builds finish in any order, so this result may also
+	// decide that question for the next commit.
 	for _, suspect := range []*api.Commit{c, svc.neighbour(c, 1)} {
 		if suspect.GetBuildFailure() == "" {
 			continue
@@ -158,8 +162,8 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 	return nil
 }
 
-// sendBack makes a commit wait for a builder again. Failures of the attempts that are under way will not count.
-func (svc *Service) sendBack(c *api.Commit) {
+// requeue makes a commit wait for a builder again. Failures of attempts that are already under way will be ignored.
+func (svc *Service) requeue(c *api.Commit) {
 	c.Build, c.BuildFailure, c.CulpritBecause, c.Storing = "", "", "", ""
 	c.Builder, c.BuildTookMs, c.Built = "", 0, nil
 	c.Rebuilds++
@@ -168,22 +172,23 @@ func (svc *Service) sendBack(c *api.Commit) {
 	}
 }
 
-// startAfresh sends a commit back to the builders with no failure held against it.
+// startAfresh requeues a commit and forgets its earlier failures.
 func (svc *Service) startAfresh(c *api.Commit) {
 	c.FailedOn, c.FirstFailure, c.FirstFailed = nil, "", nil
-	svc.sendBack(c)
+	svc.requeue(c)
 }
 
-// mayBuildBetter reports whether another build could turn a commit's fortune: it has none, or one that a health verdict
-// rejected. What an operator has rejected stays on record, because the train must keep away from that commit.
-func (svc *Service) mayBuildBetter(c *api.Commit) bool {
+// worthRebuilding reports whether building a commit again could let it ship: it has no build, or a health verdict
+// rejected its build. A build that an operator rejected stays on record, because the train must keep avoiding that
+// commit.
+func (svc *Service) worthRebuilding(c *api.Commit) bool {
 	return !c.Dropped && (c.Build == "" || c.Seq > svc.ShippedSeq && svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_VERDICT)
 }
 
 // sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings.
 func (svc *Service) sourceChanged() {
 	for _, c := range svc.Queue() {
-		if svc.mayBuildBetter(c) {
+		if svc.worthRebuilding(c) {
 			svc.startAfresh(c)
 		}
 	}
@@ -198,7 +203,7 @@ func (s *State) rebuild(svc *Service, by string, req *api.RebuildRequest) error 
 		return reject(Conflict, "a force push took commit %s off the branch: push it again", fleet.Short(c.Id))
 	case svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_OPERATOR:
 		return reject(Conflict, "the build of commit %s was %s: merge a fix", fleet.Short(c.Id), svc.Barred(c.Build).Reason)
-	case !svc.mayBuildBetter(c):
+	case !svc.worthRebuilding(c):
 		return reject(Conflict, "commit %[1]s has been built, and nothing is wrong with its build: see `fleetwave where %[1]s`",
 			fleet.Short(c.Id))
 	}
@@ -207,8 +212,8 @@ func (s *State) rebuild(svc *Service, by string, req *api.RebuildRequest) error 
 	return nil
 }
 
-// MayBuild reports whether a commit has not been built, or is the newest that could ship and its build, not yet being
-// safe in two regions, may have been lost.
+// MayBuild reports whether a builder may take a commit. That is so if it has not been built. It is also so for the
+// newest commit that could ship, until its build is stored in two regions, because the only copy may have been lost.
 func (svc *Service) MayBuild(c *api.Commit) bool {
 	if c.Dropped {
 		return false
@@ -216,19 +221,20 @@ func (svc *Service) MayBuild(c *api.Commit) bool {
 	if c.Built == nil {
 		return true
 	}
-	if c.Seq <= svc.ShippedSeq || svc.hopeless(c) {
+	if c.Seq <= svc.ShippedSeq || svc.unshippable(c) {
 		return false
 	}
 	for later := svc.neighbour(c, 1); later != nil; later = svc.neighbour(later, 1) {
-		if !svc.hopeless(later) {
+		if !svc.unshippable(later) {
 			return false
 		}
 	}
 	return svc.Build(c.Build).GetReady() == nil
 }
 
-// hopeless reports whether a commit can ship only as part of a later one.
-func (svc *Service) hopeless(c *api.Commit) bool {
+// unshippable reports whether a commit failed to build or had its build barred, and so can ship only as part of a later
+// one.
+func (svc *Service) unshippable(c *api.Commit) bool {
 	return c.BuildFailure != "" || c.Build != "" && svc.bars[barKey{build: c.Build}] != nil
 }
 

@@ -10,7 +10,8 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// changeController keeps the member list. Votes are Raft's business: they are given after this, and taken away before.
+// changeController updates the member list for a change of controllers. Raft's configuration is changed separately: a
+// controller gets its vote after this command, and loses it before.
 func (s *State) changeController(by string, change *api.ChangeControllerRequest) error {
 	asked := cmp.Or(change.GetController(), &api.Node{})
 	n := proto.CloneOf(s.byName[asked.GetName()])
@@ -49,8 +50,8 @@ func (s *State) changeController(by string, change *api.ChangeControllerRequest)
 	return nil
 }
 
-// recoverMemberList takes up a member list that was issued by a part of the log that has been lost. Otherwise a restore would
-// forget the servers that joined after the backup, and bring revoked keys and tokens back to life.
+// recoverMemberList adopts a member list that was issued by log entries which have since been lost. Without it, a
+// restore would forget the servers that joined after the backup, and make revoked keys and tokens valid again.
 func (s *State) recoverMemberList(newer *api.MemberList) {
 	old := s.data.MemberList
 	if newer.GetVersion() <= old.Version {

@@ -15,8 +15,8 @@ import (
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
 
-// An entry that panics would stop every controller, and again at each start. So any command at all, on a replicated state with
-// something of everything in it, must leave a state that can be saved, and the same state on every replica.
+// A log entry that makes Apply panic would stop every controller, and would do so again at each restart. So any command
+// at all, applied to a well-populated state, must leave a state that can be saved and is the same on every replica.
 func FuzzAnyCommand(f *testing.F) {
 	busy := New(f, 4, &api.Policy{WavesPercent: []float64{100}})
 	shipped(busy, "v1")
@@ -172,7 +172,7 @@ func TestABuildOutlastsItsUploadHoweverManyFollowIt(t *testing.T) {
 		l.Time += 15 * time.Second
 		l.Register(fmt.Sprint("later", i))
 	}
-	// The stores' word can reach the log before the builder's.
+	// The stores can report a build before its builder does.
 	l.Must(&api.Command{Kind: &api.Command_BuildStored{
 		BuildStored: &api.BuildStored{Build: slow, Stores: []string{"store-a", "store-b"}},
 	}})

@@ -11,7 +11,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// renewalSlack is for the last host's call, and for builders, which look for a new member list every five seconds.
+// renewalSlack is the extra time allowed for certificate renewals after a rotation. It covers the last host's call, and
+// the builders, which look for a new member list every five seconds.
 const renewalSlack = 6 * time.Second
 
 // rotateKeys puts new keys in use. The former ones stay trusted.
@@ -26,8 +27,8 @@ func (s *State) rotateKeys(by string, next *api.Keys) error {
 		return reject(Conflict, "a fleet's keys can be rotated %d times at most", fleet.MaxRoots-1)
 	}
 	for _, n := range s.data.MemberList.Servers {
-		sealedFor := func(e *api.Envelope) bool { return bytes.Equal(e.PublicKey, n.PublicKey) }
-		if n.Role == api.Role_ROLE_CONTROLLER && !slices.ContainsFunc(next.Envelopes, sealedFor) {
+		encryptedFor := func(e *api.Envelope) bool { return bytes.Equal(e.PublicKey, n.PublicKey) }
+		if n.Role == api.Role_ROLE_CONTROLLER && !slices.ContainsFunc(next.Envelopes, encryptedFor) {
 			return reject(Conflict, "controller %s was added meanwhile: try again", n.Name)
 		}
 	}
@@ -61,9 +62,9 @@ func (s *State) retireKeys(by string, before uint32) error {
 	return nil
 }
 
-// CheckRenewalsOver refuses a retirement until every node has had its turn to renew.
+// CheckRenewalsOver returns an error until every node has had time to renew its certificate since the last rotation.
 func (s *State) CheckRenewalsOver(now *api.Stamp) error {
-	// A restore can set the fleet's clock back.
+	// A restore can set the fleet's clock back, so the wall clock counts too.
 	rotated := s.data.MemberList.Keys.GetRotated()
 	passed := fleet.Millis(max(now.FleetMs-rotated.GetFleetMs(), now.WallUnixMs-rotated.GetWallUnixMs()))
 	if left := fleet.RenewalDelay(uint32(len(s.byNumber))) + renewalSlack - passed; left > 0 {

@@ -20,7 +20,7 @@ func TestAMadeUpCertificateDoesNotOutlastARotation(t *testing.T) {
 	rotate := &api.Command{Kind: &api.Command_RotateKeys{RotateKeys: &api.Keys{Generation: 1}}}
 	expect := func(who *api.Node, cmd *api.Command, wantIntroduced, wantDenied bool) {
 		t.Helper()
-		if introduce, err := l.Recognise(who, cmd); introduce != wantIntroduced || (err != nil) != wantDenied {
+		if introduce, err := l.AdmitCaller(who, cmd); introduce != wantIntroduced || (err != nil) != wantDenied {
 			t.Errorf("%s: introduce is %v, and the error %v", who.Name, introduce, err)
 		}
 	}

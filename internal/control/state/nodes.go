@@ -17,15 +17,16 @@ const (
 	// MaxTokenLife bounds how long a token can be used.
 	MaxTokenLife = 30 * 24 * time.Hour
 	maxTokens    = 10_000
-	// tokenWallGrace lets the wall clock expire a token that the fleet's clock, stopped by an outage, has not. It is
-	// longer than any clock is expected to be wrong.
+	// An outage stops the fleet's clock, so a token also expires by the wall clock, tokenWallGrace later. The grace is
+	// longer than any wall clock is expected to be wrong by.
 	tokenWallGrace = 24 * time.Hour
 
-	// The member list's limit on host numbers rises by an eighth, within these bounds. A step is news for every node, and
-	// what is left of one is skipped after a restore.
+	// The member list's limit on host numbers rises in steps of an eighth, within these bounds. Small steps would send
+	// every node a new member list too often, and large ones waste numbers, since a restore skips the rest of the step.
 	minNumberStep, maxNumberStep = 64, 4096
 
-	// firstAdmin is the operator that a fleet is created with. The log hears of it only when it first gives an order.
+	// firstAdmin is the name of the operator that a fleet is created with. It enters the state when it first gives an
+	// order.
 	firstAdmin = "admin"
 )
 
@@ -35,7 +36,7 @@ type Enrolled struct {
 	Err  error
 }
 
-// MemberList returns what every node needs to know about the rest.
+// MemberList returns the fleet's servers, revoked keys and limits, which every node is sent.
 func (s *State) MemberList() *api.MemberList { return s.data.MemberList }
 
 func isServer(role api.Role) bool {
@@ -77,11 +78,14 @@ func (s *State) Token(hash []byte) (*api.Token, error) {
 func (s *State) enrolAll(enrolments []*api.Enrolment) []Enrolled {
 	results := make([]Enrolled, len(enrolments))
 	for i, e := range enrolments {
-		if results[i].Node, results[i].Err = s.CheckEnrolment(e); results[i].Err == nil {
-			results[i].Node = s.enrol(results[i].Node)
-			if token, _ := s.Token(e.TokenHash); token.Name != "" {
-				token.UsedBy = results[i].Node.PublicKey
-			}
+		n, err := s.CheckEnrolment(e)
+		if err != nil {
+			results[i].Err = err
+			continue
+		}
+		results[i].Node = s.enrol(n)
+		if token, _ := s.Token(e.TokenHash); token.Name != "" {
+			token.UsedBy = n.PublicKey
 		}
 	}
 	return results
@@ -125,7 +129,8 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 	return n, nil
 }
 
-// enrol gives a name one key and a host one number. A name that comes back keeps its number, so no host counts twice.
+// enrol records a node, and revokes any other key that its name had. A host that enrols again keeps its number, so it
+// is never counted twice.
 func (s *State) enrol(n *api.Node) *api.Node {
 	switch old := s.byName[n.Name]; {
 	case old != nil && bytes.Equal(old.PublicKey, n.PublicKey):
@@ -135,7 +140,8 @@ func (s *State) enrol(n *api.Node) *api.Node {
 		n.Number, n.ExcludedBecause = old.Number, old.ExcludedBecause
 		s.record(n.Name, "enrolled again with a new key")
 	case n.Role == api.Role_ROLE_HOST:
-		if n.Number = s.nextNumber(); n.Number > s.data.MemberList.HostNumberLimit {
+		n.Number = s.nextNumber()
+		if n.Number > s.data.MemberList.HostNumberLimit {
 			s.data.Serial++
 			s.reissueMemberList(func(r *api.MemberList) {
 				r.HostNumberLimit = n.Number + min(max(n.Number/8, minNumberStep), maxNumberStep)
@@ -150,7 +156,7 @@ func (s *State) enrol(n *api.Node) *api.Node {
 
 func (s *State) nextNumber() uint32 { return max(uint32(len(s.byNumber)), s.data.SpentHostNumbers+1) }
 
-// checkNode adds to fleet.CheckNode what a node may not leave out.
+// checkNode is fleet.CheckNode, and also demands the fields that the node's role requires.
 func checkNode(n *api.Node) error {
 	if err := fleet.CheckNode(n); err != nil {
 		return err
@@ -164,22 +170,24 @@ func checkNode(n *api.Node) error {
 	return nil
 }
 
-// Stranger returns who, or nil if the log has its key under that name and role.
-func (s *State) Stranger(who *api.Node) *api.Node {
+// UnknownCaller returns who, unless the state already has that key under the same name and role. Then it returns nil.
+func (s *State) UnknownCaller(who *api.Node) *api.Node {
 	if n := s.byName[who.GetName()]; bytes.Equal(n.GetPublicKey(), who.GetPublicKey()) && n.GetRole() == who.GetRole() {
 		return nil
 	}
 	return who
 }
 
-// Recognise says whether the log takes an order from a certificate's holder, and must first be introduced to its key.
+// AdmitCaller returns an error if a certificate's holder may not give orders. Otherwise it reports whether the holder's
+// key must be recorded, with an Introduce command, before the order.
 //
-// Only a key in the log can be revoked or renewed, and so outlast a rotation. Whoever has stolen the fleet's keys can make
-// any certificate, so giving an order does not get a key into the log. The exceptions are the first admin, who never
-// enrols, and an admin whom a restore has forgotten, who would otherwise be locked out by its own rotation.
-func (s *State) Recognise(who *api.Node, cmd *api.Command) (introduce bool, err error) {
+// Only a recorded key can be revoked or renewed, and so remain valid after a rotation. A thief of the fleet's keys can
+// make any certificate, so merely giving an order does not get a key recorded. There are two exceptions: the first
+// admin, who never enrols, and an admin whom a restore has forgotten, who would otherwise be locked out by ordering a
+// rotation.
+func (s *State) AdmitCaller(who *api.Node, cmd *api.Command) (introduce bool, err error) {
 	switch {
-	case s.Stranger(who) == nil:
+	case s.UnknownCaller(who) == nil:
 		return false, nil
 	case who.Generation < s.data.MemberList.Keys.GetGeneration():
 		return false, reject(Denied, "the fleet's keys have been rotated, and it does not know this key as that of %s %s: enrol again",
@@ -314,7 +322,7 @@ func (s *State) reissueMemberList(change func(*api.MemberList)) {
 	s.data.MemberList = memberList
 }
 
-// suffix returns text behind its lead-in, or nothing if there is no text.
+// suffix returns leadIn followed by text, or the empty string if text is empty.
 func suffix(leadIn, text string) string {
 	if text == "" {
 		return ""

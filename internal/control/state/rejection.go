@@ -7,15 +7,15 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// A RejectionKind says whose mistake a rejection was. The values are stored in the log.
+// A RejectionKind classifies a rejection. The values are stored in snapshots, and must not change.
 type RejectionKind uint32
 
 const (
-	// Invalid means that the request makes no sense.
+	// Invalid means that the request is malformed.
 	Invalid RejectionKind = iota + 1
 	// NotFound means that it names something unknown.
 	NotFound
-	// Conflict means that it cannot be done as things stand.
+	// Conflict means that the present state does not allow it.
 	Conflict
 	// Denied means that the token or key does not allow it.
 	Denied
@@ -36,7 +36,7 @@ func reject(kind RejectionKind, format string, args ...any) error {
 // minPrefix is the shortest abbreviation of an id that is accepted.
 const minPrefix = 4
 
-// A search finds the one thing whose id starts with a prefix. Of several with the very same id it keeps the last.
+// A search finds the one item whose id starts with a prefix. If several items have the same id, it keeps the last.
 type search[T any] struct {
 	what, prefix string
 

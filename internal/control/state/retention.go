@@ -7,7 +7,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// What is kept for each service. Stores keep exactly the builds that the replicated state does.
+// These limit what is kept for each service. Stores keep exactly the builds that the replicated state lists.
 const (
 	keptRollouts       = 2000
 	keptShippedCommits = 2000
@@ -17,18 +17,18 @@ const (
 	// keptNotices is how many webhooks can wait for receivers that are down.
 	keptNotices = 1000
 	keptBars    = 10_000
-	// keptRecalls is for how many rollbacks the hosts that missed the deadline can be named.
+	// keptRecalls is the number of recent rollbacks for which the hosts that missed the deadline can be named.
 	keptRecalls = 64
 
-	// keptSpareBuilds are the newest builds, whatever became of them.
+	// keptSpareBuilds is how many of the newest builds are kept even if nothing needs them.
 	keptSpareBuilds = 10
-	// keptQueuedBuilds are those of the newest commits that have not shipped.
+	// keptQueuedBuilds is how many of the newest unshipped commits keep their builds.
 	keptQueuedBuilds = 200
-	// keptUploads are the newest builds that no store has yet, or whose builders have not said which commit they are of.
-	// Each is kept for as long as a rollout could wait for it.
+	// keptUploads limits the builds that are kept because they are still being published: no store has them yet, or
+	// their builder has not finished the commit. Each is kept for as long as a rollout could wait for it.
 	keptUploads = 100
 
-	// maxQueuedCommits makes builders hold on to further commits, which are safe in git, until some have shipped.
+	// maxQueuedCommits limits the queue. Further commits stay in git, and are queued once some have shipped.
 	maxQueuedCommits = 50_000
 )
 

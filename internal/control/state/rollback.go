@@ -15,7 +15,8 @@ func (s *State) checkRollback(svc *Service, cmd *api.Command) (success *api.Roll
 		if len(svc.Good) < 2 {
 			return nil, reject(Conflict, "%s has no earlier good build to return to: ship one", svc.Name())
 		}
-		if _, success, _ = s.FindRollout(svc.Stable().Rollout); success == nil {
+		_, success, _ = s.FindRollout(svc.Stable().Rollout)
+		if success == nil {
 			return nil, reject(NotFound, "the rollout of the stable build is no longer kept: ship the build that you want")
 		}
 	}
@@ -33,7 +34,8 @@ func (s *State) checkRollback(svc *Service, cmd *api.Command) (success *api.Roll
 		undone.Id, named, svc.Name())
 }
 
-// rollback is the operator's order: it ends the running rollout, takes back the last success, or both.
+// rollback carries out an operator's rollback, which ends the running rollout, withdraws the last success, or does
+// both.
 func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
 	success, err := s.checkRollback(svc, cmd)
 	if err != nil {

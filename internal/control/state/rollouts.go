@@ -43,7 +43,8 @@ func Needed(r *api.Rollout) int {
 	return max(1, int(r.HostCount)-fleet.MayBeMissing(int(r.HostCount)))
 }
 
-// WaveSize is how many hosts a wave aims at, earlier waves included. An early wave never needs more than a success.
+// WaveSize is how many hosts a wave should have, counting those of earlier waves. An early wave is never larger than
+// the number of hosts that a success needs.
 func WaveSize(r *api.Rollout, wave int) int {
 	if wave == len(r.Policy.WavesPercent)-1 {
 		return int(r.HostCount)
@@ -59,7 +60,7 @@ func OpenWave(r *api.Rollout) *api.Wave { return at(r.GetWaves(), len(r.GetWaves
 // InLastWave reports whether every host has been told to switch.
 func InLastWave(r *api.Rollout) bool { return len(r.Waves) == len(r.Policy.WavesPercent) }
 
-// BakedAt is the fleet time at which the open wave's bake ends. It is false if enough hosts have yet to be healthy.
+// BakedAt returns the fleet time at which the open wave's bake ends, or false if the bake has not begun.
 func BakedAt(r *api.Rollout) (time.Duration, bool) {
 	switch wave := OpenWave(r); {
 	case wave.GetReached() == nil:
@@ -124,7 +125,7 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 	return svc.Build(c.Build), c, nil
 }
 
-// newRollout counts the hosts and fixes the release and the policy. It changes nothing.
+// newRollout returns a rollout with its counted hosts, release and policy fixed. It does not change the state.
 func (s *State) newRollout(svc *Service, by string, build *api.Build, commit *api.Commit) (*api.Rollout, error) {
 	if bar := svc.Barred(build.Id); bar != nil {
 		return nil, reject(Conflict, "build %[1]s is barred (%[2]s): ship a different one or, if the build was not at fault, "+
@@ -153,7 +154,7 @@ func (svc *Service) accept(r *api.Rollout) {
 	svc.Rollouts, svc.Next = append(svc.Rollouts, r), nil
 }
 
-// running returns the running rollout if it is the one meant.
+// running returns the running rollout, or an error if that does not have this id.
 func (svc *Service) running(id string) (*api.Rollout, error) {
 	if r := svc.Running(); r != nil && r.Id == id {
 		return r, nil
@@ -175,7 +176,8 @@ func (s *State) mayAdvance(svc *Service, id string) (*api.Rollout, error) {
 	return r, nil
 }
 
-// finishBake checks that the open wave has baked. With no bake to time, the leader need not have logged its start.
+// finishBake checks that the open wave has baked, and records what the comparisons found. If the policy has no bake,
+// the leader need not have logged that the wave was reached.
 func (s *State) finishBake(r *api.Rollout, findings []string) error {
 	if wave := OpenWave(r); wave.Reached == nil && r.Policy.BakeMs == 0 {
 		wave.Reached = s.data.Now
@@ -280,7 +282,7 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 	case failure.Cause == api.Cause_CAUSE_VERDICT && len(r.Waves) > 0:
 	case failure.Cause == api.Cause_CAUSE_STALLED && len(r.Waves) > 0:
 	case failure.Cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
-	case failure.Cause == api.Cause_CAUSE_OVERTAKEN && svc.Stranded(r):
+	case failure.Cause == api.Cause_CAUSE_OVERTAKEN && svc.BuildLost(r):
 	default:
 		return reject(Conflict, "rollout %s has given no grounds for %v", r.Id, failure.Cause)
 	}
@@ -294,7 +296,8 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 	return nil
 }
 
-// rollBack ends the running rollout. The goal that follows has no candidate, and so returns every host at once.
+// rollBack ends the running rollout as rolled back. That removes its assignment from the goal, so all its hosts return
+// to the stable release at once.
 func (s *State) rollBack(svc *Service, decided *api.Stamp, cause api.Cause, reason string) {
 	r := svc.Running()
 	if cause == api.Cause_CAUSE_VERDICT || cause == api.Cause_CAUSE_OPERATOR {
@@ -305,11 +308,13 @@ func (s *State) rollBack(svc *Service, decided *api.Stamp, cause api.Cause, reas
 	svc.Next = nil
 }
 
-// end is the only place where an ending is written, and it can reach only a rollout that has none.
+// end writes the running rollout's ending. No other function writes one, and a running rollout has none, so an ending
+// never changes.
 func (s *State) end(svc *Service, ending *api.Ending) {
 	r := svc.Running()
 	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)
-	r.Ending, r.CountedHosts, svc.WaveHosts = ending, nil, nil
+	r.Ending = ending
+	r.CountedHosts, svc.WaveHosts = nil, nil
 	svc.EndedIndex = s.data.Index
 	if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
 		svc.notify(r, "rollout.succeeded")
@@ -318,7 +323,7 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 	}
 }
 
-// notify puts the webhooks in the log with the event itself, so that whoever leads next still owes them.
+// notify queues an event's webhooks in the same command as the event, so that a change of leader cannot lose them.
 func (svc *Service) notify(r *api.Rollout, event string) {
 	for i, url := range svc.Spec.Notify {
 		id := fmt.Sprintf("%s-%s-%d", r.Id, strings.TrimPrefix(event, "rollout."), i)
@@ -326,7 +331,8 @@ func (svc *Service) notify(r *api.Rollout, event string) {
 	}
 }
 
-// stopTrain keeps the next train from bringing back what an operator has just taken away.
+// stopTrain freezes a service that ships from a branch, so that the next train does not bring back what an operator has
+// just removed.
 func (svc *Service) stopTrain(r *api.Rollout, reason string) {
 	if svc.Spec.Source != nil {
 		svc.FrozenBecause = fmt.Sprintf("rollout %s was %s", r.Id, reason)

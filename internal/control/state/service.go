@@ -11,7 +11,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// maxServices does not count deleted services, whose records stay so that a host which was away learns to stop them.
+// maxServices limits the services that exist at once. Deleted ones do not count: their records are kept so that a host
+// which was offline still learns to stop them.
 const maxServices = 1000
 
 // A Service is all that the log holds about one service.
@@ -59,7 +60,7 @@ func at[T any](list []*T, i int) *T {
 	return list[i]
 }
 
-// Hosts decodes a set of hosts that the replicated state itself encoded.
+// Hosts decodes a set of hosts that this package encoded, and which is therefore known to be well formed.
 func Hosts(encoded []byte) *roaring.Bitmap {
 	set, err := fleet.DecodeHosts(encoded)
 	if err != nil {

@@ -19,12 +19,14 @@ func (svc *Service) settings() *api.Run {
 	return svc.Spec.Run
 }
 
-// revisedBy reports whether applying these settings makes a new revision. Asking again for withdrawn ones does.
+// revisedBy reports whether applying these settings makes a new revision. Applying withdrawn settings again does, even
+// if they are unchanged.
 func (svc *Service) revisedBy(run *api.Run) bool {
 	return svc.SettingsWithdrawnWith != "" || !proto.Equal(svc.Spec.Run, run)
 }
 
-// keepsChanges reports whether the newest settings still have any of the changes that a release made to the one before it.
+// keepsChanges reports whether the newest settings still contain any of the changes between the release before and this
+// release. If so, undoing the release must withdraw the settings, or the next rollout would bring the change back.
 func (svc *Service) keepsChanges(release, before *api.Release) bool {
 	if release == nil || before == nil {
 		return false
@@ -68,7 +70,7 @@ func (svc *Service) PendingSettings() *api.PendingSettings {
 }
 
 // BarredUnderReplaced returns the builds that were barred under the revision that these settings would replace, oldest
-// first. If they would replace none, orLast asks for those of the revision that was replaced last.
+// first. If the settings are unchanged it returns none or, with orLast, those barred under the previous revision.
 func (svc *Service) BarredUnderReplaced(run *api.Run, orLast bool) (builds []string) {
 	revision := svc.SettingsRevision
 	if !svc.revisedBy(run) {
@@ -78,7 +80,7 @@ func (svc *Service) BarredUnderReplaced(run *api.Run, orLast bool) (builds []str
 		revision--
 	}
 	for _, bar := range svc.Bars {
-		// A bar on one way of running a build is no obstacle to another.
+		// A bar on a build with particular settings does not prevent running it with others.
 		inTheWay := bar.OnlyRelease == "" || bar.OnlyRelease == fleet.ReleaseID(bar.Build, run)
 		if bar.SettingsRevision == revision && inTheWay && !slices.Contains(builds, bar.Build) {
 			builds = append(builds, bar.Build)

@@ -1,15 +1,15 @@
 // Package state is the state machine that the controllers replicate: the fleet's hosts, services, builds, commits,
 // rollouts and goals.
 //
-// Apply is a pure function of the state and one command, and it rejects any command that would break a promise, so a
-// confused leader cannot break one. It holds that:
+// Apply is a pure function of the state and one command. It rejects any command that would break one of these
+// invariants, so a leader that is mistaken or out of date cannot break them:
 //
 //   - a rollout has one ending, which never changes, and a service has at most one rollout without one;
 //   - a success follows every wave and the whole last bake, comes before the deadline, and names every host that is
 //     not among the 99.5% proven healthy;
 //   - no wave opens on a build that is not ready, and no rollout starts on one that is barred;
 //   - a goal follows from its service's record, and every different goal has a higher epoch;
-//   - no release is taken from a host until the leader has seen the permits of the current goal run out.
+//   - no release is taken from a host until the leader has seen the permits for it run out.
 //
 // Callers may read the messages that a State hands out, until the next Apply, and must not change them. Nodes, goals,
 // releases and member lists are replaced rather than changed, so those may be kept.
@@ -32,20 +32,21 @@ const (
 
 	keptReceipts     = 10_000
 	keptAuditRecords = 10_000
-	// maxSentenceBytes bounds each of those, since both quote what an operator sent.
+	// maxSentenceBytes limits the text of a receipt or an audit record, since both quote what an operator sent.
 	maxSentenceBytes = 2000
 
-	// serialJump is more than the changes that a bare majority can make and then lose.
+	// serialJump is added to the serial after an election that may have lost entries. It exceeds the number of changes
+	// that can be lost, so no epoch or version is ever used twice.
 	serialJump = 1 << 24
 	// wallSlack is how far two wall clocks may disagree before one of them is taken to be wrong.
 	wallSlack = 5 * time.Second
 )
 
-// State is what the log adds up to.
+// State is the result of applying the log's commands in order.
 type State struct {
 	data *api.Snapshot
 
-	// Indexes over data.
+	// The remaining fields are indexes over data, and are rebuilt when a snapshot is restored.
 	*directory
 	services map[string]*Service
 	receipts map[receiptKey]*api.OrderReceipt
@@ -145,7 +146,7 @@ func (s *State) advanceClock(to *api.Stamp) {
 }
 
 func (s *State) carryOut(cmd *api.Command) Result {
-	_, err := s.Recognise(cmd.Stranger, cmd)
+	_, err := s.AdmitCaller(cmd.UnknownCaller, cmd)
 	if err != nil {
 		return Result{Err: err}
 	}
@@ -184,7 +185,7 @@ func (s *State) carryOut(cmd *api.Command) Result {
 	return Result{Err: err}
 }
 
-// changeService applies a command about one service, and then brings that service's goal into line.
+// changeService applies a command about one service, and then updates that service's goal.
 func (s *State) changeService(cmd *api.Command) Result {
 	var svc *Service
 	var rollout *api.Rollout
@@ -248,11 +249,12 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	return nil, reject(Invalid, "this controller does not know the command %T: upgrade it", cmd.Kind)
 }
 
-// beginTerm makes up for what an election may have lost.
+// beginTerm applies a leader's first command, which repairs the state if the election may have lost entries.
 //
-// A bare majority with no witness may show one thing, the rollback at the deadline, and the ticks that led up to it
-// can be lost with it. So the fleet's clock proves nothing after such an election. A rollout goes on only if the wall
-// clock agrees with the fleet's, and says too that there is time left.
+// One decision is published without being durable: the rollback at a rollout's deadline. That entry can be lost, along
+// with the clock ticks before it, so after such an election the fleet's clock cannot show that the deadline is still
+// ahead. A rollout therefore continues only if the wall clock also says that there is time left, and is not behind the
+// fleet's clock.
 func (s *State) beginTerm(begin *api.BeginTerm) {
 	if len(s.data.MemberList.Servers) == 0 {
 		for _, founder := range begin.GetFounders() {
@@ -285,7 +287,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	}
 }
 
-// Answered returns the first answer to an order that has been given before.
+// Answered returns the stored result if an order with the same author and key has been applied before.
 func (s *State) Answered(cmd *api.Command) (Result, bool) {
 	r, ok := s.receipts[receiptKey{cmd.By, cmd.Key}]
 	switch {
@@ -298,7 +300,8 @@ func (s *State) Answered(cmd *api.Command) (Result, bool) {
 	return Result{Rollout: r.Rollout}, true
 }
 
-// keepReceipt remembers rejections too, so that a late copy of a rejected order cannot succeed.
+// keepReceipt stores an order's result under its key. Rejections are stored too, so that a delayed copy of a rejected
+// order cannot succeed.
 func (s *State) keepReceipt(cmd *api.Command, result Result) {
 	if cmd.Key == "" {
 		return

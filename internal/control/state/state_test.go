@@ -145,7 +145,7 @@ func TestARejectedBuildIsBarred(t *testing.T) {
 		t.Errorf("the goal is %v, want only v1", goal)
 	}
 
-	// The fleet's own bytes are never barred, or it would have nothing to return to.
+	// The stable build is never barred, or the fleet would have nothing to return to.
 	l.Must(fail(opened(l, "v1"), api.Cause_CAUSE_VERDICT))
 	shipped(l, "v1")
 }

@@ -7,8 +7,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// CheckKnown fails if a message has a field, or a value of an enumeration, that this version does not know. Protobuf
-// passes over those in silence, and a controller that applied the rest would disagree with a newer one for good.
+// CheckKnown returns an error if a message has a field or an enum value that this version does not know. Protobuf
+// ignores those silently, and a controller that applied the rest of the command would permanently diverge from a newer
+// one.
 func CheckKnown(m proto.Message) error { return checkKnown(m.ProtoReflect()) }
 
 func checkKnown(m protoreflect.Message) (err error) {

@@ -226,7 +226,7 @@ func (l *Link) Received(now time.Duration, m *api.RelayToHost) {
 		c.leaveAt = now
 	case m.Leaderless && c.leaveAt == 0:
 		c.leaveAt = now + l.doubled(firstPatience, l.moves, maxPatience) + l.jitter(l.jitterShare)
-	case fleet.Reassures(m):
+	case fleet.ImpliesLeader(m):
 		c.leaveAt, c.trials = 0, 0
 		l.failures, l.moves = 0, 0
 	}

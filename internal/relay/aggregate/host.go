@@ -203,7 +203,7 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 	m.FanIn = uint32(len(r.hosts))
 	h.fanIn = max(h.fanIn, m.FanIn)
 	h.needsAck, h.noAckUntil = false, 0
-	if fleet.Reassures(m) {
+	if fleet.ImpliesLeader(m) {
 		h.noAckUntil = now + fleet.AckInterval(m.FanIn)
 	}
 	return m
