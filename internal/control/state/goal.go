@@ -104,7 +104,7 @@ func (s *State) Revokes(cmd *api.Command) []fleet.Scope {
 	if _, repeated := s.Answered(cmd); svc == nil || repeated || Bookkeeping(cmd) {
 		return nil
 	}
-	scratch := svc.clone()
+	scratch := svc.copyFor(cmd)
 	dryRun := &State{
 		data: &api.Snapshot{
 			Now: s.data.Now, MemberList: s.data.MemberList, Services: []*api.ServiceRecord{scratch.ServiceRecord},
@@ -117,20 +117,25 @@ func (s *State) Revokes(cmd *api.Command) []fleet.Scope {
 	return fleet.Revoked(svc.Goal, scratch.Goal)
 }
 
-// clone returns a copy to which a command can be applied without affecting the original. To save time it shares the
-// rollouts that no command can change, which are all but the newest and the one that a rollback would withdraw.
-func (svc *Service) clone() *Service {
+// copyFor returns a copy to which the command can be applied without affecting the original. A service's history is
+// long, so the copy shares the rollouts that cannot change: all but the newest and the one that a rollback would
+// withdraw. It also leaves out the commits that have shipped, which affect the goal only if an order names one.
+func (svc *Service) copyFor(cmd *api.Command) *Service {
 	shallow := &api.ServiceRecord{}
 	svc.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		shallow.ProtoReflect().Set(field, value)
 		return true
 	})
 	shallow.Rollouts = nil
+	if cmd.GetStartRollout().GetCommit() == "" {
+		shallow.Commits = svc.Queue()
+	}
 	record := proto.CloneOf(shallow)
 
 	record.Rollouts = slices.Clone(svc.Rollouts)
+	latest, stable := svc.Latest(), svc.Stable().GetRollout()
 	for i, r := range svc.Rollouts {
-		if r == svc.Latest() || r.Id == svc.Stable().GetRollout() {
+		if r == latest || r.Id == stable {
 			record.Rollouts[i] = proto.CloneOf(r)
 		}
 	}
