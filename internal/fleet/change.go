@@ -36,7 +36,7 @@ func demotes(before, after Shares, scope Scope) bool {
 	}
 	for _, from := range before {
 		for _, to := range after {
-			if to.rank(scope) < from.rank(scope) && to.Followers.Intersects(from.Followers) {
+			if to.rank(scope) < from.rank(scope) && to.overlaps(from) {
 				return true
 			}
 		}
@@ -115,7 +115,7 @@ func UnchangedSince(old, next *api.Goal) map[string]uint64 {
 	}
 	before, after := Partition(old), Partition(next)
 	same := func(a, b Share) bool {
-		return SameOrders(a.Assignment, b.Assignment) && a.Followers.Equals(b.Followers)
+		return SameOrders(a.Assignment, b.Assignment) && a.AllHosts == b.AllHosts && a.listed.Equals(b.listed)
 	}
 	since := map[string]uint64{}
 	for _, share := range after {

@@ -46,8 +46,27 @@ func listedHosts(a *api.Assignment) *roaring.Bitmap {
 // A Share is an assignment together with the hosts that follow it, which are those that no earlier assignment includes.
 type Share struct {
 	*api.Assignment
-	// Followers may contain numbers that belong to no member of the service, or to no host yet.
-	Followers *roaring.Bitmap
+	// listed holds the followers. If the assignment includes all hosts, it holds those that do not follow it instead.
+	listed *roaring.Bitmap
+}
+
+// Followers returns those of the given hosts that follow the assignment.
+func (share Share) Followers(among *roaring.Bitmap) *roaring.Bitmap {
+	if share.AllHosts {
+		return roaring.AndNot(among, share.listed)
+	}
+	return roaring.And(among, share.listed)
+}
+
+// overlaps reports whether some host, enrolled or not, follows both assignments.
+func (share Share) overlaps(other Share) bool {
+	switch {
+	case !other.AllHosts:
+		return !share.Followers(other.listed).IsEmpty()
+	case !share.AllHosts:
+		return !other.Followers(share.listed).IsEmpty()
+	}
+	return true
 }
 
 // Shares divide all possible host numbers among the assignments of one goal.
@@ -59,17 +78,15 @@ func Partition(g *api.Goal) Shares {
 	if g == nil || g.Deleted {
 		return nil
 	}
-	remaining := roaring.New()
-	remaining.AddRange(0, MaxHostNumber+1)
-
+	taken := roaring.New()
 	var shares Shares
 	for _, a := range append(slices.Clip(g.Assignments), defaultAssignment(g)) {
 		if a.AllHosts {
-			return append(shares, Share{a, remaining})
+			return append(shares, Share{a, taken})
 		}
-		if followers := roaring.And(listedHosts(a), remaining); !followers.IsEmpty() {
+		if followers := roaring.AndNot(listedHosts(a), taken); !followers.IsEmpty() {
 			shares = append(shares, Share{a, followers})
-			remaining.AndNot(followers)
+			taken.Or(followers)
 		}
 	}
 	return shares
@@ -78,7 +95,7 @@ func Partition(g *api.Goal) Shares {
 // Of returns the assignment that the member with this number follows.
 func (shares Shares) Of(number uint32) *api.Assignment {
 	for _, share := range shares {
-		if share.Followers.Contains(number) {
+		if share.listed.Contains(number) != share.AllHosts {
 			return share.Assignment
 		}
 	}

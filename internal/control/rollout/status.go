@@ -117,7 +117,7 @@ func (l *Leader) Troubled(svc *state.Service) *roaring.Bitmap {
 		if share.Release != nil {
 			sound = l.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, share.Release.Id)
 		}
-		fine.Or(roaring.And(share.Followers, sound))
+		fine.Or(share.Followers(sound))
 	}
 	return roaring.AndNot(l.state.Members(svc), fine)
 }
