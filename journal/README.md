@@ -1,9 +1,21 @@
 # The journal
 
 Why things are as they are. Each entry is one decision: the problem, the options, their figures, and the wrong guesses.
-Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are those of the day on which it was written.
+Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures and the names in its code are those of the
+day on which it was written; [restructuring](restructuring.md) lists the names that have changed. The
+[glossary](../docs/GLOSSARY.md) has the product's terms.
 
-"The design" is the plan that was made before any code, and P1 to P11 are [the promises](../docs/GUARANTEES.md).
+"The design" is the plan that was made before any code, and P1 to P11 are [the promises](../docs/GUARANTEES.md). Times
+are often given as a multiple of the *floor*, the least time that the links allow. *Copies* are the bytes that crossed a
+link, divided by the size of the build. [SCENARIOS.md](../docs/SCENARIOS.md) defines these and the other result fields,
+such as `staged_s`. Corvane is the imaginary company for which Fleetwave is sized, with 120,000 hosts, 5,000 commits a
+day and a 10 GB program.
+
+## The code as a whole
+
+| | |
+|---|---|
+| [restructuring](restructuring.md) | Grouping the packages, using the field's words, and deleting what did not pay for itself. |
 
 ## Deciding
 
@@ -12,9 +24,11 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [replicated state-and-leader](replicated state-and-leader.md) | Decisions go in the log, and reports stay in the leader's memory. |
 | [permits-without-a-halt](permits-without-a-halt.md) | A goal changes only when its permits are dead, and that needs no extra entry. |
 | [assignments](assignments.md) | A goal is a list of assignments, and what a change revokes is found by comparing two goals. |
+| [ledger-and-leader](ledger-and-leader.md) | Decisions go in the log, and reports stay in the leader's memory. |
+| [permits-without-a-halt](permits-without-a-halt.md) | A goal changes only when its permits have expired, and that needs no extra entry. |
 | [answers-and-permits](answers-and-permits.md) | When a host is cut off; extended permits for slow links; trying other regions. |
-| [proofs-of-health](proofs-of-health.md) | A success rests on a roll call, because a relay can say anything. |
-| [blame](blame.md) | A build is blamed on the word of two hosts, and how a wave of one gets its second. |
+| [proofs-of-health](proofs-of-health.md) | A success rests on a proof from each host, because a relay can say anything. |
+| [blame](blame.md) | A build is blamed only when it fails on two hosts, and a wave of one host takes a second to find out. |
 | [fleet-clock](fleet-clock.md) | Keeping a deadline across failovers, with wall clocks that are hours wrong. |
 | [refused-or-unknown](refused-or-unknown.md) | When a client may say that an order will never run. |
 | [undoing](undoing.md) | What a rollback takes back, how settings go with it, and how a bar is lifted. |
@@ -38,7 +52,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [chunks](chunks.md) | How a build is named and cut. |
 | [upload](upload.md) | Which store gets a build first, and in what order the second fetches. |
 | [drafts](drafts.md) | Chunks were sent before their build had a name. Since removed, at a cost of 3.5 s on a slow manual ship. |
-| [store-bucket](store-bucket.md) | Why a store's folder is its cache, and when it removes a build. |
+| [store-bucket](store-bucket.md) | Why a store keeps a folder's builds only once, and when it removes a build. |
 | [retention](retention.md) | The replicated state decides what everybody keeps; a soak of 5,000 commits. |
 
 ## From a store to every disk
@@ -46,11 +60,11 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | | |
 |---|---|
 | [swarm-contest](swarm-contest.md) | Four ways to choose peers, and where the winner stands. |
-| [swarm-pacing](swarm-pacing.md) | Windows, brakes, CPU and the operator's caps. |
-| [swarm-depth](swarm-depth.md) | Where the swarm lost time as regions grew, and gateway groups of gateways. |
+| [swarm-pacing](swarm-pacing.md) | Request windows, CPU and the operator's caps. |
+| [swarm-depth](swarm-depth.md) | Where the swarm lost time as regions grew, and why gateways form groups. |
 | [deltas](deltas.md) | Sending about 1% of a relinked program, chunk by chunk. |
 | [cache](cache.md) | What is read before a start, and why nothing on disk says what is held. |
-| [one-port](one-port.md) | What is worth buffering under TLS, and how a crowd is let in. |
+| [one-port](one-port.md) | Optimisations under TLS, since removed, and how thousands of connections are admitted. |
 
 ## From a goal to a switch
 
@@ -59,7 +73,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 | [relays](relays.md) | A relay keeps state and no queues, so a slow host delays nobody. |
 | [swell](swell.md) | What broke under a very large fleet: rules that are right for one host, and ruinous for thousands. |
 | [status-to-relays](status-to-relays.md) | Status once crowded out permits, and is now paced. |
-| [switchover](switchover.md) | When a host blames a build, gives up, and comes back. |
+| [reconcile](reconcile.md) | When a host blames a build, gives up, and comes back. |
 | [containment](containment.md) | Stopping all that a program started, and keeping it from writing to its build. |
 | [supervisor](supervisor.md) | Starting inside a permit, and switching without losing a request. |
 | [drain](drain.md) | What freezing an idle program saves, and two timeouts that ran at different speeds. |
@@ -86,13 +100,15 @@ Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures are t
 
 | | |
 |---|---|
-| [lab](lab.md) | A lab that does not flatter, and the ways in which it did. |
-| [separate-machines](separate-machines.md) | One address for a rack, one clock for a history, and the sizes that were never had. |
+| [lab](lab.md) | How the lab avoids results that are too good, and when it failed to. |
+| [separate-machines](separate-machines.md) | Running the lab on many machines, with one history at the end. |
 | [checker](checker.md) | A checker that complains only with proof. |
 | [impatient-checker](impatient-checker.md) | Programs that misbehave, a slow link without netem, and rules that do not wait for the healing. |
 | [simulator](simulator.md) | 120,000 hosts in virtual time: what is left out, and the check that this does not flatter. |
 | [baseline](baseline.md) | The first whole version, against which later ones are timed. |
+| [performance-history](performance-history.md) | Earlier measurements of speed, with every run and caveat. |
+| [scale-history](scale-history.md) | Earlier measurements of large fleets: real, simulated and on separate machines. |
 | [rivals](rivals.md) | Tuning libtorrent, so that the comparison is fair. |
-| [last-check](last-check.md) | Checks from outside, the last one after the last fix: what they found, and what was not checked. |
+| [last-check](last-check.md) | Independent checks of the promises: what they found, and what was not checked. |
 | [bugs-found](bugs-found.md) | Each bug that a fault test or a check found, and its fix. |
 | [quotas](quotas.md) | Bounding the memory that a stranger or a stolen key can take, and why a small upload once timed out. |

@@ -1,5 +1,9 @@
 # Blame rests on evidence
 
+When a program fails on a host, either the build or the host may be at fault. This entry explains when Fleetwave
+*blames* the build, which rolls it back and bars it. An *excuse* is a reason to put a failure down to the host, such as
+a damaged disk.
+
 **The problem.** A host decided alone whether a failure was the build's, from a list of excuses, and the leader believed
 the first host that found none. Use from outside showed both halves to be wrong:
 

@@ -1,14 +1,19 @@
 # The boot guard and the witnesses
 
+The *boot guard* keeps a restarted controller out of Raft until it knows that its disk has not gone back in time. Its
+*floor* is the log position that it must reach before it may vote. A *fence* raises its peers' term, which voids any
+promise that it has forgotten. A *mark* is a log position that the leader records in the stores, so that they can act as
+witnesses. A *bare majority* is a majority with no controller to spare.
+
 Raft trusts a disk. A controller that comes back with an old one can help elect a leader that lacks a confirmed write.
 The first design had a guard for this (stay mute, ask a majority of the others, fence their term, keep a floor), and an
 untested idea for a bare majority: a mark in the stores. This is what became of both.
 
 ## Mute means not running
 
-The first design ran Raft behind a transport that refused everything. That leaves many rack gateways to watch (the heartbeat
+The first design ran Raft behind a transport that refused everything. That leaves many entry points to watch (the heartbeat
 fast path, `TimeoutNow`, snapshots), and a single voter elects itself without using the transport at all. Now Raft is
-not started until the verdict is in. What is left to guard is the floor: votes in, votes out, and the first write of a
+not started until the guard has decided. What is left to guard is the floor: votes in, votes out, and the first write of a
 leader. The last is for a disk so old that it names this controller as the only voter.
 
 ## No fence when everybody answers
@@ -33,9 +38,9 @@ A bare majority cannot know how high the absent controller's term is. Two leader
 silently. The first design fenced the stores with a counter, which stops late marks but not that. Instead the term leaps
 to the next million, and that term is the fence. The leap is written to every store before any controller uses it.
 
-The leap paid for itself twice more. A term is amnesic exactly if it is in a later era than the last command in its log:
-no flag is passed or stored, and it survives any restart. And a restore is one more leap, which outranks every surviving
-log and mark, so nothing has to be erased.
+The leap paid for itself twice more. A term may have lost entries exactly if it is in a later million than the last
+command in its log: no flag is passed or stored, and it survives any restart. And a restore is one more leap, which
+outranks every surviving log and mark, so nothing has to be erased.
 
 ## Smaller rules
 
@@ -67,13 +72,13 @@ round them.
 
 ## Evidence
 
-`go test ./internal/control/consensus` runs the real nodes in virtual time: 17 schedules, and 12 pairs of a schedule and a flawed
-guard (none, no fence, no marks) that must lose a write. Raft's timers are random, so a seed fixes the faults and not
-the run.
+`go test ./internal/control/consensus` runs the real nodes in virtual time: 17 schedules, and 12 pairs of a schedule and
+a flawed guard (none, no fence, no marks) that must lose a write. Raft's timers are random, so a seed fixes the faults
+and not the run.
 
-`CONSENSUS_SEEDS=1000 go test -v -run RandomFaultsLose ./internal/control/consensus` finished 956 seeds in the 8 minutes that it
-was given, on two cores: 183,323 writes shown in 6,536 terms, none lost, and no stale read. With the guard removed, the
-first seed caught it.
+`CONSENSUS_SEEDS=1000 go test -v -run RandomFaultsLose ./internal/control/consensus` finished 956 seeds in the 8 minutes
+that it was given, on two cores: 183,323 writes shown in 6,536 terms, none lost, and no stale read. With the guard
+removed, the first seed caught it.
 
 `bin/fleetwave-lab run scenarios/controller-disks.yaml` is the same on real processes, 300 ms apart. In its last step one
 controller is dead and the other two lose power, one of them with a damaged log. They had a leader again 7.5 s after

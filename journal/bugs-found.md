@@ -1,6 +1,7 @@
 # Bugs that fault tests and checks found
 
-One line each: what was wrong, how it was found, and the fix.
+Each item says what was wrong, how it was found, and how it was fixed, oldest first. Tests and flags have the names of their day.
+"Not the product's" marks a bug in the lab or the checker.
 
 - A store on S3 listed a build whose object was damaged, if another store refilled its wiped cache before it had read that object. Found by `TestS3`. Now only objects that the process has written or read back count.
 - An agent killed between writing the two copies of its memory, and then cut from power during the next save, came back with an older goal than it had acted on. Found by TestMemorySurvivesPowerCuts, which tries every pair of cuts. A save now overwrites the copy that is behind first, and a copy is synced when it is loaded.
@@ -34,22 +35,22 @@ One line each: what was wrong, how it was found, and the fix.
 - A revoked relay kept its hosts, since they heard of revocations only through it. Found by reading; held by `TestAHostHearsOfARevocationThatItsRelayKeepsFromIt`. Hosts ask the controllers about every ten minutes.
 - A store could make a publisher start readers without end. Shown by `TestAPublisherLeavesAStoreThatAsksForEver`. It may ask eight times.
 - A process that a build left behind could swap the output for a link, and have the builder publish its own key. Shown by `TestNoLinkThatIsMadeLaterLeadsOutOfTheCheckout`. Every read stays inside the checkout.
-- The leader cut a relay's prose in the middle of a character. The verdict that quoted it could not be marshalled, so the rollout would never have ended. Shown by `TestARelaysProseCanBeLoggedAndPrinted`. It is clipped and cleaned as it arrives.
+- The leader cut a relay's error text in the middle of a character. The verdict that quoted it could not be marshalled, so the rollout would never have ended. Shown by `TestARelaysProseCanBeLoggedAndPrinted`. It is clipped and cleaned as it arrives.
 - If a lost build turned up while its train's permits ran out, the leader would have proposed for ever an ending that the replicated state refused. Shown by `TestATrainWhoseBuildTurnsUpAtTheLastMomentGoesOn`. Only a verdict stands.
 - A stream of orders put off a verdict past the deadline. Shown by `TestAFloodOfOrdersDoesNotPutOffTheEnding`. At the deadline any ending goes first.
 - A rollback that named no rollout, and waited while a verdict ended the running one, withdrew the success before it. Shown by `TestARollbackThatAVerdictOvertakesUndoesNothingElse`. It is tied to the rollout that runs when it arrives.
 - One host that ignored challenges and kept asking for the fallback's permit held up every success. Shown by `TestOneStolenHostCannotHoldUpASuccess`. The last wave grants none for the fallback.
-- With a bare majority and no store, a rollout could start on top of an not durable success, and its rollback at the deadline then showed that success. Shown by `TestNoRolloutStartsOnTopOfAnEndingThatMayYetBeLost`. Such an order waits, and is then refused.
+- With a bare majority and no store, a rollout could start on top of a success that was not yet durable, and its rollback at the deadline then showed that success. Shown by `TestNoRolloutStartsOnTopOfAnEndingThatMayYetBeLost`. Such an order waits, and is then refused.
 - Withdrawn commits still showed as shipped, and after any operator's rollback, halving shipped the suspects again. Shown by `TestWithdrawnCommitsWaitForTheFixAndAreNotHalved`. They go back in the queue, and wait for a later commit.
 - A lost build was made again only for the head, so a sound commit under a broken head waited for the fix. Shown by `TestALostBuildIsMadeAgainThoughTheHeadIsBroken`. It is now the newest commit that could ship.
 - A build was collected between its upload and its builder's report, if ten more had been registered meanwhile. Shown by `TestABuildOutlastsItsUploadHoweverManyFollowIt`. It is kept until a commit names it.
-- A build stayed ready on the word of a store that had been retired or revoked. Shown by `TestAStoreThatIsShutOutNoLongerMakesABuildReady`. Its word goes with its key.
+- A build stayed ready on the report of a store that had been retired or revoked. Shown by `TestAStoreThatIsShutOutNoLongerMakesABuildReady`. Its copies now stop counting when its key is revoked.
 - After a restore, host numbers were given out again, and two hosts could share one at a relay. Shown by `TestNoHostNumberIsGivenTwiceAcrossARestore`; held also by `TestTwoHostsCannotShareANumber`. The member list carries a limit, and a relay goes by the directory.
 - Enrolments were batched by count, so a thousand hosts with many labels could pass the limit on an entry, and all be refused for good. Found by reading, and not tested. They are batched by size.
 - A link capped at 30 Mbit/s carried 33.3, because all nine importers of a region spent the same saved-up time at once. Found by `TestLimitsHoldAndChangeLive`. They now wake at different moments, and save less.
 - `plan` called a service unchanged if only its `notify` had changed. Found by reading; shown by `TestAPlanNamesTheSectionThatChanges`. It compares that too.
 - A relay ranked member lists by version alone, where every other node puts newer keys first. So one member list signed with a stolen old key kept it from passing on any later one, until it restarted. Found by reading; shown by `TestHostsHearOfNewKeysWhateverVersionTheOldOnesSigned` and `TestAMemberListThatClaimsNewerKeysThanSignedItDisplacesNoOther`. There is now one rule, and a relay passes on only what it has itself adopted.
-- Hosts left a relay that was only slow, and their handshakes kept it so: 120,000 never recovered. Found by `swell`. They hesitate in proportion to their number, and relays greet them in turn.
+- Hosts left a relay that was only slow, and their handshakes kept it so: 120,000 never recovered. Found by `swell`. They now wait a random time that grows with their number, and relays admit them in turn.
 - Replacing a wave's stragglers voided the permits on their way and so made more, without end. Found by `swell` at 120,000. The wait grows with the fleet; not yet run again at that size.
 - Watchers whose relay restarted stayed on the controllers for good. Found by `swell`. They go back after 10 s.
 - An agent whose port was in use enrolled before it failed, and left a silent host that no rollout in a small fleet could do without. Found by making mistakes while following the guide. The port is now tried first.
@@ -61,16 +62,16 @@ One line each: what was wrong, how it was found, and the fix.
 - Not the product's: in one seed of 10,000 hosts ignored every goal, after two elections that lost entries reused an epoch. `explore`'s model of the log lacked the leap of the term that the real boot guard makes, and that epochs follow. It has it now.
 - In a large region, gateways took a busy gateway for a failed one, and brought its pieces across the WAN again (1.25 copies, simulated). Found by `fleetwave-lab sim scenarios/corvane.yaml`. Those pieces now wait until the end is near ([simulator](simulator.md)).
 - While a large build filled a host's link, the small builds of other services got nothing until it was whole, and one rollout ran out of time. Found by `scenarios/faults/hot-service.yaml`. Each download judged the room for requests by the size of its own pieces, so one with large pieces kept it fuller than the others would ever allow. They now share one measure.
-- A leader whose wall clock was hours fast, after an election that lost entries, rolled a rollout back and showed that not durable, as if its deadline had passed. When that entry was lost too, the rollout ran again (P1). Found by `explore`, one seed in 10,000. Only the fleet's own clock now makes a rollback inevitable.
+- A leader whose wall clock was hours fast, after an election that lost entries, rolled a rollout back and showed that ending before it was durable, as if its deadline had passed. When that entry was lost too, the rollout ran again (P1). Found by `explore`, one seed in 10,000. Only the fleet's own clock now makes a rollback inevitable.
 - Three controllers waited, rightly, for an entry that a store had marked and none of them had. When both stores then lost power they forgot the mark, vouched for each other and went on without 91 entries. Two disks had been lost at once, which is more than P10 promises, but they had known better. Found by `chaos --minutes 6 --seed 9104`. A controller now remembers the highest mark until it restarts.
 - Not the product's: in that run `chaos` wiped a controller while another's corrupt log was still to be found, against its own rule of one at a time. It now counts a corrupt controller as having lost data until it has restarted and caught up.
 - The same run showed more: with most controllers plainly empty and no store answering from the start, they went on with whatever the last one had (P10). `TestAnEmptyMajorityWaitsForTheStores` lost a write. They now wait for every store, or for an operator.
 - A build's log was missing in a fleet that had only just started. Found by `commits.txtar` on two cores. The likely cause, from reading: the builder had not yet heard of any store. It now asks for the member list first.
-- Bits that flipped on a builder's disk before its output was hashed were sealed, and ran on every host (P2). Found by `chaos`, seeds 9111 and 9202. A service can now name a command that checks the output after the hash ([builders](builders.md)).
-- A host that had given up on the stable build, and slept through a rollback, went on serving the rolled-back build until the next candidate had arrived (P5). Found by reading, and shown in `switchover/testdata/rollback.txt`. It now tries the stable build meanwhile.
+- Bits that flipped on a builder's disk before its output was hashed were signed as part of the build, and ran on every host (P2). Found by `chaos`, seeds 9111 and 9202. A service can now name a command that checks the output after the hash ([builders](builders.md)).
+- A host that had given up on the stable build, and slept through a rollback, went on serving the rolled-back build until the next candidate had arrived (P5). Found by reading, and shown in `internal/host/reconcile/testdata/rollback.txt`. It now tries the stable build meanwhile.
 - Not the product's: `check` held a start against a build that was forgotten 100 s later, shipped again, and read before it was ready again (P7). Seen twice with `chaos`, seed 9202. It now knows when a build may have been forgotten.
 - A thief of the fleet's keys could make up an admin, give one order, and so be renewed through every later rotation (P11). Found by `chaos --minutes 2 --seed 301 --chores controllers,keys,theft,exclude`. An order no longer puts an unknown key into the log ([key-rotation](key-rotation.md)).
-- The first mend of that checked the key and not the role, so a thief who also had a viewer's key could make it an admin's until the retirement, and create a token that outlived it (P11). Found by hand, from the runbook. The log now decides both.
+- The first fix for that checked the key and not the role, so a thief who also had a viewer's key could make it an admin's until the retirement, and create a token that outlived it (P11). Found by hand, from the runbook. The log now decides both.
 - `keys retire`, repeated with its key after an unknown fate, was refused for ever, because the log had kept its answer of "too early". Found by `chaos --minutes 4 --seed 308 --chores revoke,overrule,exclude,theft,keys`. That is now checked before the log, and a kept refusal says that it is one.
 - A restore brought back tokens that had been revoked, or voided by `keys retire`, since the backup (P11). Found by hand, from the runbook. The member list now counts those revocations, and outlives the log.
 - A write to a build during the reading before its start, to a part already read, went unseen, and the program started. That is inside P2's stated limit, so `check` excused it. Found in the history of `damage-before-a-wave.yaml`. A reading is now repeated if a file changed during it.

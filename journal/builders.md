@@ -1,5 +1,8 @@
 # Builders: whose fault is it?
 
+A builder watches a service's git branch, reports new commits to the controllers, and *claims* commits to build. A claim
+is a lease, which lapses unless the builder renews it.
+
 Builders do not know of each other, and keep only caches. That leaves three things to get right.
 
 **Racing to report a commit.** Each builder polls with `git ls-remote`, and the controllers take commits only after the
@@ -34,10 +37,10 @@ front. Submodules and LFS are left to the build command.
 arrived and the culprit was named. But the frozen builder had two calls waiting for work, was given two commits, and
 sat on both for 4 s. Now one job asks at a time.
 
-**Damage before the hash.** `chaos` (seeds 9111 and 9202) flipped bits in a builder's output after the build had written it
-and before it was hashed. The builder sealed it, and every check after that agreed that these were the right bytes. I first
-called this outside the promises, since builders are trusted. But trusting a builder is not trusting its disk, and this is
-the one place where a flipped bit reaches every host. The options:
+**Damage before the hash.** `chaos` (seeds 9111 and 9202) flipped bits in a builder's output after the build had written
+it and before it was hashed. The builder had it signed, and every check after that agreed that these were the right
+bytes. I first called this outside the promises, since builders are trusted. But trusting a builder is not trusting its
+disk, and this is the one place where a flipped bit reaches every host. The options:
 
 | | |
 |---|---|
@@ -46,6 +49,6 @@ the one place where a flipped bit reaches every host. The options:
 | A file of checksums in a fixed format | Build tools differ in what they record. |
 | **A command, `source.verify`, run after the hash** | Kept. Damage before the hash is still there for it to find. |
 
-It could run beside the upload, and save its own time. It runs first, so that damaged bytes are never sealed. A service
+It could run beside the upload, and save its own time. It runs first, so that damaged bytes are never signed. A service
 without it is as exposed as before. `damaged-output.yaml` had eight starts of damaged payloads before, and has none now;
 each of its commits took 10 s longer, to be built again.

@@ -1,5 +1,8 @@
 # Builds on a local disk
 
+The *cache* is the package that keeps builds on the disk of a host or a store. A *copy* is one build in it, and is
+*whole* once every chunk is present, verified and synced.
+
 ## What must be read before a start?
 
 P2 says that every chunk on disk matches when a program starts. Three ways to keep that:

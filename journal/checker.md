@@ -1,5 +1,8 @@
 # A checker that complains only with proof
 
+The *checker* (`fleetwave-lab check`) reads the history of a lab run, which records what could be seen from outside the
+product, and says whether a promise was broken.
+
 **Problem.** The promises are about instants that nobody outside can see: when a rollback was committed, when a program
 was `exec`ed, whether a majority was "up". A checker that guesses cries wolf on a busy computer, and then its limits get
 loosened until it is silent.

@@ -1,5 +1,8 @@
 # How a build is cut
 
+A build is a folder of files. It is divided into *chunks*, and its *manifest* lists the files and each chunk's hash. A
+*piece* is a chunk as it is encoded for the network.
+
 **The name.** A build is the SHA-256 of its manifest, in a small binary form of our own. Protobuf was not used because
 it has no canonical encoding; the parser encodes what it read again, and refuses any difference. Of a file's mode only
 "executable" is kept, as in git. The rest is the builder's umask, and a bad build barred by its hash must not come back

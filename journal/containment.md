@@ -1,5 +1,8 @@
 # Containing a program
 
+The supervisor must be able to stop every process that a program started, and must keep the program from changing its
+own build. The *launcher* is the short-lived process that prepares a program's surroundings and then executes it.
+
 **The problem.** A program was known by its process group. A child that called `setsid` left the group, so it went on
 answering on the shared socket after a rollback, and a build that served from such a child was excused for ever as "another
 process took its port". A program could also write to its build. Its crashes were then put down to the disk, and Python did

@@ -3,7 +3,7 @@
 ## The problem
 
 P11 wants every connection authenticated. P10 wants clocks that are hours wrong to cost nothing, and P8 wants a cut-off
-host to go on. A host also meets strangers all the time, because the swarm's neighbours change. So a peer must be able to
+host to go on. A host also meets new peers all the time, because the swarm's neighbours change. So a peer must be able to
 judge a caller with no controller at hand, and with a bad clock.
 
 ## What was chosen

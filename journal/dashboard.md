@@ -1,5 +1,7 @@
 # The dashboard
 
+`fleetwave dashboard` shows the fleet in a browser. This entry explains where it runs and how it stays small.
+
 **Where it runs.** It must be behind the same roles as everything else, and a role is an Ed25519 client certificate,
 which browsers do not present. Serving it from the controllers would need a second way to log in, and a second thing to
 attack on the nodes that matter most. So `fleetwave dashboard` serves it on loopback and calls the fleet with the

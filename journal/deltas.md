@@ -1,5 +1,9 @@
 # Deltas
 
+A *delta* encodes a chunk of a new build as its difference from the *base*, an earlier build that the receiver already
+holds. A *window* is a stretch of the base, and an *anchor* is a short sample of it by which similar stretches are
+found.
+
 A relink moves addresses all through a program, so two builds share almost no chunk: 9 of 898 after a one-line
 change. The early experiments showed that subtracting a window of the old build beats the alternatives. This entry is
 about making that work for each chunk alone, lazily, on a store.

@@ -1,5 +1,7 @@
 # Draining a program
 
+After a switch, the old program *drains*: it has a set time (`run.drain`) to finish its requests before it is killed.
+
 ## Is freezing an idle program worth its code?
 
 A program that inherits the socket and ignores its stop signal accepts clients until it is killed. After the drain, the

@@ -1,5 +1,8 @@
 # Failover
 
+A *failover* is the time from the death of the leading controller until another one leads. This entry explains the Raft
+transport and the timeouts that keep it short.
+
 Wanted: about 2 s at 80 ms round trips, and no needless elections at 300 ms on loaded links. Raft's defaults took 2.3 to
 3.1 s in an experiment before the design.
 

@@ -1,5 +1,8 @@
 # The fleet's clock, and the one decision that needs no witness
 
+Deadlines and bakes are measured on the *fleet's clock*, which the controllers keep in the log. A *tick* is an empty log
+entry that only advances that clock. [boot-guard](boot-guard.md) explains witnesses and bare majorities.
+
 **Problem.** P1 gives a rollout 45 minutes "from being accepted", across failovers and with wall clocks that are hours
 wrong.
 
@@ -27,7 +30,7 @@ later leader would repeat it". That is not so as it stands. The ticks that led u
 the rollback. If one of the three comes back with an old disk and the other two are dead, the new leader has neither,
 thinks that there is time left, and could end the same rollout as a success.
 
-So the boot guard says when an election may have lost such entries (the term is *amnesic*), and that term's first
+So the boot guard says when an election may have lost such entries (`LostEntries`), and that term's first
 command looks again at every running rollout. Rolling them all back would be simplest and is safe, but a sound
 controller that restarts beside a bare majority would then cost a rollout. Instead a rollout goes on only if the wall
 clock agrees with the fleet's clock, and also says that there is time left; the difference between the two is charged
@@ -35,7 +38,7 @@ to its deadline (`explore` found a rollout that ran 7 s over without that). A wa
 way, costs the rollout and nothing else. What is still assumed is in docs/GUARANTEES.md: that the new leader's wall clock
 is not behind by just about the time that was lost.
 
-**The other half.** A leader could commit a success and then find that it cannot secure it, and so cannot show it. To
-make that rare, a leader that hears no store ticks twice a second, and decides nothing but the deadline unless one of
-those ticks has just been durable. The window that remains is the last store and the spare controller both going within
+**The other half.** A leader could commit a success and then find that it cannot make it durable, and so cannot show it. To
+make that rare, a leader that can reach no store ticks twice a second, and decides nothing but the deadline unless one of
+those ticks has just become durable. The window that remains is the last store and the spare controller both going within
 that second.

@@ -1,24 +1,28 @@
-# The last check
+# Independent checks of the promises
 
-Each round was made from the promises and the documents, by someone who wrote none of the product. The lab recorded what clients
-sent and got back while nodes failed, and the record was judged. The machine was busy, so no time here is a result.
-[bugs-found.md](bugs-found.md) has the fixes.
+This entry records the independent checks that were made up to commit c97c5eb. The product has changed since:
+[drafts](drafts.md) are gone, `--drafts` is now `--slow-shippers`, and the scenario `drafts-and-rollbacks` is now
+`slow-ships-and-rollbacks`. *Chores* are the runbook's maintenance tasks.
+
+Each round was made from the promises and the documents, by someone who wrote none of the product. The lab recorded what
+clients sent and got back while nodes failed, and the record was judged. The machine was busy, so no time here is a
+result. [bugs-found.md](bugs-found.md) has the fixes.
 
 ## Earlier rounds
 
-**8adcfa9 to 757dc03.** 32 chaos runs had 3,130 rollouts and 3,268 faults, and five failed. A first attempt ran 22 labs at once, used
-up the machine's process ids, and was thrown away. Found:
+**8adcfa9 to 757dc03.** 32 chaos runs had 3,130 rollouts and 3,268 faults, and five failed. A first attempt ran 22 labs
+at once, used up the machine's process ids, and was thrown away. Found:
 
 - A large build starved the small builds of other services.
 - Controllers that knew their logs to be short went on when the stores fell silent (seed 9104, with two disks lost at once).
-- Damage on a builder's disk was sealed and run (9111, 9202). A service can now give a `source.verify` command.
+- Damage on a builder's disk was signed and run (9111, 9202). A service can now give a `source.verify` command.
 - Three faults of the lab (9123, 9201, 9202). `explore --seeds 10000` found three bugs, and was clean at cb28629.
 
-**The fleet's upkeep, 02380f0 to 69e1586.** It had never met faults or load, so `chaos --chores` was written. 23 runs had 1,443
-rollouts and 1,824 faults, and seven failed. Found, some of it by hand:
+**The fleet's maintenance, 02380f0 to 69e1586.** It had never met faults or load, so `chaos --chores` was written. 23
+runs had 1,443 rollouts and 1,824 faults, and seven failed. Found, some of it by hand:
 
-- Three ways for a thief to outlive `keys retire` (P11): a made-up admin was renewed, a viewer's key made an admin's token, and a
-  restore revived tokens.
+- Three ways for a thief to outlive `keys retire` (P11): a made-up admin was renewed, a viewer's key made an admin's
+  token, and a restore revived tokens.
 - `keys retire`, repeated after an unknown fate, was refused for ever (308, P8).
 - Hosts stayed with relays that heard no leader, and were 11 s late off a rolled-back build (321, P5).
 - Faults of the lab (304, 306).
@@ -40,41 +44,45 @@ c97c5eb and this entry.
 | 99df5df | 7002, 7011 to 7017 | 611 | 716 | none | 41 of 41 | | | |
 | **c97c5eb** | 7102, 7111 to 7116 | 512 | 599 | 7112 | 42 of 42 | clean | 13 of 13 | passed |
 
-The 42 are all of `scenarios/faults`, and `smoke`, `split-rollback`, `every-fault`, `host-faults`, `store-faults`, `controller-disks`,
-`thin-store-link` and `slow-shipper`. Four are new, with several faults at once on uneven fleets under load: `narrow-waves`,
-`dead-gateways`, `trains-and-damage` and `drafts-and-rollbacks`. They found nothing. A run of `half-a-percent` at b27c4d8 was stopped
-by hand, and is not counted. At c97c5eb four chaos runs had chores, three had drafts and two had five controllers, and none of 1.2
-million requests to the programs failed without an excuse.
+The 42 are all of `scenarios/faults`, and `smoke`, `split-rollback`, `every-fault`, `host-faults`, `store-faults`,
+`controller-disks`, `thin-store-link` and `slow-shipper`. Four are new, with several faults at once on uneven fleets
+under load: `narrow-waves`, `dead-gateways`, `trains-and-damage` and `drafts-and-rollbacks`. They found nothing. A run
+of `half-a-percent` at b27c4d8 was stopped by hand, and is not counted. At c97c5eb four chaos runs had chores, three had
+drafts and two had five controllers, and none of 1.2 million requests to the programs failed without an excuse.
 
 Each of the 42 was then run twice more at 44a9345, whose product is that of c97c5eb, and all 84 runs passed.
 
 ### What failed
 
-- **The product, P1.** `explore` seeds 3020, 3995 and 5719. A leader was frozen with a rollback that it had not durable, and the entry
-  was lost. On waking it showed that ending, after the next leader had shown a rollback with another reason. Fixed in c97c5eb.
-  It was never seen on real processes.
-- **The lab.** Seed 7002. A power loss undid a wipe that had not been synced, and the lab took the rightly refused restore for done.
-  Fixed in 99df5df, where the seed passes.
-- **The checker.** Seed 7112. A store was revoked, so a build that had run before was no longer ready. No host started it until it
-  was. With aad32fe the same record passes.
+- **The product, P1.** `explore` seeds 3020, 3995 and 5719. A leader was frozen with a rollback that was not yet
+  durable, and the entry was lost. On waking it showed that ending, after the next leader had shown a rollback with
+  another reason. Fixed in c97c5eb. It was never seen on real processes.
+- **The lab.** Seed 7002. A power loss undid a wipe that had not been synced, and the lab took the rightly refused
+  restore for done. Fixed in 99df5df, where the seed passes.
+- **The checker.** Seed 7112. A store was revoked, so a build that had run before was no longer ready. No host started
+  it until it was. With aad32fe the same record passes.
 
-Both mends of the lab were reviewed, and so was e97b312, which tells the checker that only 2,000 shipped commits are listed. With that
-version every other record is judged as before, and the 12 planted bugs that leave a history are still caught.
+Both fixes to the lab were reviewed, and so was e97b312, which tells the checker that only 2,000 shipped commits are
+listed. With that version every other record is judged as before, and the 12 planted bugs that leave a history are still
+caught.
 
 ### What the checker excuses
 
-A second, cruder reading of the records excused nothing. It found no refused write that was later read, and no success short of 99.5%.
-All that it did find is within what [GUARANTEES.md](../docs/GUARANTEES.md) and [CONTROLLERS.md](../docs/CONTROLLERS.md) allow:
+A second, cruder reading of the records excused nothing. It found no refused write that was later read, and no success
+short of 99.5%. All that it did find is within what [GUARANTEES.md](../docs/GUARANTEES.md) and
+[CONTROLLERS.md](../docs/CONTROLLERS.md) allow:
 
 - Eight programs started with a damaged payload. Each time the damage came within about 30 ms after the fork (P2).
 - Two cut-off hosts started a last good build whose withdrawal they had not heard of (P4).
-- After a restore from a backup, some rollouts ended otherwise than before, and builds that had been rolled back since the backup ran again.
+- After a restore from a backup, some rollouts ended otherwise than before, and builds that had been rolled back since
+  the backup ran again.
 
 ## Not checked
 
 - The other files in `scenarios/`, which [PERFORMANCE.md](../docs/PERFORMANCE.md) and [SCALE.md](../docs/SCALE.md) measure.
 - Fleets over 200 hosts, separate machines, and any speed. The attacks run with no faults beside them.
 - That a rollback downloads nothing; that a dead shipper's drafts are removed; that a status is as old as it says.
-- Under faults: retiring a host or a store; overruling with an old disk; restoring from a log that lags; a node that enrols between a
-  backup and its restore; that a refused order of upkeep never runs; a force push; an upgrade to another version in this round, or
-  going back to an older one; a stolen relay's revocation; the cap on a host; `doctor`, metrics and webhooks.
+- Under faults: retiring a host or a store; overruling with an old disk; restoring from a log that lags; a node that
+  enrols between a backup and its restore; that a refused maintenance order never runs; a force push; an upgrade to
+  another version in this round, or going back to an older one; a stolen relay's revocation; the cap on a host;
+  `doctor`, metrics and webhooks.

@@ -1,5 +1,8 @@
 # What the models taught
 
+Two protocols are also written as models for the spin model checker: the [boot guard](boot-guard.md), whose entry
+explains fences and witnesses, and the [permits](permits-without-a-halt.md).
+
 `model/guard.pml` and `model/permit.pml` were written after the code, from the rules. `go test ./model` has spin search
 them, and refute 21 flawed variants: 8 s on six cores. `-tags long` adds the last two rows, and one more flaw.
 
@@ -20,7 +23,7 @@ order is strict: stores, peers, stores. The old order is kept as the flaw `REREA
 
 **My first invariant was wrong.** It said that no leader lacks an earlier committed entry. Spin answered with figure 8 of
 the Raft paper: an inherited entry is committed in the term that commits it, not in its own. That is the reason why
-`Secure` counts nothing below the term's own barrier.
+no entry counts as durable until the term's own first entry (its barrier) does.
 
 **Two doubts were settled.** Skipping the fence when every peer answers holds. And the rule that a pre-vote raises the
 voter's term is needed: without it (`PREVOTE_KEEPS_TERM`) five controllers elect two leaders in one term. I could check
@@ -30,5 +33,5 @@ that only at the larger bounds.
 that grants are outstanding. And a leader that has proposed a rollback must not grant again while that proposal's fate is
 open (`GRANTS_WHILE_IN_DOUBT`). The majority must also be confirmed after the ask arrives, not merely before the grant.
 
-Not modelled: changes of membership and member list, snapshots, an old disk other than an empty one, two damaged controllers,
-and whether anything ever makes progress. Three leaders and three asks did not finish in 40 s.
+Not modelled: changes of the voters or of the member list, snapshots, an old disk other than an empty one, two damaged
+controllers, and whether anything ever makes progress. Three leaders and three asks did not finish in 40 s.

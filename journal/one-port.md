@@ -1,5 +1,8 @@
 # One port, and what is worth buffering under TLS
 
+Every node listens on a single TLS port. This entry records the optimisations that were tried beneath TLS, **all of
+which have since been removed**, and how a node admits thousands of connections at once.
+
 ## The problem
 
 The same connections carry the swarm's gigabytes and a relay's 8,000 idle hosts. Go's TLS makes a system call for each
@@ -46,12 +49,13 @@ Without it, the optimisations saved about 9% of the CPU and about 1% of the time
 That did not justify `unsafe`, a second write path in `transfer` and a socket with two modes, so all four went. The
 removal probably costs that 9%. Commit 1e304b2 has them, and `BenchmarkBulkUnbatched` too.
 
-## A crowd
+## Thousands of connections at once
 
-`go test ./internal/transport/wire -bench ReconnectStorm -benchtime 1x -cpu 2` connects 8,000 hosts at once. With the first version it took
-2.3 s on two cores for both ends, with no failure, and 21 kB of heap for each host, again for both ends.
+`go test ./internal/transport/wire -bench ReconnectStorm -benchtime 1x -cpu 2` connects 8,000 hosts at once. With the
+first version it took 2.3 s on two cores for both ends, with no failure, and 21 kB of heap for each host, again for both
+ends.
 
 At most 4,096 handshakes run at once. With only that bound and the 10 s timeout, 4,096 callers that say nothing would shut
-the port. Putting the oldest out at once would let a crowd of honest hosts put each other out. So when this admission queue is full
-the oldest is put out once it has had 2 s. This slows an attacker down, and does not stop one that opens more than about
+the port. Evicting the oldest at once would let a burst of honest hosts evict each other. So when this admission queue is full
+the oldest is evicted once it has had 2 s. This slows an attacker down, and does not stop one that opens more than about
 2,000 connections a second.

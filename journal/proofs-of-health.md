@@ -1,4 +1,7 @@
-# A success rests on a roll call
+# A success rests on proofs that relays cannot forge
+
+Before a rollout succeeds, the leader asks every host to prove its health in a way that no relay can forge. That
+exchange is the *attestation*.
 
 **Problem.** Relays sum the hosts' reports into bitmaps, and a stolen relay can set any bit. P11 says that it must not be
 able to forge a success, and P6 that health is fresh and lasts through the last bake.
@@ -15,10 +18,10 @@ able to forge a success, and P6 that health is fresh and lasts through the last 
 It costs one round trip to the hosts for each rollout. A host's MAC key derives from the fleet's secret, its number and
 its public key, so the controllers store nothing for it and a new key ends the old one's proofs.
 
-The challenge also settles "through the last bake" without the leader tracking each host: one that restarted in the bake
+The challenge also establishes "through the last bake" without the leader tracking each host: one that restarted in the bake
 declines, and the leader asks again until enough have baked (`TestAHostThatRestartsInTheLastBakeBakesAgain`).
 
-**A host in two relays' sums.** After a host changes relay, the old one repeats its last report for up to 6 s. Tracking
+**A host in two relays' summaries.** After a host changes relay, the old one repeats its last report for up to 6 s. Tracking
 which relay is newer needs state that a new leader lacks. Instead a host is healthy only if every relay that claims it
 says so. A stale relay can then delay a wave by those seconds, but cannot hide a failure.
 

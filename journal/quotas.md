@@ -1,5 +1,8 @@
 # Bounding the memory that a caller can take
 
+A *stranger* is a caller with no certificate, and a *member* is one that has enrolled. A *summary* is the message in
+which a relay passes its hosts' reports to the leader.
+
 **The problem.** A caller with no certificate could begin `Enrol` calls and never finish them. The handshake was bounded,
 and so was each request's size, but HTTP/2 allows 250 calls on a connection and nothing bounded the connections. From
 outside, 80 connections took a leader from 61 MB to 1.1 GB. A stolen relay did much the same with long strings in its

@@ -1,9 +1,12 @@
 # When a host blames a build, gives up, and comes back
 
-**The problem.** One word from a host, FAILED, can roll a build back and bar it. And P4 forbids flipping between a
+Package `reconcile` decides what one host does about one service. This entry has its first rules for a program that
+fails. Two have changed since: [blame](blame.md) has when a build is blamed, and
+[answers-and-permits](answers-and-permits.md) has when a host counts as cut off.
+
+**The problem.** One report of failure from a host could roll a build back and bar it. And P4 forbids flipping between a
 build and its fallback, while P6 wants every host brought to the goal unprompted. These rules were reasoned, not
-measured. `internal/host/reconcile/testdata` shows each as a transcript. One word is no longer enough, and
-excuses now run out: see [blame](blame.md).
+measured. `internal/host/reconcile/testdata` shows each as a transcript. 
 
 **Verify before blaming.** After a failure the host reads the build back from disk, and only sound bytes count against
 it. Reporting at once would be faster by one verification. But flipped bits on one canary would then bar a good build,

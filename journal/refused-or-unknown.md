@@ -1,5 +1,7 @@
 # Refused, or unknown
 
+When an order fails, the operator needs to know its *fate*: was it refused for good, or might it still run?
+
 ## The problem
 
 P8 says that a refused rollout never runs later. A client that retries can break this with no bug on the server: its

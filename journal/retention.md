@@ -1,11 +1,14 @@
 # The replicated state decides what everybody keeps
 
+This entry explains which builds and records are kept, and who decides. Corvane is the imaginary company of 120,000
+hosts and 5,000 commits a day for which Fleetwave is sized.
+
 **Problem.** 5,000 commits a day each leave a record, a build in two stores, and perhaps a rollout. Nothing may grow
 without bound, and nothing that a goal, a rollback or an upload needs may go.
 
 **Options.** Each store could collect by age or by size, as registries do. But a store cannot know what a rollback will
-need, and two stores would disagree. So the replicated state keeps a bounded list of builds (`replicated state/retention.go`), the leader sends
-that list to the stores as their catalogue, and they keep exactly that. Hosts go by their goal.
+need, and two stores would disagree. So the replicated state keeps a bounded list of builds (`state/retention.go`), the
+leader sends that list to the stores as their catalogue, and they keep exactly that. Hosts go by their goal.
 
 The limits are counts and not ages, so that the size of a snapshot is known: for each service 2,000 rollouts and 2,000
 shipped commits. At Corvane's rate that is some days of endings. Whoever needs them for longer takes the webhook.
@@ -30,5 +33,5 @@ A builder's disk rises and falls, between 2 and 25 MB. The run does not fill the
 first 3,000 commits have been forgotten, and here a fix follows its fault within two seconds, so that a train usually
 passes over a crashing commit or takes the fix before the search is done.
 
-At `52c7279` three runs side by side, on a busy machine, shipped every commit in 296 rollouts each. Their 99th percentiles were
-12.5, 12.5 and 13.6 s, and their controllers ended at 97 MB or less.
+At `52c7279` three runs side by side, on a busy machine, shipped every commit in 296 rollouts each. Their 99th
+percentiles were 12.5, 12.5 and 13.6 s, and their controllers ended at 97 MB or less.

@@ -4,7 +4,7 @@ A comparison is worth something only if the other side is at its best. `fleetwav
 only, no encryption, 128 KiB pieces, a request queue of 64, every peer unchoked, and a tracker that knows the racks.
 
 Every figure here is one real run on a shared computer that was 35 to 90% busy, most of it other work. Trust large
-differences only. "Calls" are those that one rack makes to other racks of its region, and to other regions.
+differences only. "Calls" are the connections that one rack makes to other racks of its region, and to other regions.
 
 ## nine-regions, as it is
 
@@ -40,7 +40,8 @@ Pieces of 32 KiB, a queue of 16, one origin, four runs at once.
 | only 3 hosts of a rack have outside peers | 2.10 to 2.27 | 1.7 to 1.9 |
 | only 1 or 2 do | not done at 2.4 | |
 
-Few rack gateways (commit 8ed9b96) cut the copies and still lost, presumably because a rack gateway's own link must also feed its rack.
+Giving outside peers to only a few hosts of each rack (commit 8ed9b96) cut the copies and still lost, presumably because
+such a host's own link must also feed its rack.
 
 ## What to quote
 

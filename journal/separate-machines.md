@@ -1,7 +1,10 @@
 # The lab on separate machines
 
+In `fleetwave-lab machines`, each machine runs one rack of a scenario, which is its *share*, and one *driver* plays the
+steps.
+
 One computer cannot show what many kernels, disks and clocks do. The lab had to run on separate machines, start nothing
-remotely, and still end in one history that the checker can judge. The figures are in [SCALE.md](../docs/SCALE.md).
+remotely, and still end in one history that the checker can judge. The figures are in [scale-history](scale-history.md).
 
 ## One address for a rack
 
@@ -47,22 +50,23 @@ No promise broke, and no bug in the product was found. Two things cost time on o
 - On a full core, 102 starts were given up because the permit ran out first, and were tried again.
 
 The shares' counters show each host's bytes second by second, which told where the time goes. At e3781b5, single hosts in
-every far rack fell behind, and ended 5 s late. With gateway groups of gateways (c2079cc) one host was left, the same in all three
+every far rack fell behind, and ended 5 s late. With gateway groups (c2079cc) one host was left, the same in all three
 builds, 3 to 5 s late. At 10fd5f8 it was gone. [swarm-depth](swarm-depth.md) has those changes, which were made in the
 simulator. The machines confirmed the gain, from 1.22 to 1.11.
 
 ## What was not measured
 
-A whole run on more than 64 machines. I asked for more about every ten minutes for two hours, and got 8, 8 and 16. Later 64 were to be
-had, for one run without faults, which took 1.13 x the floor. Two requests for 252 were refused. A third was granted, but
-the machines took ten minutes to start, which left time for one ship of the two: 1.20 x the floor, at 67b400f. I stopped
-the driver after it, so the result is `ok=false` and P10 is unchecked. The WAN carried 1.18 copies, against 1.11 on 64
-machines. I have not looked into why.
+A whole run on more than 64 machines. I asked for more about every ten minutes for two hours, and got 8, 8 and 16. Later
+64 were to be had, for one run without faults, which took 1.13 x the floor. Two requests for 252 were refused. A third
+was granted, but the machines took ten minutes to start, which left time for one ship of the two: 1.20 x the floor, at
+67b400f. I stopped the driver after it, so the result is `ok=false` and P10 is unchecked. The WAN carried 1.18 copies,
+against 1.11 on 64 machines. I have not looked into why.
 
-To give a share more others to talk to, I put several on each machine, on different ports. 64 racks of 4 hosts on 16
+To give each share more peers, I put several on each machine, on different ports. 64 racks of 4 hosts on 16
 machines needed no change in the lab, and took 1.13 x the floor. 252 racks of one host worked too (7cd2212), and their
 records merged and passed the checker. With 40 MB they took 2.3 and 2.1 x the floor, on machines that were up to 91% busy.
 The simulator gives 2.0 for that shape with 200 MB, so it is not only the CPU. I have not found the cause.
 
-A first try of those 252 racks, with 200 MB, gave no result: the driver's machine was lost after about a minute, with its
-record. I do not know why. The others were using about 1.2 GB of their memory, and so was its replacement after the second try.
+A first try of those 252 racks, with 200 MB, gave no result: the driver's machine was lost after about a minute, with
+its record. I do not know why. The others were using about 1.2 GB of their memory, and so was its replacement after the
+second try.

@@ -1,6 +1,9 @@
 # Sound commits among bad ones
 
-**The problem.** The train assumed one fault at a time. It halved the commits before the first barred one and tried the
+When a rollout of several commits fails, the train searches the waiting commits for sound ones. A *gap* is a run of
+untried commits between two that have failed. The *culprit* is the commit that introduced a fault.
+
+**The problem.** The train assumed one fault at a time. It bisected the commits before the first barred one and tried the
 newest after the last, so a fix and a sound commit that were merged together with a second fault never shipped. It also
 believed every failed build, and left when dead hosts had already made a success impossible. All three were seen on real
 processes; the scripts `two-faults`, `rebuild` and `silent-host` repeat them.
@@ -22,7 +25,7 @@ as a failure for the order of tries, and gets further turns when nothing is untr
 These were compared by argument, and only the last was built. The first gap still goes before all others, because halving it
 names the culprit, and the search still takes turns with the newest commit, as [trains](trains.md) chose.
 
-I expected the extra tries to delay the fix, and had a patience in mind before which no gap would be searched. The simulator
+I expected the extra tries to delay the fix, and had in mind a delay before which no gap would be searched. The simulator
 said that it is not needed (`scripts/trains.sh faults` and `long`; seconds, the median of five seeds, the worst in brackets):
 
 | Variant | p99 before | p99 after | Rolled back, before and after |
@@ -37,18 +40,20 @@ The price is in the last column: while a fault goes unfixed, each commit on top 
 there is no gap, and the choice is the one that it always was. The rule needs only to know which commits have failed, so
 evidence from elsewhere than a rollout can be fed to it.
 
-One limit is deliberate. Health checks may not see a fault that an operator rolled back, so a search would bring it back.
-The thaw is taken as the operator's word that the fix is in, and the search goes back no further than the head at the thaw.
+One limit is deliberate. Health checks may not see a fault that an operator rolled back, so a search would bring it
+back. The thaw is taken as the operator's assurance that the fix is in, and the search goes back no further than the
+head at the thaw.
 
 ## When a failed build is blamed
 
 After two failures, which the log counts so that a new leader does not start again. Attempts are numbered, because a builder
 repeats a report that got no answer, and because one that is still running the old command must not count against the new.
 
-The second attempt goes to another builder even if that one is busy. A builder that lacks its compiler fails everything at
-once and is always the first to ask for more, so with a short patience it would confirm its own failures. With one builder
-the second attempt gets a clean checkout, which is as far elsewhere as it can go. The price is that every commit on top of a
-broken build is built twice. A second attempt therefore ranks below a new head, which can call it off.
+The second attempt goes to another builder even if that one is busy. A builder that lacks its compiler fails everything
+at once and is always the first to ask for more, so if the wait for another builder were short it would confirm its own
+failures. With one builder the second attempt gets a clean checkout, which is as far elsewhere as it can go. The price
+is that every commit on top of a broken build is built twice. A second attempt therefore ranks below a new head, which
+can call it off.
 
 ## When the train stays
 

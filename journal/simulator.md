@@ -1,7 +1,7 @@
 # The simulator
 
 120,000 hosts and 10 GB are a billion transfers of a piece, and each cost 23 Âµs or more in the swarm's own code and the model.
-The problem was to do less than that without flattering. [SCALE.md](../docs/SCALE.md) has the results, the check of today's
+The problem was to do less than that without flattering. [scale-history](scale-history.md) has the results, the check of today's
 reduction, and the simplifications. **Every figure here is simulated**, and is one run. Costs are from a busy machine.
 
 A model of flows would be fast, but it would not run the code that picks pieces, and that is the code in doubt. Fewer racks
@@ -22,7 +22,8 @@ Each rack kept 8 of its hosts, pieces were six times as large, and regions ran s
 | 300 | 8 | 9,537 | 24.08 | 1.04 | | |
 | 300 | 8 | 1,536 | 26.68 | 1.13 | | |
 
-At 00e70f3. Two errors happened to cancel. On `machines-252.yaml`, whose pieces were real, they did not, and it flattered by 13%.
+At 00e70f3. Two errors happened to cancel. On `machines-252.yaml`, whose pieces were real, they did not, and it
+flattered by 13%.
 
 **Why small racks flattered.** I guessed that it was the extra hops in a rack of over ten, which is not fully joined. But
 the cost came with the first hosts that are not rack gateways:
@@ -30,7 +31,7 @@ the cost came with the first hosts that are not rack gateways:
 | `machines-64.yaml --rack-hosts` | 8 | 10 | 12 | 16 (all) |
 |---|--:|--:|--:|--:|
 | staged_s at 02380f0 | 90.6 | 95.8 | 97.5 | 100.2 |
-| At c2079cc, with [gateway groups of gateways](swarm-depth.md) | 87.7 | 87.2 | 87.1 | 87.9 |
+| At c2079cc, with [gateway groups](swarm-depth.md) | 87.7 | 87.2 | 87.1 | 87.9 |
 
 So they hid a real fault of the swarm, one that needs such hosts. With that mended they agree here, and on 252 racks
 (89.3 both). But they could hide the next, so every host is now kept, up to the 160,000 that memory allows.
@@ -50,10 +51,11 @@ with messages that are used again and not allocated, a transfer costs about 14 Â
 | Both (kept) | 19.48 | 21.83 | 311 |
 | The same with 4 ms | 19.35 | 22.97 | 406 |
 
-Pieces of twice the size cost little, where six times cost 2.5 s: a host's queue is 14 pieces or 50 ms, and up to twice, the
-50 ms rule. The faulted figure is the last healthy host's, and moves by a second or two with any change. Real pieces would take
-about 800 core-minutes for Corvane, too near the half hour. Far fewer save little, since TCP's windows cut them up again:
-256 cost a third as much as 4,791. Deltas need few: 30 commits had a p99 of 311.7 s with 192, 312.1 with 64, and 330.3 with 32.
+Pieces of twice the size cost little, where six times cost 2.5 s: a host's queue is 14 pieces or 50 ms, and up to twice,
+the 50 ms rule. The faulted figure is the last healthy host's, and moves by a second or two with any change. Real pieces
+would take about 800 core-minutes for Corvane, too near the half hour. Far fewer save little, since TCP's windows cut
+them up again: 256 cost a third as much as 4,791. Deltas need few: 30 commits had a p99 of 311.7 s with 192, 312.1 with
+64, and 330.3 with 32.
 
 **Tried and removed.** Waking each host only every 8 ms cost 3 s on a push, and saved next to nothing. Reading a round's
 segments ahead, to overlap the cache misses, saved 2%. Huge pages saved nothing at 24,000 hosts.
@@ -87,6 +89,8 @@ had come to distrust, only because it was busy. On 100 racks of 8:
 | The same, or when they come to more than 1 s of transfer (kept) | 1.053 |
 
 The last condition keeps a peer that claims to have everything from holding a region up. At 3,000 racks the change gave
-1.09. Coarse pieces had exaggerated the fault: with real ones, 300 racks were at 1.04 before it. The four benchmarks did not move.
+1.09. Coarse pieces had exaggerated the fault: with real ones, 300 racks were at 1.04 before it. The four benchmarks did
+not move.
 
-**The cold push could not meet 1.35 x** while the shipper had to read 10 GB at 2,000 MB/s first. That led to [drafts](drafts.md).
+**The cold push could not meet 1.35 x** while the shipper had to read 10 GB at 2,000 MB/s first. That led to
+[drafts](drafts.md), which have since been removed.

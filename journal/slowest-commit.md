@@ -1,5 +1,10 @@
 # Where the slowest commit's time goes
 
+This entry accounts for the time from merge to healthy, and records what shortened it. *Staging* is sending a build to
+the hosts before its rollout starts, and the *head start* is how long before. **The message by which the leader
+announced the next wave (forewarning, under "Reading ahead") has since been removed.** Hosts now verify a large build as
+soon as it is staged: see [restructuring](restructuring.md).
+
 The slowest commit is the one that merges just after a train's build was begun. It waits for that build, for that
 train, and then for its own. So a second inside a rollout costs it two, and a second on the way to the hosts costs one.
 
@@ -40,14 +45,14 @@ The racks are few and small, so they rank the changes and no more.
 | with 4 s to fetch | 57.9 (67.3) | 56.7 (63.1) | 56.9 (60.9) | 56.9 (60.9) | **46.2 (48.6)** |
 | thin-store-link | 14.3 (14.4) | 14.3 (14.4) | 14.1 (14.7) | 14.1 (14.7) | **9.3 (9.6)** |
 
-**Reading ahead.** A host reads a build back before it starts it, which was 5 s in every wave. Now the leader says when
-the next wave will open, and to whom. The word is neither logged nor signed, and goes with the answer to a host's next
-report, so it costs no message. The host times its reading by how long the last one took.
+**Reading ahead.** A host reads a build back before it starts it, which was 5 s in every wave. So the leader said when
+the next wave would open, and to whom. The message was neither logged nor signed, and went with the answer to a host's next
+report, so it cost no extra packet. The host timed its reading by how long the last one had taken.
 
 The choice was how old that reading may be. Reading at leisure during the bake needs no timing, but would leave a
-flipped bit unseen for minutes. So the old limit stays: 2 s from its end to the start, or it is done again. A reading
-that is mistimed therefore gains nothing and loses nothing. It does typically end some tenths of a second sooner than
-it did, so the files' change times are compared once the permit is in hand.
+flipped bit unseen for minutes. So the old limit was kept at the time: 2 s from its end to the start, or it was done
+again. A reading that is mistimed therefore gains nothing and loses nothing. It does typically end some tenths of a
+second sooner than it did, so the files' change times are compared once the permit is in hand.
 
 In a real run of `damage-before-a-wave.yaml` that comparison sent a host back to its disk 25 times in 126 starts, and no
 damaged program started. With the comparison taken out, four did. **The checker passed that run too**, because it excuses

@@ -1,5 +1,8 @@
 # What a store's bucket is
 
+A store keeps builds either in a folder or in an object-storage bucket. Its *catalogue* is the leader's list of the
+builds to keep, and a *scrub* is a background reading that looks for damage.
+
 **The problem.** P7 says that a ready build is synced. The design put every store on gocloud.dev/blob, with a folder by
 default. But `fileblob` (v0.51.0) has no call to `Sync` at all: it writes a temporary file and renames it. And a store
 also needs a cache, to seed the swarm and to make deltas.

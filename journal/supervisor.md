@@ -3,12 +3,12 @@
 **The problem.** A switch must lose no request (P3), must happen within a permit or not at all (P4, P5), and must
 survive the agent's death. So the socket and the programs belong to a second process, which decides nothing.
 
-Figures are from `go test ./internal/host/supervisor -run xxx -bench . -count 3`, on 32 cores that had other work too (load 13).
-They are medians of three.
+Figures are from `go test ./internal/host/supervisor -run xxx -bench . -count 3`, on 32 cores that had other work too
+(load 13). They are medians of three.
 
 ## Staying inside the permit
 
-The launcher arms a SIGKILL timer on the boot clock, and `exec` deletes it, as the design says. One addition: a timer
+The launcher arms a SIGKILL timer on the boot clock, and `exec` deletes it, as planned. One addition: a timer
 set in the past fires soon but not at once, so the launcher also reads the clock after arming it.
 `TestALauncherFrozenBeforeExecIsKilledWhenThePermitEnds` stops a real launcher in the gap.
 
@@ -29,7 +29,8 @@ that freezes just after a switch wakes up serving what it switched to, until it 
   `F_SETSIG` to SIGKILL. When either end closes, the kernel kills the group. The program inherits nothing. Closing the
   pipe is also how the supervisor kills a group, so it cannot hit a reused process number.
 
-A program that left its process group escaped this. The pipe is still there, and [containment](containment.md) covers the rest.
+A program that left its process group escaped this. The pipe is still there, and [containment](containment.md) covers
+the rest.
 
 ## Choosing $PORT
 
@@ -84,11 +85,12 @@ would have waited up to a second for more cores. Not kept. Threads turned out to
 
 ## A frozen supervisor
 
-A supervisor spoke only when something changed, so one that was stopped with SIGSTOP looked like one with nothing to say. Now
-the agent's client sends an empty order after a second of silence, which supervisors of every version answer. After three
-seconds the host is unhealthy, and after ten the supervisor is killed. The wait is long because the kill takes the programs and
-the socket with it. The seconds are counted one by one, so a freeze of the whole host counts as one. This is in the client
-and not in the state machine, where each ping would be a step on every simulated host, and a full report from every real one.
+A supervisor spoke only when something changed, so one that was stopped with SIGSTOP looked like one with nothing to
+say. Now the agent's client sends an empty order after a second of silence, which supervisors of every version answer.
+After three seconds the host is unhealthy, and after ten the supervisor is killed. The wait is long because the kill
+takes the programs and the socket with it. The seconds are counted one by one, so a freeze of the whole host counts as
+one. This is in the agent's client of the supervisor, and not in the state machine, where each ping would be a step on
+every simulated host, and a full report from every real one.
 
-The agent has to search `/proc` for the supervisor. `SO_PEERCRED` and `/proc/locks` both name the agent that made the socket and
-the lock, and a supervisor that froze before this agent started has told it nothing.
+The agent has to search `/proc` for the supervisor. `SO_PEERCRED` and `/proc/locks` both name the agent that made the
+socket and the lock, and a supervisor that froze before this agent started has told it nothing.

@@ -1,14 +1,17 @@
 # Who asks whom: the contest
 
+The *swarm* is how hosts fetch a build from each other. A *border* is the edge of a rack or a region. A build's pieces
+are divided into *stripes*, and a host *claims* a piece to tell its neighbours that it will bring it across a border.
+
 On these fleets every host must send about as much as it receives, so no link may idle, and a piece should cross each
 border once. Four ways to choose peers were built behind the same connections and cache. Ownership with claims won.
 
 | Contender | Commit | The idea |
 |---|---|---|
-| Ownership with claims | `650828e` | A mesh in the rack. Each lane of pieces has an owner at each border, and the next in line takes over. |
+| Ownership with claims | `650828e` | A mesh in the rack. Each stripe of pieces has an owner at each border, and the next in line takes over. |
 | Rarest first, near first | `d600333` | No owners. A host imports whatever no nearer neighbour has. |
 | A tracker in each region | `dc2286a` | As in Meta's Owl: one host hears what all have, and assigns each piece's source. |
-| Trees | `177fcf9` | Each lane has a fixed tree in which no host sends more than it receives. The mesh is the fallback. |
+| Trees | `177fcf9` | Each stripe has a fixed tree in which no host sends more than it receives. The mesh is the fallback. |
 
 ## Real runs
 
@@ -43,9 +46,9 @@ The contest was not even: ownership had many rounds of tuning, trees a few, and 
 - **Rarest first** is as quick as any where the WAN has room for two copies, and fails where it has not.
 - **The tracker** moves few bytes. It handles every piece of every host, which one process cannot do for 24,000 hosts, and
   this one has no successor.
-- **Trees** were my bet, and I expected 1.06. With no fallback at all and two lanes they did fill every link, but queues
+- **Trees** were my bet, and I expected 1.06. With no fallback at all and two stripes they did fill every link, but queues
   built up at each hop, and nine-regions still took 1.16. With the fallback it was worse: a tree has no capacity to spare,
-  so each request that left it made another lane late, and the origin was buried. I tried them only with requests, not pushed.
+  so each request that left it made another stripe late, and the origin was buried. I tried them only with requests, not pushed.
 
 ## Where the winner stands
 

@@ -1,12 +1,15 @@
 # How much to ask for, and of whom
 
+A host's *window* is how much it has requested from a peer and not yet received. [swarm-depth](swarm-depth.md) explains
+gateways, stripes and notes. The optimisations of system calls under "CPU" have since been [removed](one-port.md).
+
 The early experiment had fixed windows, and they fitted one shape only. Here windows follow delay. These are the rules that
 had to be added, and what showed the need. Figures are times over the floor. They are from `internal/lab/sim/swarmsim` with
 a throwaway driver unless they say real, and vary by about 0.02 from one change to the next.
 
 | What was seen | The rule | Before | After |
 |---|---|--:|--:|
-| One gateway filled its link from the WAN, and its rack waited on it alone | Each tier has its own room, and others' lanes are taken only when the backlog is short | nine-regions 1.86 | 1.21 |
+| One gateway filled its link from the WAN, and its rack waited on it alone | Rack, region and WAN each have their own window, and others' stripes are taken only when the backlog is short | nine-regions 1.86 | 1.21 |
 | A dozen rack gateways took each new piece from one gateway | Rack gateways wait four times as long for their turn | deep-regions 1.39 | 1.24 |
 | Racks with a gateway exported more than their share, and fell behind | Racks tell their progress, and those behind are spared | deep-regions 1.24 | 1.19 |
 | In racks of 12, random rings met and left a host three links | A ring skips links that exist; other changes went in with it | detour 1.20 | 1.17 |
@@ -25,9 +28,10 @@ Wrong guesses:
 
 A profile of real agents put about 40% in waking and parking threads, and 9% in SHA-256.
 
-- A reader is woken once for a whole piece, socket calls do not wake the runtime's monitor, and timers share a beat. One
+- A reader is woken once for a whole piece, socket calls do not wake the runtime's monitor, and timers fire together. One
   agent's voluntary switches fell from 2,350 a second to 1,300.
-- Watchers say which news they wait for, and the rest travels with other notes. Messages within racks fell by about half.
+- Peers say which announcements they wait for, and the rest travels with other notes. Messages within racks fell by
+  about half.
 - The goroutine that has something to write writes it. I expected a tenth from this. Real nine-regions showed no gain:
   13.3 s/GB before and 13.7 after, on two different machines.
 

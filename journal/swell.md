@@ -1,7 +1,9 @@
 # 120,000 hosts on one machine: what broke
 
-`fleetwave-lab swell` runs real controllers and relays under the agent's real control code. docs/SCALE.md has the
-figures. This is how they came about. The machine was often shared, so times from rehearsals are rough.
+`fleetwave-lab swell` runs real controllers and relays under the agent's real control code. [SCALE.md](../docs/SCALE.md)
+has the figures, and this entry is how they came about. An *ask* is a request for a permit, a *summary* is what a relay
+tells the leader about its hosts, and a relay's *fan-in* is the number of its hosts. A *scout* is a host that the test
+runs at a high priority. The machine was often shared, so times from rehearsals are rough.
 
 **The guess** was that the leader would break first. It had two faults, both cheap to mend:
 
@@ -17,9 +19,9 @@ A relay tried 50 selectors on every host whenever one fell silent. Remembering t
 
 | The loop | How it showed | The change |
 |---|---|---|
-| A slow handshake starts a second one, and hosts already connected are answered late | 16,000 hosts had not recovered 30 s after their relays restarted, and ran out of files | Wait longer once TCP has connected. A relay greets 64 hosts at a time. |
+| A slow handshake starts a second one, and hosts already connected are answered late | 16,000 hosts had not recovered 30 s after their relays restarted, and ran out of files | Wait longer once TCP has connected. A relay admits 64 hosts at a time. |
 | An answer 3 s late means a dead relay, so the host shakes hands with the next | The first run of 120,000: 67,000 hang-ups in 10 s, then four fifths of the hosts' CPU in TLS, and no end to it | The relay says how many hosts it has, and each waits a random share of 3 ms for every one. The second run had about 1,000 in 10 s. |
-| An unanswered ask is repeated in 0.5 s, so permits arrive dead | 15,000 hosts on four or five shared cores took up to 98 s to start all services | Back off after two late permits, which was not enough (51 to 98 s in three runs). Also ask less often among many: 39 s, in one run. |
+| An unanswered ask is repeated in 0.5 s, so permits have expired when they arrive | 15,000 hosts on four or five shared cores took up to 98 s to start all services | Back off after two late permits, which was not enough (51 to 98 s in three runs). Also ask less often among many: 39 s, in one run. |
 | A wave with no progress for 3 s takes more hosts, which sends everyone a goal and voids the permits on their way | The second run of 120,000: 699 goals for waves where 150 would do, and no rollout ended | Wait 150 µs longer for each host present. It was not enough: see below. |
 | Watchers of a dead relay move to a controller, and stay | The leader grew from 96 to 512 MB | They try a second relay first, and go back after 10 s. |
 
@@ -38,9 +40,9 @@ record -a -g`. Each made several changes, so none shows what one change was wort
 
 | | What was added | 50 services at once | One rollout | Goals to all: start, last wave, success | Every relay killed |
 |---|---|--:|--:|---|--:|
-| 1 | An early wave's goal goes only to its hosts. Only machines with an event are stepped. A relay answers less often. Hosts queue for a handshake outside the lobby. | rolled back | | | |
-| 2 | A stranded host hesitates from when it was stranded. Reports are repeated in a word. Stale counts are redone a few at a time. The lab gives hosts huge pages and the lowest priority. | stopped after 70 s | | | |
-| 3 | The leader skips overtaken summaries. A large fan-in asks again after 3.5 s, and backs off at its first late permit. A relay lays out only its regions. | 43 s | 27 s | 3.0, 8.5, 1.8 s | +45 s |
+| 1 | An early wave's goal goes only to its hosts. Only machines with an event are stepped. A relay answers less often. Hosts queue for a handshake outside the admission queue. | rolled back | | | |
+| 2 | A host's jitter before it changes relay counts from when it was left without permits. An unchanged report is repeated in short form. Stale counts are redone a few at a time. The lab gives hosts huge pages and the lowest priority. | stopped after 70 s | | | |
+| 3 | The leader skips overtaken summaries. A host in a large fan-in asks again after 3.5 s, and backs off at its first late permit. A relay lays out only its regions. | 43 s | 27 s | 3.0, 8.5, 1.8 s | +45 s |
 | 4 | Reports every 4 s. Fewer batches and summaries. Hosts wait for a relay that hung up. In the lab, relays share the hosts' priority and 2 cores each, and hosts collect garbage between phases. | 31 s | 18 s | 1.5, 3.3, 1.3 s | +28 s |
 | 5 | Backing off for as long as the permit took, not twice that. | 31 s | 17 s | 2.3, 2.9, 1.7 s | |
 | 6 | Hosts wait only if a second relay refuses too (9232c43). | 30 s | 16 s | 1.8, 3.8, 1.8 s | +18 s |
@@ -52,16 +54,16 @@ virtual machine of run 5 waited for its own host's cores a fifth of the time.
 **The loops that were left.**
 
 - *Asking again.* A waiting host asked every 1.5 s for each service. At some 0.3 ms an ask, that alone is more than the
-  machine has, so every permit came dead. Then the host complained, which was a report, and changed relay, which was a
-  handshake: 42% of the hosts' CPU in run 1. Its hesitation had been counted from when it connected, so it had long run
-  out.
+  machine has, so every permit had expired when it came. Then the host complained, which was a report, and changed
+  relay, which was a handshake: 42% of the hosts' CPU in run 1. Its jitter had been counted from when it connected, so
+  it had long run out.
 - *The leader's lock.* Every summary was merged as it came, and one host's going made 50 statuses stale. In runs 1 and 2
   the relays' writes to the leader timed out, with the asks queued behind them. Now a summary waits for the next step, and
   a newer one replaces it.
-- *Restarting relays.* A refused host tried all 27 at once, and later shook hands again to go home. And the lobby put out
-  its oldest guest, who was about to be served. Both were changed, so the old suspicion of the lobby was never tested
-  alone. At 60,000, killing every relay now costs 6.9 s, and each host loses one connection. It had cost 32 s, on another
-  machine.
+- *Restarting relays.* A refused host tried all 27 at once, and later shook hands again to go home. And the admission
+  queue evicted its oldest connection, which was about to be served. Both were changed, so the old suspicion of that
+  queue was never tested alone. At 60,000, killing every relay now costs 6.9 s, and each host loses one connection. It
+  had cost 32 s, on another machine.
 
 **Sparing hosts a goal** is safe because any goal may be late: permits keep P4 and P5, not goals. The risk was a host that
 is never told. So a host is spared only goals that add others to a wave, only while it asks for no permit, and only if it
@@ -83,10 +85,10 @@ for a goal that changes nothing.
 
 TLS resumption was not tried. A restarted relay has lost its ticket keys, and it keeps nothing by design.
 
-**The price.** In a fan-in of 4,000 a dead host looks present for 12 s, the swarm hears of it some 5 s later still, and a
-host takes up to 19 s to leave a frozen relay. Under 100 hosts to a relay nothing waits longer than before, which also
-means that no scenario of real hosts tries these waits. Only `swell` and unit tests do.
+**The price.** At a relay with 4,000 hosts a dead host looks present for 12 s, the swarm hears of it some 5 s later
+still, and a host takes up to 19 s to leave a frozen relay. Under 100 hosts to a relay nothing waits longer than before,
+which also means that no scenario of real hosts tries these waits. Only `swell` and unit tests do.
 
-**Still open.** An idle host costs 23 µs of a core each second, where it cost 80 on another machine, and a last wave still fills the machine
-for five seconds. While hosts enrol, the member list is issued again for every 4,096 or fewer, and checking those is a quarter
-of the hosts' CPU in that phase.
+**Still open.** An idle host costs 23 µs of a core each second, where it cost 80 on another machine, and a last wave
+still fills the machine for five seconds. While hosts enrol, the member list is issued again for every 4,096 or fewer,
+and checking those is a quarter of the hosts' CPU in that phase.

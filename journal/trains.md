@@ -1,5 +1,8 @@
 # Which build the train takes
 
+The *train* is the rule that starts a service's next rollout with the newest built commit, which carries all earlier
+ones. *Staging* sends that build to the hosts while the previous rollout is still running.
+
 Two choices in `rollout/train.go` decide how long a commit waits. Each alternative was committed and run in the
 simulator, so **every figure here is simulated**. They are seconds from merge to healthy: the median p99 of five seeds,
 and in brackets the worst.

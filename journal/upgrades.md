@@ -1,5 +1,8 @@
 # Upgrades: what an old program does with new bytes
 
+This entry is about rolling upgrades of Fleetwave itself. The [restructuring](restructuring.md) was a deliberate
+exception: nodes from before and after it cannot work together.
+
 ## The problem
 
 Nodes are upgraded one at a time, so for a while old ones meet what new ones write. Each format was read with that in mind.

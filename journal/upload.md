@@ -1,8 +1,11 @@
 # From the publisher to two regions
 
+A *publisher* is whoever hands a new build to the stores: a builder, or `fleetwave ship`. It uploads to one store, and a
+store in a second region fetches from the first.
+
 **Speed.** The upload comes before everything else, and 10 GB must not take longer than the 16 s that a host needs.
-`go test ./internal/distribution/store -run xxx -bench Upload -benchtime 3x -count 3` times 200 MB of random bytes over loopback
-TLS, until they are verified and synced. The two versions ran alternately, on a busy 32-core machine.
+`go test ./internal/distribution/store -run xxx -bench Upload -benchtime 3x -count 3` times 200 MB of random bytes over
+loopback TLS, until they are verified and synced. The two versions ran alternately, on a busy 32-core machine.
 
 | Version | tmpfs, MB/s | Disk, MB/s |
 |---|---|---|
@@ -47,4 +50,4 @@ to 2 GB and one host, the first store took 10 s, and the four cores that all the
 
 Two thirds of the writing is the kernel clearing fresh pages. So the upload is a third of what a store does
 with a relink, and a store that is short of cores takes it in slowly. On paper it needs twelve for the full rate.
-Nothing here was changed. What could be saved was the wait before the upload begins ([drafts](drafts.md)).
+Nothing here was changed. What could be saved was the wait before the upload begins ([drafts](drafts.md), since removed).
