@@ -1,0 +1,70 @@
+# Restructuring the code for its next reader
+
+## The problem
+
+The design held up under fault tests, but the code was hard to inherit. It had 33 packages side by side, with nothing to
+show which belonged to which role. It used some thirty private words and had no glossary. Many comments were too terse
+for anyone but their author, and some optimisations ran through twenty files. Canaries, stages and containers were next,
+and each would have added to all of that. So this was done first, as one step, starting from 6b88475.
+
+What users have was kept: commands, flags, exit codes, service files, the API's JSON, metric names and the lab's
+formats. The log, the files on disk and the messages between nodes were not, so a fleet must be created anew
+([CHANGELOG.md](../CHANGELOG.md)).
+
+## What changed
+
+- **Packages are grouped by the part of the system that they serve** ([ARCHITECTURE.md](../docs/ARCHITECTURE.md)).
+- **A goal is a list of assignments.** Which permits a change must wait for now follows from comparing the old list with
+  the new, so a new policy only has to produce assignments.
+- **The leader, the relay and the host each have one driver** that carries out their effects. The leader's had been
+  written three times, for the product, `sim` and `explore`, and the lab's two copies ignored refusals and comparisons.
+- **Types with several jobs were split**, such as [the cache's `Copy`](cache.md#the-parts-of-a-copy).
+- **Durations that depend on each other stand together** in `internal/fleet/timing.go`, and the compiler checks their
+  relations.
+
+## What was deleted
+
+An optimisation had to show a gain on real processes that justified its code.
+
+| What | Last commit that has it | What its removal cost |
+|---|---|---|
+| [Drafts](drafts.md), which sent chunks while a build was still being hashed | 938f897 | 3.5 s on a manual `ship` that takes 5 s to read its program. Nothing for commits. |
+| [Forewarning](slowest-commit.md), a message that told hosts when their wave would open | 60ad6df | Hosts verify a large build when it is staged instead. That verification may be 5 minutes old, and not 2 s, which [P2](../docs/GUARANTEES.md#p2-only-verified-bytes-run) now states. |
+| [`Hasten`](cache.md#hashing-the-needed-build-first), which hashed the needed build first after a restart | 7ebc17e | 0.3 s with two builds of 300 MB on one core. |
+| [Raw system calls and batching under TLS](one-port.md#measured-on-a-real-fleet-and-removed) | 1e304b2 | About 9% more CPU and 1% more time. |
+| [Our own encoder of metrics](metrics.md) | e76695f | 2 to 3 ms at each start of the binary. |
+
+One candidate stayed. [Freezing a draining program](drain.md) before killing it saves about 1.5 requests in each such
+switch, and P3 allows none to fail.
+
+## The names
+
+Older commits, and some journal entries, use the words on the left.
+
+| Before | Now |
+|---|---|
+| ledger | `state`, the replicated state |
+| tally, census | `aggregate`, reports |
+| switchover | `reconcile` |
+| keeper | `supervisor` |
+| depot | `cache` |
+| compare, inquiry | `analysis` |
+| swell, apart, planted (the packages) | `load`, `multihost`, `mutation` |
+| roster, seal | member list, signature |
+| secured | durable |
+| amnesic | may have lost entries |
+| roll call | attestation |
+| bulletin | broadcast state |
+| herd, hush, hesitation | fan-in, ack interval, jitter |
+| door, crew, lane | rack gateway, gateway group, stripe |
+| lobby | admission queue |
+| faltered, snag | failed, host error |
+| the store's tender | worker |
+| the sandbox's supervisor | reaper |
+
+## A wrong guess
+
+Words that cross packages were replaced by a script (e76695f), on the assumption that each had one meaning. Several did
+not. The script turned the lab's `--door` flag into `--rack gateway`, turned ordinary English doors into rack gateways,
+and wrote paths such as "replicated state/commits.go". The tests passed, because it had changed them to match. Every
+file then had to be read by hand, and `internal/docs_test.go` now checks what the documents cite.
