@@ -1,4 +1,4 @@
-// Package internal has only this test, which holds the code to docs/ARCHITECTURE.md.
+// Package internal has only tests. They hold the code to docs/ARCHITECTURE.md, and the documents to the code.
 package internal
 
 import (

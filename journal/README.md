@@ -21,10 +21,8 @@ day and a 10 GB program.
 
 | | |
 |---|---|
-| [replicated state-and-leader](replicated state-and-leader.md) | Decisions go in the log, and reports stay in the leader's memory. |
-| [permits-without-a-halt](permits-without-a-halt.md) | A goal changes only when its permits are dead, and that needs no extra entry. |
-| [assignments](assignments.md) | A goal is a list of assignments, and what a change revokes is found by comparing two goals. |
 | [ledger-and-leader](ledger-and-leader.md) | Decisions go in the log, and reports stay in the leader's memory. |
+| [assignments](assignments.md) | A goal is a list of assignments, and what a change revokes is found by comparing two goals. |
 | [permits-without-a-halt](permits-without-a-halt.md) | A goal changes only when its permits have expired, and that needs no extra entry. |
 | [answers-and-permits](answers-and-permits.md) | When a host is cut off; extended permits for slow links; trying other regions. |
 | [proofs-of-health](proofs-of-health.md) | A success rests on a proof from each host, because a relay can say anything. |

@@ -14,8 +14,8 @@ formats. The log, the files on disk and the messages between nodes were not, so 
 ## What changed
 
 - **Packages are grouped by the part of the system that they serve** ([ARCHITECTURE.md](../docs/ARCHITECTURE.md)).
-- **A goal is a list of assignments.** Which permits a change must wait for now follows from comparing the old list with
-  the new, so a new policy only has to produce assignments.
+- **A goal is a list of [assignments](assignments.md).** Which permits a change must wait for now follows from comparing
+  the old list with the new, so a new policy only has to produce assignments.
 - **The leader, the relay and the host each have one driver** that carries out their effects. The leader's had been
   written three times, for the product, `sim` and `explore`, and the lab's two copies ignored refusals and comparisons.
 - **Types with several jobs were split**, such as [the cache's `Copy`](cache.md#the-parts-of-a-copy).
@@ -49,7 +49,7 @@ Older commits, and some journal entries, use the words on the left.
 | keeper | `supervisor` |
 | depot | `cache` |
 | compare, inquiry | `analysis` |
-| swell, apart, planted (the packages) | `load`, `multihost`, `mutation` |
+| swell, apart, planted, pairs (the packages) | `load`, `multihost`, `mutation`, `delta` |
 | roster, seal | member list, signature |
 | secured | durable |
 | amnesic | may have lost entries |
