@@ -127,20 +127,21 @@ func CheckService(s *api.Service) error {
 		"shorten rollout.bake or raise rollout.deadline", bakes, TimeAllowed(p))
 
 	need(len(p.GetComparisons()) <= maxComparisons, "rollout.compare may have %d entries at most", maxComparisons)
-	for _, c := range p.GetComparisons() {
-		problems = append(problems, CheckName("rollout.compare.name", c.Name))
-		need(c.IntervalMs > 0, "rollout.compare.interval must be positive")
+	for i, c := range p.GetComparisons() {
+		entry := fmt.Sprintf("rollout.compare[%d]", i)
+		problems = append(problems, CheckName(entry+".name", c.Name))
+		need(c.IntervalMs > 0, "%s.interval must be positive", entry)
 		if len(c.Command) > 0 {
-			need(c.Prometheus+c.Query == "" && c.Max == nil && c.MaxRatio == nil, "rollout.compare.command of %s "+
-				"decides by its exit status: leave out prometheus, query and the limits", c.Name)
+			need(c.Prometheus+c.Query == "" && c.Max == nil && c.MaxRatio == nil, "%s.command of %s "+
+				"decides by its exit status: leave out prometheus, query and the limits", entry, c.Name)
 			continue
 		}
 		need(isWebURL(c.Prometheus),
-			"rollout.compare.prometheus of %s must be the server's URL, unless there is a command", c.Name)
+			"%s.prometheus of %s must be the server's URL, unless there is a command", entry, c.Name)
 		need(strings.Contains(c.Query, "$build") || strings.Contains(c.Query, "$hosts"),
-			"rollout.compare.query of %s must use $build or $hosts, to tell the new from the old", c.Name)
+			"%s.query of %s must use $build or $hosts, to tell the new from the old", entry, c.Name)
 		need(c.Max != nil || c.MaxRatio != nil,
-			"rollout.compare.max or max_ratio is missing from %s: say which values are bad", c.Name)
+			"%s.max or max_ratio is missing from %s: say which values are bad", entry, c.Name)
 	}
 
 	need(len(s.GetNotify()) <= maxNotified, "notify may have %d entries at most", maxNotified)

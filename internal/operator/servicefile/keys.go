@@ -1,6 +1,7 @@
 package servicefile
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 
@@ -106,7 +107,9 @@ func section[T any](into **T, table func(*T) fields) func(value) {
 // sections reads a list of sections.
 func sections[T any](into *[]*T, table func(*T) fields) func(value) {
 	return func(v value) {
-		for _, item := range v.items() {
+		for i, item := range v.items() {
+			item.path += fmt.Sprintf("[%d]", i)
+			v.lines[item.path] = item.line
 			message := new(T)
 			item.fields(table(message))
 			*into = append(*into, message)

@@ -97,6 +97,26 @@ func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 	}
 }
 
+func TestAMistakeInAListEntryNamesThatEntrysLine(t *testing.T) {
+	_, err := Parse("f", []byte(`name: a
+run: {command: ./a}
+rollout:
+  compare:
+    - name: first
+      query: up
+      max: 1
+    - name: second
+      prometheus: http://p
+      query: up{build="$build"}
+      max: 1
+`))
+	for _, want := range []string{"f:5: rollout.compare[0].prometheus of first", "f:6: rollout.compare[0].query of first"} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
 func TestAllMistakesAreReportedAtOnce(t *testing.T) {
 	if _, err := Parse("f", []byte("nam: a\nrun: {drain: x, usr: y}")); err == nil || strings.Count(err.Error(), "f:") != 3 {
 		t.Error(err)

@@ -54,8 +54,8 @@ func (r *reader) parse(text []byte) (root value, ok bool) {
 	return value{}, false
 }
 
-// keyPath matches a message's first word, and any dotted path in it.
-var keyPath = regexp.MustCompile(`^[a-z_]+(\.[a-z_]+)*|[a-z_]+(\.[a-z_]+)+`)
+// keyPath matches a message's first word, and any path in it, such as rollout.compare[1].query.
+var keyPath = regexp.MustCompile(`^[a-z_]+(\.[a-z_]+|\[\d+])*|[a-z_]+(\.[a-z_]+|\[\d+])+`)
 
 // lineOfSubject returns the line of the first key that a message names. If the file lacks that key, it returns the line
 // of the section that should have it.
