@@ -113,8 +113,11 @@ func TestUpgradeOneNodeAtATimeUnderLoad(t *testing.T) {
 		t.Errorf("an order with an unknown field: %v", err)
 	}
 	data := t.TempDir()
-	write(t, filepath.Join(data, "format-2"), "")
+	write(t, filepath.Join(data, "format-3"), "")
 	expectFailure(t, fleet.Command("store", "--data", data), "run the newer Fleetwave again")
+	data = t.TempDir()
+	write(t, filepath.Join(data, "witness"), "")
+	expectFailure(t, fleet.Command("store", "--data", data), "has format 1, which this version cannot read")
 }
 
 func TestRotateTheKeysUnderLoad(t *testing.T) {

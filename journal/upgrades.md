@@ -28,7 +28,8 @@ clients' requests go into the log whole: one stray field from a builder, and eve
 So the leader makes the same check first, and refuses.
 
 Several files in a data folder have no version, and are taken for damaged if they do not parse. Rather than give each a
-header, a version that changes any must leave a file called `format-2`, and this one will not start beside it.
+header, a node marks its folder with an empty file, now `format-2`, and will not start beside a higher number. Format 1 had no
+mark. It is recognised by the folders that the roles made, so that a stray file such as `lost+found` does not stop a new node.
 
 ## What is not covered
 

@@ -44,8 +44,11 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		token = cmp.Or(hideArgument(token), os.Getenv(tokenEnv))
 		os.Unsetenv(tokenEnv) // Programs and build commands must not inherit it.
 
-		if err := checkFormat(n.dataDir); err != nil {
-			return err
+		// A node that only enrols may run as another user than the one who will own the data folder.
+		if role != api.Role_ROLE_RELAY && !enrolOnly {
+			if err := claimFormat(n.dataDir, role); err != nil {
+				return err
+			}
 		}
 		n.metrics = new(metrics.Registry)
 		if metricsAddress != "" {
