@@ -104,7 +104,7 @@ type HostToRelay struct {
 	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	Ask    *Ask                   `protobuf:"bytes,2,opt,name=ask,proto3" json:"ask,omitempty"`
 	Proof  *Proof                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
-	// The last report on this connection is still true. Sent only to a relay that has set takes_repeats.
+	// The last report on this connection is still true.
 	Repeat        bool `protobuf:"varint,4,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -179,9 +179,7 @@ type RelayToHost struct {
 	Leaderless bool `protobuf:"varint,6,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
 	// How many hosts are connected to the relay. The more there are, the more jitter each adds before it moves to
 	// another.
-	FanIn uint32 `protobuf:"varint,7,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"`
-	// Comes with the member list, and holds for the connection.
-	TakesRepeats  bool `protobuf:"varint,8,opt,name=takes_repeats,json=takesRepeats,proto3" json:"takes_repeats,omitempty"`
+	FanIn         uint32 `protobuf:"varint,7,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,13 +261,6 @@ func (x *RelayToHost) GetFanIn() uint32 {
 		return x.FanIn
 	}
 	return 0
-}
-
-func (x *RelayToHost) GetTakesRepeats() bool {
-	if x != nil {
-		return x.TakesRepeats
-	}
-	return false
 }
 
 // A host's complete state. Each report replaces the one before, and expires unless it is repeated.
@@ -1598,7 +1589,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06report\x18\x01 \x01(\v2\x14.fleetwave.v1.ReportR\x06report\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x11.fleetwave.v1.AskR\x03ask\x12)\n" +
 	"\x05proof\x18\x03 \x01(\v2\x13.fleetwave.v1.ProofR\x05proof\x12\x16\n" +
-	"\x06repeat\x18\x04 \x01(\bR\x06repeat\"\xf6\x02\n" +
+	"\x06repeat\x18\x04 \x01(\bR\x06repeat\"\xd1\x02\n" +
 	"\vRelayToHost\x125\n" +
 	"\vmember_list\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12*\n" +
@@ -1609,8 +1600,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x06 \x01(\bR\n" +
 	"leaderless\x12\x15\n" +
-	"\x06fan_in\x18\a \x01(\rR\x05fanIn\x12#\n" +
-	"\rtakes_repeats\x18\b \x01(\bR\ftakesRepeats\"Y\n" +
+	"\x06fan_in\x18\a \x01(\rR\x05fanIn\"Y\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x127\n" +
 	"\bservices\x18\x02 \x03(\v2\x1b.fleetwave.v1.ServiceReportR\bservices\"\xad\x01\n" +

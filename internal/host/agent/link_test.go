@@ -77,10 +77,8 @@ func TestAHostComesHome(t *testing.T) {
 	home.await(t, "it is at home", func() bool { return home.conn != nil })
 }
 
-func TestAHostRepeatsItselfOnlyToARelayThatTakesThat(t *testing.T) {
+func TestAHostSendsARepeatInPlaceOfAnUnchangedReport(t *testing.T) {
 	_, home, _ := twoRelays(t)
-	home.await(t, "a second report in full", func() bool { return home.report.Number == 2 })
-	home.send(&api.RelayToHost{TakesRepeats: true})
 	home.await(t, "a repeat", func() bool { return home.repeats > 0 })
 }
 

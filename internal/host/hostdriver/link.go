@@ -139,7 +139,7 @@ func (c *linkConn) Established() {
 	}
 	l.current = c
 	l.Connected(a.Env.Now(), c.relay)
-	a.reports.sentAt, a.reports.mayRepeat = 0, false
+	a.reports.sentAt = 0
 	a.reconnected()
 }
 
@@ -148,7 +148,6 @@ func (c *linkConn) Received(m *api.RelayToHost) {
 	if c != a.link.current {
 		return
 	}
-	a.reports.mayRepeat = a.reports.mayRepeat || m.TakesRepeats
 	if err := a.receive(m); err != nil {
 		c.Failed(err)
 	} else if c == a.link.current { // Answering a challenge may have found the connection broken.

@@ -21,8 +21,6 @@ type reports struct {
 	number uint64
 	last   []*api.ServiceReport
 	sentAt time.Duration // zero on a new connection
-	// mayRepeat says that the relay accepts a bare "same again" in place of a report that has not changed.
-	mayRepeat bool
 }
 
 // report tells the relay at once of anything that a decision may wait for, and otherwise keeps the last report fresh.
@@ -40,7 +38,7 @@ func (a *Agent) report() (wake time.Duration) {
 	r, now := &a.reports, a.Env.Now()
 	switch {
 	case r.sentAt != 0 && now < r.sentAt+gap && slices.EqualFunc(services, r.last, sameNews):
-	case r.mayRepeat && r.sentAt != 0 && !fetching && slices.Equal(services, r.last):
+	case r.sentAt != 0 && !fetching && slices.Equal(services, r.last):
 		r.sentAt = now
 		a.send(&api.HostToRelay{Repeat: true})
 	default:

@@ -178,7 +178,6 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 	}
 	m := &api.RelayToHost{}
 	if h.sentMemberList != r.memberList {
-		m.TakesRepeats = true
 		m.MemberList, h.sentMemberList = r.memberList, r.memberList
 	}
 	for _, p := range h.parts {
