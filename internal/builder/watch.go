@@ -87,7 +87,7 @@ func (b *builder) watch(ctx context.Context, w *watcher) {
 	for {
 		// The jitter spreads the polls of several builders, so that together they see a commit sooner.
 		every := fleet.Millis(w.source.PollMs)
-		next := time.After(every - rand.N(every/4+1))
+		next := time.Now().Add(every - rand.N(every/4+1))
 		err := b.poll(ctx, w, space.mirror)
 		failures.note(ctx, err)
 		// The controllers need not be told of their own failures.
@@ -96,11 +96,8 @@ func (b *builder) watch(ctx context.Context, w *watcher) {
 			summary, _, _ = strings.Cut(err.Error(), "\n")
 		}
 		w.failure.Store(fleet.Clip(summary, maxSummaryBytes))
-		select {
-		case <-ctx.Done():
+		if !wait.SleepUnless(ctx, time.Until(next), w.nudged) {
 			return
-		case <-w.nudged:
-		case <-next:
 		}
 	}
 }

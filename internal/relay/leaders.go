@@ -10,6 +10,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/relay/aggregate"
 	"github.com/fleetwave/fleetwave/internal/relay/relaydriver"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/uplink"
 )
 
@@ -39,11 +40,7 @@ func (r *relay) follow(ctx context.Context, session *uplink.Session) error {
 func (l *leaderConn) keepReceiving(ctx context.Context) error {
 	r := l.relay
 	for first := true; ; first = false {
-		var m *api.FromLeader
-		select {
-		case <-ctx.Done():
-		case m = <-l.session.Messages:
-		}
+		m, _ := wait.Receive(ctx, l.session.Messages)
 		if m == nil {
 			return context.Canceled
 		}
@@ -73,12 +70,7 @@ func (l *leaderConn) keepReceiving(ctx context.Context) error {
 }
 
 func (l *leaderConn) keepSending(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-l.due.C:
-		}
+	for wait.For(ctx, l.due.C) {
 		var m *api.ToLeader
 		l.relay.locked(func(now time.Duration) { m = l.link.Next(now) })
 		if m == nil {
@@ -88,4 +80,5 @@ func (l *leaderConn) keepSending(ctx context.Context) error {
 			return err
 		}
 	}
+	return ctx.Err()
 }

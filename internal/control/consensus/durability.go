@@ -161,10 +161,7 @@ func (t *Term) keepWitnesses() {
 		for _, store := range stores {
 			markers.Go(func() { t.keepMarked(ctx, store, stores) })
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
+		wait.For(ctx, changed)
 		cancel()
 		markers.Wait()
 	}

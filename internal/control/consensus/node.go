@@ -248,10 +248,7 @@ func (n *Node) keepLinks() {
 			}
 		}
 		n.mu.Unlock()
-		select {
-		case <-changed:
-		case <-n.ctx.Done():
-		}
+		wait.For(n.ctx, changed)
 	}
 }
 
@@ -302,12 +299,10 @@ type ctxMutex chan struct{}
 func newCtxMutex() ctxMutex { return make(ctxMutex, 1) }
 
 func (t ctxMutex) lock(ctx context.Context) error {
-	select {
-	case t <- struct{}{}:
-		return nil
-	case <-ctx.Done():
+	if !wait.Send(ctx, t, struct{}{}) {
 		return ctx.Err()
 	}
+	return nil
 }
 
 func (t ctxMutex) unlock() { <-t }

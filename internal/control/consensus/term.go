@@ -83,10 +83,7 @@ func (r *replica) lead(number uint64) {
 		}
 		t.Start, t.LostEntries = barrier.index, era(number) > era(barrier.result.(uint64))
 		r.log.Info("leading", "term", number, "index", t.Start, "lost_entries", t.LostEntries)
-		select {
-		case r.terms <- t:
-		case <-t.ctx.Done():
-		}
+		wait.Send(t.ctx, r.terms, t)
 	})
 }
 
@@ -171,12 +168,10 @@ func (t *Term) Confirm(ctx context.Context) error {
 		})
 	}
 	t.mu.Unlock()
-	select {
-	case <-next.done:
-		return next.err
-	case <-ctx.Done():
+	if !wait.For(ctx, next.done) {
 		return t.stopped(ctx)
 	}
+	return next.err
 }
 
 // poll sends fresh heartbeats, and waits until a majority has acknowledged this term while holding at least this
@@ -206,10 +201,7 @@ func (t *Term) poll(memberList uint64) error {
 		}()
 	}
 	for ; needed > 0 && ctx.Err() == nil; needed-- {
-		select {
-		case <-backed:
-		case <-ctx.Done():
-		}
+		wait.For(ctx, backed)
 	}
 	switch {
 	case t.ctx.Err() != nil || !t.r.leads(t.Number):

@@ -209,21 +209,17 @@ func (p *pipeline) AppendEntries(req *raft.AppendEntriesRequest, resp *raft.Appe
 		return nil, err
 	}
 	f := &appendFuture{pendingCall, time.Now(), req, resp}
-	select {
-	case p.sent <- f:
-		return f, nil
-	case <-p.ctx.Done():
+	if !wait.Send(p.ctx, p.sent, f) {
 		return nil, p.ctx.Err()
 	}
+	return f, nil
 }
 
 func (p *pipeline) collect() {
 	defer p.stop()
 	for {
-		var f *appendFuture
-		select {
-		case f = <-p.sent:
-		case <-p.ctx.Done():
+		f, ok := wait.Receive(p.ctx, p.sent)
+		if !ok {
 			return
 		}
 		reply, err := f.pendingCall.wait(p.ctx)
@@ -231,10 +227,7 @@ func (p *pipeline) collect() {
 			return
 		}
 		p.r.noteAppend(p.to, f.req, f.resp)
-		select {
-		case p.answered <- f:
-		case <-p.ctx.Done():
-		}
+		wait.Send(p.ctx, p.answered, raft.AppendFuture(f))
 		if !f.resp.Success {
 			return
 		}

@@ -130,14 +130,7 @@ func (c *controller) currentTerm() (t *term, changed <-chan struct{}) {
 func (c *controller) syncWithLeader(ctx context.Context) {
 	leader := client.New(c.Identity)
 	defer leader.Close()
-	tick := time.NewTicker(syncEvery)
-	defer tick.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-		}
+	for wait.Sleep(ctx, syncEvery) {
 		// The list comes from the leader and not from this controller's own log, because a follower cannot tell which
 		// entries are durable. After a restart it must rely only on stores whose enrolment is.
 		if c.machine.memberListVersion() > c.Identity.MemberList().GetVersion() {

@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -30,11 +31,7 @@ const (
 func (c *controller) termForCall(ctx context.Context) *term {
 	t, changed := c.currentTerm()
 	if t == nil && c.raft.Status().Leading {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		case <-time.After(termStartTimeout):
-		}
+		wait.SleepUnless(ctx, termStartTimeout, changed)
 		t, _ = c.currentTerm()
 	}
 	return t
@@ -87,13 +84,9 @@ func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, who *api.Nod
 
 // watchLeader calls replaced if the leader changes before ctx ends.
 func (f *forwarder) watchLeader(ctx context.Context, leader string, replaced func()) {
-	tick := time.NewTicker(leaderCheckEvery)
-	defer tick.Stop()
 	for f.raft.Status().Leader == leader {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, leaderCheckEvery) {
 			return
-		case <-tick.C:
 		}
 	}
 	replaced()

@@ -16,6 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/consensus"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -64,9 +65,7 @@ func (membership) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Creden
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case t.enrolments <- e:
-	case <-t.ctx.Done():
+	if !wait.Send(t.ctx, t.enrolments, e) {
 		return nil, refusal(consensus.ErrDeposed)
 	}
 	enrolled := <-e.done
@@ -79,13 +78,11 @@ func (membership) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Creden
 // keepEnrolling proposes the waiting enrolments in batches, one log entry for each batch, until the term ends.
 func (t *term) keepEnrolling() {
 	for {
-		var batch []*enrolment
-		select {
-		case <-t.ctx.Done():
+		first, ok := wait.Receive(t.ctx, t.enrolments)
+		if !ok {
 			return
-		case e := <-t.enrolments:
-			batch = append(batch, e)
 		}
+		batch := []*enrolment{first}
 		for size, more := 0, true; more && size < maxEnrolmentBytes; {
 			select {
 			case e := <-t.enrolments:

@@ -1,11 +1,13 @@
 package cache
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 const (
@@ -49,10 +51,7 @@ func (d *Cache) awaitIndex(id string) *artifact.Index {
 	if job == nil {
 		return nil
 	}
-	select {
-	case <-job.done:
-	case <-time.After(time.Until(job.deadline)):
-	}
+	wait.SleepUnless(context.Background(), time.Until(job.deadline), job.done)
 	d.indexes.mu.Lock()
 	defer d.indexes.mu.Unlock()
 	return job.index

@@ -99,10 +99,7 @@ func (l *logWriter) Close() error {
 
 	time.AfterFunc(logLinger, l.cancel)
 	if cap(l.delivered) > 0 {
-		select {
-		case <-l.delivered:
-		case <-time.After(logFlush):
-		}
+		wait.SleepUnless(context.Background(), logFlush, l.delivered)
 	}
 	return nil
 }
@@ -127,9 +124,7 @@ func (l *logWriter) copyTo(ctx context.Context, logs apiconnect.BuildLogsClient,
 		if closed {
 			break
 		}
-		select {
-		case <-grew:
-		case <-ctx.Done():
+		if !wait.For(ctx, grew) {
 			err = ctx.Err()
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 const (
@@ -51,10 +52,8 @@ func each[T any](ctx context.Context, r *remoteBucket, items []T, do func(contex
 
 // start runs one request in the group when there is room for it. It reports false if ctx ended first.
 func (r *remoteBucket) start(ctx context.Context, group *errgroup.Group, request func(context.Context) error) bool {
-	select {
-	case <-ctx.Done():
+	if !wait.Send(ctx, r.requests, struct{}{}) {
 		return false
-	case r.requests <- struct{}{}:
 	}
 	group.Go(func() error {
 		defer func() { <-r.requests }()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -36,14 +37,9 @@ type logs struct {
 	dir string
 
 	mu       sync.Mutex
-	open     map[string]*openLog
-	finished []finishedLog // oldest first
-	bytes    int64         // the total size of the finished logs
-}
-
-type openLog struct {
-	// grew is closed and replaced when there is more to read, and closed for good when the log ends.
-	grew chan struct{}
+	open     map[string]*wait.Signal // each fires when its log grows or ends
+	finished []finishedLog           // oldest first
+	bytes    int64                   // the total size of the finished logs
 }
 
 type finishedLog struct {
@@ -67,7 +63,7 @@ func openLogs(dir string) (*logs, error) {
 		}
 	}
 	slices.SortFunc(found, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
-	l := &logs{dir: dir, open: map[string]*openLog{}}
+	l := &logs{dir: dir, open: map[string]*wait.Signal{}}
 	for _, info := range found {
 		l.keep(finishedLog{name: info.Name(), bytes: info.Size()})
 	}
@@ -107,10 +103,7 @@ func (l *logs) WriteLog(ctx context.Context, stream *connect.ClientStream[api.Wr
 		if err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("writing a build log: %w", err))
 		}
-		l.mu.Lock()
-		close(log.grew)
-		log.grew = make(chan struct{})
-		l.mu.Unlock()
+		log.Fire()
 	}
 	written.truncated = stream.Err() != nil
 	return &api.Done{}, stream.Err()
@@ -118,7 +111,7 @@ func (l *logs) WriteLog(ctx context.Context, stream *connect.ClientStream[api.Wr
 
 // begin starts a log in a new file. A builder that has lost its claim then goes on writing to a deleted file, and
 // cannot spoil the log of its successor.
-func (l *logs) begin(name string) (*os.File, *openLog, error) {
+func (l *logs) begin(name string) (*os.File, *wait.Signal, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.open) >= maxOpenLogs {
@@ -133,14 +126,14 @@ func (l *logs) begin(name string) (*os.File, *openLog, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	l.open[name] = &openLog{grew: make(chan struct{})}
+	l.open[name] = new(wait.Signal)
 	return file, l.open[name], nil
 }
 
-func (l *logs) end(log *openLog, f finishedLog) {
+func (l *logs) end(log *wait.Signal, f finishedLog) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	close(log.grew)
+	log.Fire()
 	if l.open[f.name] == log {
 		delete(l.open, f.name)
 		l.keep(f)
@@ -182,12 +175,8 @@ func (l *logs) ReadLog(ctx context.Context, req *api.ReadLogRequest, stream *con
 			return connect.NewError(connect.CodeUnavailable, errors.New("its connection to the builder broke before the log ended"))
 		case grew == nil || !req.Follow:
 			return nil
-		default:
-			select {
-			case <-grew:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+		case !wait.For(ctx, grew):
+			return ctx.Err()
 		}
 	}
 }
@@ -202,7 +191,7 @@ func (l *logs) isTruncated(name string) bool {
 func (l *logs) read(name string, buf []byte, offset int64) (n int, grew <-chan struct{}, err error) {
 	l.mu.Lock()
 	if log := l.open[name]; log != nil {
-		grew = log.grew
+		grew = log.Next()
 	}
 	file, err := os.Open(filepath.Join(l.dir, name))
 	l.mu.Unlock()

@@ -66,10 +66,7 @@ func (m *mirror) uploadAsGained(ctx context.Context, chunks []int) error {
 		}
 		chunks = waiting
 		if len(chunks) > 0 {
-			select {
-			case <-gained:
-			case <-running.Done():
-			}
+			wait.For(running, gained)
 		}
 	}
 	return cmp.Or(group.Wait(), ctx.Err())

@@ -114,10 +114,8 @@ func (s *store) awaitCopy(ctx context.Context, build string) *cache.Copy {
 			}
 			continue
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, begun) {
 			return nil
-		case <-begun:
 		}
 	}
 }

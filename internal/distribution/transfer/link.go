@@ -52,14 +52,7 @@ func (l *link) close() {
 	closeAll(l.control, l.data)
 }
 
-func (l *link) isClosed() bool {
-	select {
-	case <-l.closed:
-		return true
-	default:
-		return false
-	}
-}
+func (l *link) isClosed() bool { return wait.Ready(l.closed) }
 
 func (n *Node) queueMessages(now swarm.Time, l *link, messages ...swarm.Message) {
 	if len(l.messages) > maxUnsentBytes {

@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/hostdriver"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -103,10 +104,7 @@ func (l *loop) post(event func()) {
 	if l.ctx.Err() != nil {
 		return
 	}
-	select {
-	case l.inbox <- event:
-	case <-l.ctx.Done():
-	}
+	wait.Send(l.ctx, l.inbox, event)
 }
 
 func (l *loop) Now() time.Duration { return clock.Boot() }

@@ -40,13 +40,8 @@ func newSwarmPayload(node *transfer.Node, d *cache.Cache, log *slog.Logger) *swa
 // run does the work that the control goroutine must not wait for.
 func (p *swarmPayload) run(ctx context.Context) {
 	go func() {
-		for {
-			select {
-			case <-p.Node.Changed():
-				wait.Nudge(p.changed)
-			case <-ctx.Done():
-				return
-			}
+		for wait.For(ctx, p.Node.Changed()) {
+			wait.Nudge(p.changed)
 		}
 	}()
 	for {
@@ -63,13 +58,7 @@ func (p *swarmPayload) run(ctx context.Context) {
 
 func (p *swarmPayload) Changed() <-chan struct{} { return p.changed }
 
-func (p *swarmPayload) Keep(builds []string) {
-	select {
-	case <-p.keep:
-	default:
-	}
-	p.keep <- builds
-}
+func (p *swarmPayload) Keep(builds []string) { wait.SendLatest(p.keep, builds) }
 
 func (p *swarmPayload) Holding(build string) reconcile.Holding {
 	if _, scanning := p.scanning.Load(build); scanning {

@@ -52,19 +52,7 @@ func Connect(ctx context.Context, dir string, onState func(*api.SupervisorState)
 
 // Send queues an order, and never blocks. If the queue is full the oldest order is dropped, and a later state shows
 // that order as done although it had no effect.
-func (c *Client) Send(order *api.SupervisorOrder) {
-	for {
-		select {
-		case c.orders <- order:
-			return
-		default:
-		}
-		select {
-		case <-c.orders:
-		default:
-		}
-	}
-}
+func (c *Client) Send(order *api.SupervisorOrder) { wait.SendLatest(c.orders, order) }
 
 func (c *Client) run(ctx context.Context) {
 	for ctx.Err() == nil {

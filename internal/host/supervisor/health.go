@@ -168,10 +168,8 @@ func (s *supervisor) runHealthCommand(ctx context.Context, launch spec) error {
 		return fmt.Errorf("the health command %w", err)
 	}
 	defer command.killWithin(ctx)
-	select {
-	case <-ctx.Done():
+	if !wait.For(ctx, command.exited.Done()) {
 		return ctx.Err()
-	case <-command.exited.Done():
 	}
 	if command.err != nil {
 		return fmt.Errorf("the health command %w", command.exitError())

@@ -156,9 +156,7 @@ func (p *process) signal(signal syscall.Signal) { contain.Signal(p.container, si
 
 // awaitGone reports whether all the processes in the container ended before the context did.
 func (p *process) awaitGone(ctx context.Context) bool {
-	select {
-	case <-p.exited.Done():
-	case <-ctx.Done():
+	if !wait.For(ctx, p.exited.Done()) {
 		return false
 	}
 	for len(p.container.Processes()) > 0 {
@@ -185,10 +183,7 @@ func (p *process) killWithin(ctx context.Context) {
 		p.kill()
 		close(killed)
 	}()
-	select {
-	case <-killed:
-	case <-ctx.Done():
-	}
+	wait.For(ctx, killed)
 }
 
 // tether makes a process group die with the supervisor, even if the supervisor is killed and no agent is running. It

@@ -21,6 +21,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/agent"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
@@ -263,10 +264,8 @@ func (f *Fleet) awaitAllJoined(ctx context.Context, admin *identity.Identity) er
 			}
 		}
 		for name, p := range f.processes {
-			select {
-			case <-p.exited:
+			if wait.Ready(p.exited) {
 				return fmt.Errorf("%s did not start: see %s", name, f.logFile(name))
-			default:
 			}
 		}
 		time.Sleep(pollEvery)

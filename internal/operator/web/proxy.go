@@ -15,6 +15,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/publish"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
@@ -97,20 +98,14 @@ func (p *proxy) status(w http.ResponseWriter, r *http.Request) {
 		latest := make(chan event, 1)
 		watching.Go(func() {
 			p.client.Watch(ctx, request, func(status *api.StatusResponse) {
-				select {
-				case <-latest:
-				default:
-				}
-				latest <- event{name, status, time.Now()}
+				wait.SendLatest(latest, event{name, status, time.Now()})
 			})
 			close(latest)
 		})
 		watching.Go(func() {
 			for e := range latest {
-				select {
-				case events <- e:
+				if wait.Send(ctx, events, e) {
 					time.Sleep(frameEvery)
-				case <-ctx.Done():
 				}
 			}
 		})

@@ -127,11 +127,8 @@ func (b *Board) WatchStatus(
 			return err
 		}
 		time.Sleep(minGap)
-		select {
-		case <-ctx.Done():
+		if !wait.SleepUnless(ctx, maxGap-2*minGap, changed) {
 			return ctx.Err()
-		case <-changed:
-		case <-time.After(maxGap - 2*minGap):
 		}
 	}
 }

@@ -1,5 +1,5 @@
-// Package wait has three ways for a goroutine to wait: a sleep that can be cancelled, a wake-up for one loop, and a
-// signal for many waiters.
+// Package wait has the ways in which goroutines wait for each other: sleeps and channel operations that can be
+// cancelled, a wake-up for one loop, and a signal for many waiters.
 package wait
 
 import (
@@ -9,12 +9,64 @@ import (
 )
 
 // Sleep reports whether the whole time passed before ctx ended.
-func Sleep(ctx context.Context, d time.Duration) bool {
+func Sleep(ctx context.Context, d time.Duration) bool { return SleepUnless(ctx, d, nil) }
+
+// SleepUnless is a Sleep that ends early if woken has a value or is closed. It returns false if ctx has ended.
+func SleepUnless(ctx context.Context, d time.Duration, woken <-chan struct{}) bool {
 	select {
 	case <-time.After(d):
+	case <-woken:
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// Receive takes a value from a channel. It returns false if ctx ends first.
+func Receive[T any](ctx context.Context, from <-chan T) (value T, ok bool) {
+	select {
+	case value = <-from:
+		return value, true
+	case <-ctx.Done():
+		return value, false
+	}
+}
+
+// For is Receive for a channel whose values do not matter, or that is only ever closed.
+func For[T any](ctx context.Context, event <-chan T) bool {
+	_, ok := Receive(ctx, event)
+	return ok
+}
+
+// Send puts a value on a channel. It returns false if ctx ends first.
+func Send[T any](ctx context.Context, to chan<- T, value T) bool {
+	select {
+	case to <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// SendLatest puts a value on a buffered channel without blocking. If the channel is full, its oldest value is dropped.
+func SendLatest[T any](to chan T, value T) {
+	for {
+		select {
+		case to <- value:
+			return
+		default:
+			Ready(to)
+		}
+	}
+}
+
+// Ready reports, without blocking, whether a channel is closed or has a value. It takes that value.
+func Ready[T any](from <-chan T) bool {
+	select {
+	case <-from:
+		return true
+	default:
+		return false
+	}
 }
 
 // Nudge wakes the one loop that reads a channel, and never blocks. The channel needs room for one value, so that a

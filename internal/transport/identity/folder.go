@@ -32,7 +32,7 @@ const (
 	keyBlock         = "PRIVATE KEY"
 	certificateBlock = "CERTIFICATE"
 	proofKeyBlock    = "FLEETWAVE PROOF KEY"
-	memberListBlock  = "FLEETWAVE MEMBER_LIST"
+	memberListBlock  = "FLEETWAVE MEMBER LIST"
 	retiredBlock     = "FLEETWAVE RETIRED ROOT" // which curl passes over
 	formerBlock      = "FLEETWAVE FORMER KEYS"
 	secretBlock      = "FLEETWAVE SECRET"

@@ -61,14 +61,9 @@ func Run(ctx context.Context, cfg Config, handle Handler) error {
 
 	type endpoint struct{ name, address string }
 	kept := map[endpoint]context.CancelFunc{}
-	tick := time.NewTicker(fleet.HeartbeatEvery)
-	defer tick.Stop()
 	for {
 		listed := map[endpoint]bool{}
-		for _, server := range cfg.Identity.MemberList().GetServers() {
-			if server.Role != api.Role_ROLE_CONTROLLER {
-				continue
-			}
+		for _, server := range cfg.Identity.Servers(api.Role_ROLE_CONTROLLER) {
 			at := endpoint{server.Name, server.Address}
 			listed[at] = true
 			if kept[at] == nil {
@@ -83,10 +78,8 @@ func Run(ctx context.Context, cfg Config, handle Handler) error {
 				delete(kept, at)
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, fleet.HeartbeatEvery) {
 			return ctx.Err()
-		case <-tick.C:
 		}
 	}
 }
@@ -167,10 +160,7 @@ func (l *link) run(ctx context.Context, handle Handler) (err error) {
 			l.hangUp(fmt.Errorf("term %d is over", term))
 			continue
 		}
-		select {
-		case messages <- m:
-		case <-ctx.Done():
-		}
+		wait.Send(ctx, messages, m)
 	}
 	return context.Cause(ctx)
 }
@@ -181,16 +171,9 @@ func (l *link) run(ctx context.Context, handle Handler) (err error) {
 func (l *link) heartbeat(ctx context.Context, greeted *api.Greeting, leading <-chan struct{}) {
 	tick := time.NewTicker(fleet.HeartbeatEvery)
 	defer tick.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-		}
+	for wait.For(ctx, tick.C) {
 		m := new(api.ToLeader)
-		select {
-		case <-leading:
-		default:
+		if !wait.Ready(leading) {
 			if now := l.greeting(); now.DirectoryVersion != greeted.DirectoryVersion {
 				m.Greeting, greeted = now, now
 			}

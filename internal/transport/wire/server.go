@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -239,9 +240,7 @@ func (s *Server) awaitHostSlot(ctx context.Context, leaveAdmission func()) (end 
 		defer func() { <-s.queue }()
 	default:
 	}
-	select {
-	case s.hostSlots <- struct{}{}:
-	case <-ctx.Done():
+	if !wait.Send(ctx, s.hostSlots, struct{}{}) {
 		return func() {}, ctx.Err()
 	}
 	end = sync.OnceFunc(func() { <-s.hostSlots })
