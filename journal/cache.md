@@ -18,6 +18,11 @@ We do the third. The CRCs are never stored or sent, so after a restart it is the
 check every chunk that is served to a peer. What this assumes: damage is an accident, which passes once in four billion
 times. Whoever can write to the agent's files on purpose can also do so just after any check.
 
+The cache once read and wrote its files by raw system calls, to save the five that package os spends on each open (last in
+commit 6e0cd19). That had never been measured. Three runs of the benchmark below for each, side by side on a loaded machine,
+showed no difference beyond the noise: receiving plain pieces ran at 461 to 731 MB/s raw and 374 to 774 through `os.File`, and
+serving at 2,604 to 3,582 and 2,663 to 2,930. So it now uses `os.File`.
+
 What a host spends, on one core, with files on tmpfs (taken before verifying went through a mapping; see
 [deltas.md](deltas.md)):
 

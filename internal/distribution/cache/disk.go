@@ -51,21 +51,21 @@ func (d disk) step(step Step, path string, do func() error) (err error) {
 	}
 }
 
-// onFile opens a file for one step. It bypasses package os, which would spend five more system calls on finding that
-// the file cannot be polled.
-func (d disk) onFile(step Step, path string, flags int, do func(fd int) error) error {
+// onFile opens a file for one step. O_NONBLOCK keeps a pipe that has been put in the file's place from blocking it.
+func (d disk) onFile(step Step, path string, flags int, do func(*os.File) error) error {
 	return d.step(step, path, func() error {
-		fd, err := unix.Open(path, flags|unix.O_CLOEXEC|unix.O_NONBLOCK, 0o600)
+		f, err := os.OpenFile(path, flags|unix.O_NONBLOCK, 0o600)
 		if err != nil {
 			return err
 		}
-		return errors.Join(do(fd), unix.Close(fd))
+		return errors.Join(do(f), f.Close())
 	})
 }
 
 func (d disk) read(path string, p []byte, offset int64) error {
-	return d.onFile(StepRead, path, unix.O_RDONLY|unix.O_NOFOLLOW, func(fd int) error {
-		return transferAll(unix.Pread, fd, p, offset)
+	return d.onFile(StepRead, path, unix.O_RDONLY|unix.O_NOFOLLOW, func(f *os.File) error {
+		_, err := f.ReadAt(p, offset)
+		return err
 	})
 }
 
@@ -74,7 +74,10 @@ const ownerWrites fs.FileMode = 0o200
 
 // write lifts a file's write protection if it has to. The next Verify puts that back.
 func (d disk) write(path string, p []byte, offset int64) error {
-	write := func(fd int) error { return transferAll(unix.Pwrite, fd, p, offset) }
+	write := func(f *os.File) error {
+		_, err := f.WriteAt(p, offset)
+		return err
+	}
 	err := d.onFile(StepWrite, path, unix.O_WRONLY|unix.O_NOFOLLOW, write)
 	if !errors.Is(err, unix.EACCES) {
 		return err
@@ -88,8 +91,8 @@ func (d disk) write(path string, p []byte, offset int64) error {
 // view maps part of a file into memory and passes it to look. The offset must be a multiple of the page size. Unlike a
 // read, this copies nothing and does not mark the pages as recently used.
 func (d disk) view(path string, offset int64, n int, look func([]byte)) error {
-	return d.onFile(StepRead, path, unix.O_RDONLY|unix.O_NOFOLLOW, func(fd int) (err error) {
-		mapped, err := unix.Mmap(fd, offset, n, unix.PROT_READ, unix.MAP_SHARED)
+	return d.onFile(StepRead, path, unix.O_RDONLY|unix.O_NOFOLLOW, func(f *os.File) (err error) {
+		mapped, err := unix.Mmap(int(f.Fd()), offset, n, unix.PROT_READ, unix.MAP_SHARED)
 		if err != nil {
 			return err
 		}
@@ -107,27 +110,14 @@ func (d disk) view(path string, offset int64, n int, look func([]byte)) error {
 	})
 }
 
-func transferAll(call func(int, []byte, int64) (int, error), fd int, p []byte, offset int64) error {
-	for len(p) > 0 {
-		switch n, err := call(fd, p, offset); {
-		case err == unix.EINTR:
-		case err != nil:
-			return err
-		case n == 0:
-			return io.ErrUnexpectedEOF
-		default:
-			p, offset = p[n:], offset+int64(n)
-		}
-	}
-	return nil
+func (d disk) sync(path string) error {
+	return d.onFile(StepSync, path, unix.O_RDONLY, (*os.File).Sync)
 }
-
-func (d disk) sync(path string) error { return d.onFile(StepSync, path, unix.O_RDONLY, unix.Fsync) }
 
 // create makes path a file of this size and mode, keeping what it already holds.
 func (d disk) create(path string, size int64, mode fs.FileMode) error {
-	return d.onFile(StepCreate, path, unix.O_WRONLY|unix.O_CREAT|unix.O_NOFOLLOW, func(fd int) error {
-		return errors.Join(unix.Ftruncate(fd, size), unix.Fchmod(fd, uint32(mode)))
+	return d.onFile(StepCreate, path, unix.O_WRONLY|unix.O_CREAT|unix.O_NOFOLLOW, func(f *os.File) error {
+		return errors.Join(f.Truncate(size), f.Chmod(mode))
 	})
 }
 
