@@ -1,34 +1,26 @@
 package supervisor
 
 import (
-	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"os"
-	"syscall"
 
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
 // socketsOn returns a port's sockets that are in a set of states, named as in /proc/PID/fd. It asks through sock_diag(7):
 // /proc/net/tcp walks the table of all the machine's connections, which doubled the time that a start takes.
 func socketsOn(port int, states uint32) (map[string]bool, error) {
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
-	if err != nil {
-		return nil, err
-	}
-	defer unix.Close(fd)
 	sockets := map[string]bool{}
-	err = socketsOf(fd, unix.AF_INET, port, states, sockets)
-	_ = socketsOf(fd, unix.AF_INET6, port, states, sockets) // a kernel need not have IPv6
+	err := socketsOf(unix.AF_INET, port, states, sockets)
+	_ = socketsOf(unix.AF_INET6, port, states, sockets) // a kernel need not have IPv6
 	return sockets, err
 }
 
-func socketsOf(fd int, family uint8, port int, states uint32, sockets map[string]bool) error {
+func socketsOf(family uint8, port int, states uint32, sockets map[string]bool) error {
 	// These are struct inet_diag_req_v2, and where the inode is in struct inet_diag_msg.
-	request := struct {
-		header           unix.NlMsghdr
+	filter := struct {
 		family, protocol uint8
 		_                uint16
 		states           uint32
@@ -36,34 +28,14 @@ func socketsOf(fd int, family uint8, port int, states uint32, sockets map[string
 		_                [46]byte
 	}{family: family, protocol: unix.IPPROTO_TCP, states: states}
 	const inodeAt = 68
-	request.header = unix.NlMsghdr{
-		Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP,
+	binary.BigEndian.PutUint16(filter.port[:], uint16(port))
+	request := nl.NewNetlinkRequest(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP)
+	request.RawData, _ = binary.Append(nil, binary.NativeEndian, filter)
+	answers, err := request.Execute(unix.NETLINK_SOCK_DIAG, unix.SOCK_DIAG_BY_FAMILY)
+	for _, answer := range answers {
+		sockets[fmt.Sprintf("socket:[%d]", binary.NativeEndian.Uint32(answer[inodeAt:]))] = true
 	}
-	binary.BigEndian.PutUint16(request.port[:], uint16(port))
-	buffer, _ := binary.Append(make([]byte, 0, 32<<10), binary.NativeEndian, request)
-	if _, err := unix.Write(fd, buffer); err != nil {
-		return err
-	}
-	for {
-		size, err := unix.Read(fd, buffer[:cap(buffer)])
-		if err != nil {
-			return err
-		}
-		messages, err := syscall.ParseNetlinkMessage(buffer[:size])
-		if err != nil {
-			return err
-		}
-		for _, m := range messages {
-			switch {
-			case m.Header.Type == unix.SOCK_DIAG_BY_FAMILY && len(m.Data) >= inodeAt+4:
-				sockets[fmt.Sprintf("socket:[%d]", binary.NativeEndian.Uint32(m.Data[inodeAt:]))] = true
-			case m.Header.Type == unix.NLMSG_DONE && bytes.Equal(m.Data, make([]byte, 4)):
-				return nil
-			default:
-				return errors.ErrUnsupported
-			}
-		}
-	}
+	return err
 }
 
 // countHeld returns how many of the sockets are open in the processes, and whether some process could not be inspected.
