@@ -169,17 +169,12 @@ func logsHandler(logs apiconnect.BuildLogsHandler) http.Handler {
 func (s *store) follow(ctx context.Context, session *uplink.Session) error {
 	s.leaders.Add(1)
 	defer s.leaders.Add(-1)
-	over := make(chan struct{})
-	defer close(over)
+	following, stop := context.WithCancel(context.Background())
+	defer stop()
 	s.running.Go(func() {
 		for {
 			builds, changed := s.inventory.list()
-			if session.Send(&api.ToLeader{Inventory: &api.Inventory{Builds: builds}}) != nil {
-				return
-			}
-			select {
-			case <-changed:
-			case <-over:
+			if session.Send(&api.ToLeader{Inventory: &api.Inventory{Builds: builds}}) != nil || !wait.For(following, changed) {
 				return
 			}
 		}

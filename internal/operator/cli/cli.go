@@ -180,14 +180,12 @@ func (a *app) connect() error {
 
 // orderError gives a failed order its exit code: refused if it will certainly never run, and otherwise unknown.
 func orderError(err error, key string) error {
-	switch {
-	case client.Refused(err):
+	if client.Refused(err) {
 		return refusedError(err)
-	default:
-		return &exitError{ExitUnknown, fmt.Errorf(
-			"it is unknown whether the order was carried out: %s\nTo find out, repeat it with --key %s: it will not run twice",
-			client.Message(err), key)}
 	}
+	return &exitError{ExitUnknown, fmt.Errorf(
+		"it is unknown whether the order was carried out: %s\nTo find out, repeat it with --key %s: it will not run twice",
+		client.Message(err), key)}
 }
 
 // refusedError is for an order that was certainly not carried out, such as one that failed before it was sent.
