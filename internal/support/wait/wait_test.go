@@ -30,3 +30,13 @@ func TestASignalWakesOnlyThoseWhoWaitedBeforeIt(t *testing.T) {
 	default:
 	}
 }
+
+func TestSendLatestDropsTheOldestValue(t *testing.T) {
+	queue := make(chan int, 2)
+	for value := range 4 {
+		SendLatest(queue, value)
+	}
+	if first, second := <-queue, <-queue; first != 2 || second != 3 || Ready(queue) {
+		t.Errorf("the queue had %d and %d, and should have had only 2 and 3", first, second)
+	}
+}
