@@ -16,8 +16,12 @@ const module = "github.com/fleetwave/fleetwave/"
 
 // The deciding code, which the lab runs in virtual time.
 var pure = []string{
-	"fleet", "control/state", "control/rollout", "distribution/swarm", "host/reconcile", "relay/aggregate",
+	"fleet", "control/state", "control/rollout", "distribution/swarm", "host/reconcile", "host/failover",
+	"relay/aggregate",
 }
+
+// The code that carries decisions out, which the lab also runs in virtual time.
+var drivers = []string{"control/leaderdriver", "relay/relaydriver", "host/hostdriver"}
 
 // The roles meet only over the network.
 var roles = []string{"host/agent", "builder", "control/controller", "relay", "distribution/store"}
@@ -52,6 +56,8 @@ func TestImportsGoOneWay(t *testing.T) {
 			switch {
 			case slices.Contains(pure, name) && (worldly.MatchString(path) || isOwn && !slices.Contains(pure, own)):
 				t.Errorf("%s is pure, and imports %s", name, path)
+			case slices.Contains(drivers, name) && (path == "net" || path == "os" || path == "sync" || isOwn && !slices.Contains(pure, own)):
+				t.Errorf("%s is a driver, and imports %s", name, path)
 			case isOwn && inLab(own) && !inLab(name):
 				t.Errorf("%s is part of the product, and imports %s", name, own)
 			case isOwn && slices.Contains(roles, name) && slices.Contains(roles, own):
@@ -72,8 +78,8 @@ func TestClocksAreReadOnlyWhereTheyMayBe(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if use := anyClock.Find(source); use != nil && slices.Contains(pure, name) {
-				t.Errorf("%s/%s is pure, and has %q", name, file, use)
+			if use := anyClock.Find(source); use != nil && slices.Contains(slices.Concat(pure, drivers), name) {
+				t.Errorf("%s/%s runs in virtual time, and has %q", name, file, use)
 			}
 			if use := wallClock.Find(source); use != nil && !inLab(name) {
 				t.Errorf("%s/%s has %q: use clock.Wall", name, file, use)

@@ -84,3 +84,4 @@ Each item says what was wrong, how it was found, and how it was fixed, oldest fi
 - Not the product's: `check` did not know that a revoked store's copies stop counting, and held an earlier start against a build that was then not ready (P7). Found by `chaos --minutes 4 --seed 7112 --drafts --chores refound,overrule,revoke,exclude,renew`.
 - Not the product's: `check` demanded that all 5,000 commits of `soak.yaml` be listed, though a service keeps 2,000 that have shipped (P9). Each must still be in a success in time.
 - `where` forgot that a dropped commit had shipped if the branch had first been reset to it, because the reset queues the commit under a second record. Found when `commits.txtar` failed on a busy machine, where the builder polled between `git reset` and `git commit --amend`. Held by `rollout.TestADroppedCommitIsKnownToHaveShippedAlthoughItWasQueuedAgain`.
+- With a round trip of 2.8 s between the relays and the leader, a host whose program had crashed changed relay every 2 s, lost every answer, took itself to be cut off, and started a withdrawn build (P5). Found by `explore`, in the first 64 seeds that ran the real failover. It now stays on its relay while it searches the others, and otherwise for 3 s ([one-simulator](one-simulator.md)).

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -44,7 +43,8 @@ type Config struct {
 	Host *api.Node
 	// Relays returns the fleet's relays, in a slice that the Link may reorder.
 	Relays func() []*api.Node
-	Random *rand.Rand
+	// Random returns a number that is at least 0 and less than 1.
+	Random func() float64
 }
 
 // A Link is a host's connection to one relay at a time. Step must follow every event.
@@ -210,7 +210,7 @@ func (l *Link) tryToReturn(now time.Duration) {
 
 // Connected says that a dial has succeeded. The new connection replaces the present one.
 func (l *Link) Connected(now time.Duration, relay *api.Node) {
-	l.jitterShare = l.Random.Float64()
+	l.jitterShare = l.Random()
 	l.current = &connection{relay: relay, since: now, returnAt: now + l.backoff(), trials: l.race.trials}
 	l.mayBeRestart = false
 	l.endRace()
@@ -321,4 +321,4 @@ func (l *Link) doubled(base time.Duration, times int, limit time.Duration) time.
 	return d + l.upTo(d/2)
 }
 
-func (l *Link) upTo(d time.Duration) time.Duration { return time.Duration(l.Random.Int64N(int64(d))) }
+func (l *Link) upTo(d time.Duration) time.Duration { return time.Duration(l.Random() * float64(d)) }

@@ -17,7 +17,7 @@ var relays = []*api.Node{
 
 func newLink(host string) *Link {
 	return &Link{Config: Config{
-		Host: &api.Node{Name: host, Region: "east"}, Random: rand.New(rand.NewPCG(1, 2)),
+		Host: &api.Node{Name: host, Region: "east"}, Random: rand.New(rand.NewPCG(1, 2)).Float64,
 		Relays: func() []*api.Node { return slices.Clone(relays) },
 	}}
 }

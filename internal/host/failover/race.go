@@ -33,7 +33,7 @@ type race struct {
 
 func (l *Link) startRace(now time.Duration, relays []*api.Node, trials int) {
 	l.race = &race{
-		untried: relays, nextAt: now, jitter: l.jitter(l.Random.Float64()), trials: trials,
+		untried: relays, nextAt: now, jitter: l.jitter(l.Random()), trials: trials,
 		refreshOnFailure: trials == 0 && (len(relays) == 0 || l.failures > 0) && now >= l.memberListAt,
 	}
 	if l.race.refreshOnFailure {

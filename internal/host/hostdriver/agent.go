@@ -106,7 +106,7 @@ type Agent struct {
 func New(cfg Config, memories []*api.HostMemory) *Agent {
 	a := &Agent{Config: cfg}
 	a.link.Config = failover.Config{
-		Host: cfg.Identity.Node(), Random: cfg.Random,
+		Host: cfg.Identity.Node(), Random: cfg.Random.Float64,
 		Relays: func() []*api.Node { return cfg.Identity.Servers(api.Role_ROLE_RELAY) },
 	}
 	for _, memory := range memories {
