@@ -1,6 +1,6 @@
-// Package analysis makes the comparisons that a service file asks for: it puts a query to Prometheus, or runs a command,
-// and says whether the hosts on the new build are worse off than those on the old. Whatever keeps it from knowing is
-// missing data, and never a bad result.
+// Package analysis runs the comparisons that a service file asks for. It queries Prometheus or runs a command, and says
+// whether the hosts on the new build are doing worse than those on the old. Any error in finding out counts as missing
+// data, and never as a bad result.
 package analysis
 
 import (
@@ -17,7 +17,8 @@ const (
 	maxSawBytes = 300
 )
 
-// Run answers an analysis. A command cannot open the folders that are named as secrets, which only their owner may enter.
+// Run answers an analysis. The secrets are folders that a comparison's command must not be able to open. Their modes
+// must admit only their owner.
 func Run(ctx context.Context, q *rollout.Analysis, secrets ...string) rollout.Finding {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

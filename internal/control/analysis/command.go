@@ -17,18 +17,19 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/tail"
 )
 
-// nobody is whom a controller that runs as root runs commands as, so that they cannot read the fleet's key.
+// nobody is the user that commands run as when the controller is root, so that they cannot read the fleet's key.
 const nobody = 65534
 
-// systemFolders is all that a command may read when it has to share the controller's user. That user may own more keys
-// than this controller's, so it is safer to list what is allowed than what is not.
+// systemFolders is all that a command may read when it runs as the controller's own user. That user may own other keys
+// besides this controller's, so it is safer to list what is allowed than what is forbidden.
 var systemFolders = []string{
 	"/bin", "/sbin", "/lib", "/lib32", "/lib64", "/usr", "/opt", "/etc", "/nix/store", "/proc", "/sys",
 	"/etc/resolv.conf", // which is often a link into /run
 	"/dev/zero", "/dev/random", "/dev/urandom",
 }
 
-// runCommand gives the command the analysis as JSON on its standard input, and quotes the last line of its output.
+// runCommand gives the command the analysis as JSON on its standard input. Exit status 0 is good, 1 is bad, and anything
+// else is missing data. The finding quotes the last line of the output.
 func runCommand(ctx context.Context, q *rollout.Analysis, secrets []string) rollout.Finding {
 	input, err := json.Marshal(map[string]any{
 		"service": q.Service, "rollout": q.Rollout, "wave": q.Wave, "window_s": q.Window.Seconds(), "new": q.New, "old": q.Old,
@@ -50,7 +51,7 @@ func runCommand(ctx context.Context, q *rollout.Analysis, secrets []string) roll
 	}
 }
 
-// runConfined runs the command where it cannot read the secrets, or not at all.
+// runConfined runs the command so that it cannot read the secrets. If that cannot be arranged, it fails without running it.
 func runConfined(ctx context.Context, q *rollout.Analysis, secrets []string, input io.Reader, output io.Writer) error {
 	tmp, err := os.MkdirTemp("", "fleetwave-comparison")
 	if err != nil {

@@ -72,7 +72,8 @@ func query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64
 	return float64(value), nil
 }
 
-// fillIn makes $hosts a regular expression, fit to stand between double quotes.
+// fillIn replaces $build, $hosts and $window in the query. $hosts becomes a regular expression, escaped for use between
+// double quotes.
 func fillIn(q *rollout.Analysis, of rollout.Cohort) string {
 	hosts := make([]string, len(of.Hosts))
 	for i, name := range of.Hosts {

@@ -157,7 +157,7 @@ func (t *Term) commit(p *rollout.Proposal, done func(Outcome)) {
 	t.env.Commit(p.Command, func(out Outcome) {
 		// The Leader holds back permits for a proposal, and they must not flow again while its fate is in doubt.
 		if !out.InDoubt {
-			t.Leader.Settled(p, out.Err == nil)
+			t.Leader.Resolved(p, out.Err == nil)
 			t.MakeDurable()
 			t.env.Wake()
 		}

@@ -119,7 +119,7 @@ func TestAFleetOfOneBlamesOnTheSecondFailure(t *testing.T) {
 	}
 }
 
-func TestTroubleThatTheStableBuildSharesIsTheHosts(t *testing.T) {
+func TestAFailureThatTheStableBuildSharesIsNotTheBuildsFault(t *testing.T) {
 	for _, hosts := range []int{1, 24} {
 		r, v2 := secondRollout(t, hosts, 5*time.Second)
 		for _, h := range r.hosts[:min(hosts, 3)] {
@@ -144,7 +144,7 @@ func TestHostsThatCanRunNothingAreNoWitnesses(t *testing.T) {
 	r.wantExposed(v2, 2)
 }
 
-func TestARolloutThatHasStoppedGettingNearerEndsInMinutes(t *testing.T) {
+func TestARolloutThatMakesNoProgressEndsInMinutes(t *testing.T) {
 	for name, c := range map[string]struct {
 		dead, failing int // of 1,200, of which 6 may be missing
 		cause         api.Cause
@@ -176,7 +176,7 @@ func TestAHostThatDropsOutOfABakeIsNotReplacedBeforeItCanSayWhy(t *testing.T) {
 	r.wantExposed(v1, 5)
 }
 
-func TestTheTrainRestsAfterAStalledRollout(t *testing.T) {
+func TestTheTrainPausesAfterAStalledRollout(t *testing.T) {
 	r := newRig(t, 3, &api.Policy{BakeMs: 1000})
 	r.crashes = func(h *host, _ string) bool { return h == r.hosts[0] }
 	r.mergeAndBuild("c1", "c2")

@@ -6,15 +6,16 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 )
 
-// One host in this many may fail without the build being blamed, so long as it recovers or can be done without.
+// flakyOneIn says that one host in this many may fail without the build being blamed, as long as it recovers or a
+// success can do without it.
 const flakyOneIn = 20
 
-// evidence is how a build, and the stable build that it is to replace, have fared on some hosts.
+// evidence records on which hosts a build has failed, and whether the stable build does better on them.
 type evidence struct {
-	// The build has failed on these at least once, more than once, and so often that the host stopped trying it.
+	// The hosts on which the build has failed: at least once, more than once, and so often that the host stopped trying it.
 	failed, failedAgain, gaveUp *roaring.Bitmap
-	// recovered are those of the failed hosts that have since been healthy on either build, and all of them if there is no
-	// stable build. The others may be unable to run anything.
+	// recovered are the failed hosts that have since been healthy on either build. The others may be unable to run
+	// anything. If there is no stable build, every failed host counts as recovered.
 	recovered *roaring.Bitmap
 	// stableFails are the hosts on which the stable build keeps failing too.
 	stableFails *roaring.Bitmap
@@ -27,9 +28,9 @@ func newEvidence() evidence {
 	}
 }
 
-// A group is the hosts that a build is judged on: how many there are, how many of them have been told to run it so far,
-// and how many a success can do without.
-type group struct{ hosts, told, spare int }
+// A group gives the size of the set of hosts that the evidence is about: how many there are, how many have been assigned
+// the build so far, and how many a success can do without.
+type group struct{ hosts, assigned, spare int }
 
 // blame returns why the build is bad, and the hosts that show it. The reason is empty if the evidence is not enough.
 //
@@ -43,8 +44,8 @@ func (e evidence) blame(g group) (why string, witnesses *roaring.Bitmap) {
 		return "the build keeps failing on the only host", witnesses
 	case count(witnesses) < 2:
 		return "", nil
-	case count(witnesses) > g.told/flakyOneIn:
-		return fmt.Sprintf("the build failed on %d of the %d hosts told to run it", count(witnesses), g.told), witnesses
+	case count(witnesses) > g.assigned/flakyOneIn:
+		return fmt.Sprintf("the build failed on %d of the %d hosts told to run it", count(witnesses), g.assigned), witnesses
 	case count(gaveUp) > g.spare:
 		return fmt.Sprintf("the build failed on %d hosts and %d gave up on it, which is too many for a success",
 			count(witnesses), count(gaveUp)), gaveUp

@@ -16,7 +16,7 @@ func rollback() *api.Command {
 }
 
 // A string that is not UTF-8 cannot be marshalled, so one in a verdict would keep the rollout from ever ending.
-func TestARelaysProseCanBeLoggedAndPrinted(t *testing.T) {
+func TestARelaysErrorTextCanBeLoggedAndPrinted(t *testing.T) {
 	r := newRig(t, 1, nil)
 	r.crashes = is("v1")
 	r.lie = func(t *api.Aggregate) { t.Troubles = map[uint32]string{1: "\x1b[2J\n" + strings.Repeat("€", 200)} }
@@ -91,7 +91,7 @@ func TestOneStolenHostCannotHoldUpASuccess(t *testing.T) {
 	wantSuccess(t, v3.Ending)
 }
 
-func TestWithdrawnCommitsWaitForTheFixAndAreNotHalved(t *testing.T) {
+func TestWithdrawnCommitsWaitForTheFixAndAreNotBisected(t *testing.T) {
 	for _, succeeded := range []bool{true, false} {
 		r := newRig(t, 3, &api.Policy{BakeMs: 5000})
 		r.mergeAndBuild("c1")
@@ -107,7 +107,7 @@ func TestWithdrawnCommitsWaitForTheFixAndAreNotHalved(t *testing.T) {
 			}
 		}
 
-		// The health checks passed what the operator objects to, so halving would send it to every host again.
+		// The health checks passed what the operator objects to, so bisecting would send it to every host again.
 		r.Must(&api.Command{Kind: &api.Command_Thaw{}})
 		r.runFor(time.Minute)
 		r.mergeAndBuild("fix")
@@ -118,7 +118,7 @@ func TestWithdrawnCommitsWaitForTheFixAndAreNotHalved(t *testing.T) {
 	}
 }
 
-func TestALostBuildIsMadeAgainThoughTheHeadIsBroken(t *testing.T) {
+func TestALostBuildIsRebuiltThoughTheHeadIsBroken(t *testing.T) {
 	r := newRig(t, 3, nil)
 	r.Merge("c1", "c2", "c3")
 	for _, id := range []string{"c1", "c2"} {
@@ -134,7 +134,7 @@ func TestALostBuildIsMadeAgainThoughTheHeadIsBroken(t *testing.T) {
 	}
 }
 
-// A rollback at the deadline is shown not durable, and with it the service's whole record.
+// A rollback at the deadline is shown before it is durable, and would expose the earlier entries of the service.
 func TestNoRolloutStartsOnTopOfAnEndingThatMayYetBeLost(t *testing.T) {
 	r := newRig(t, 3, &api.Policy{DeadlineMs: 60_000})
 	r.Publish("v2")

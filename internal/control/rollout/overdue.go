@@ -10,95 +10,89 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-const (
-	followRecallsEvery = time.Second
-	maxOverdueInStatus = 10
-)
+const checkRecallsEvery = time.Second
 
-// returns is how far a service's hosts have followed its rollbacks. A new leader learns it again from their reports.
-type returns struct {
-	nextLook time.Duration
-	// byRollout has an entry for each of the replicated state's recalls.
-	byRollout map[string]*hostsAway
-	// overdue is the hosts that are overdue from any recall, or nil. It is replaced only when it changes.
+// A rollbackTracker follows one service's hosts back from its rollbacks, and finds those that miss the rollback deadline.
+// The replicated state lists the rollbacks, as recalls. A new leader learns the rest again from the hosts' reports.
+type rollbackTracker struct {
+	*term
+	nextCheck time.Duration
+	// byRollout has an entry for each of the service's recalls.
+	byRollout map[string]*unreturnedHosts
+	// overdue is the hosts that are overdue from any rollback, or nil. It is replaced only when its contents change, so a
+	// StatusMark can compare the pointer.
 	overdue *roaring.Bitmap
 }
 
-type hostsAway struct {
-	// all have not been seen healthy on their goal since the rollback, and overdue are those that have missed its deadline.
-	all, overdue *roaring.Bitmap
+// unreturnedHosts are the hosts that have not been seen healthy on their goal since one rollback.
+type unreturnedHosts struct {
+	all     *roaring.Bitmap
+	overdue *roaring.Bitmap // those that have missed the deadline
 }
 
-// followRecalls strikes off the hosts that are back from a rollback, and finds those that have missed its deadline.
-func (l *Leader) followRecalls(svc *state.Service, rs *returns) {
-	// Until the leader has listened for a while, every host seems to be silent.
-	if len(svc.Recalls)+len(rs.byRollout) == 0 || l.time() < rs.nextLook || l.reports.windowsPassed == 0 {
+func (t *rollbackTracker) update(svc *state.Service) {
+	if len(svc.Recalls)+len(t.byRollout) == 0 || t.now() < t.nextCheck || !t.reports.knowsAbsence() {
 		return
 	}
-	rs.nextLook = l.time() + followRecallsEvery
+	t.nextCheck = t.now() + checkRecallsEvery
 
-	known, troubled, overdue := rs.byRollout, l.Troubled(svc), roaring.New()
-	rs.byRollout = map[string]*hostsAway{}
+	offGoal, overdue := t.hostsOffGoal(svc), roaring.New()
+	previous := t.byRollout
+	t.byRollout = map[string]*unreturnedHosts{}
 	for _, recall := range svc.Recalls {
-		away := known[recall.Rollout]
-		if away == nil {
-			away = &hostsAway{all: state.Hosts(recall.Hosts)}
+		hosts := previous[recall.Rollout]
+		if hosts == nil {
+			hosts = &unreturnedHosts{all: state.Hosts(recall.Hosts)}
 		}
-		l.followRecall(svc, recall, away, troubled)
-		rs.byRollout[recall.Rollout] = away
-		overdue.Or(away.overdue)
+		t.updateRecall(svc, recall, hosts, offGoal)
+		t.byRollout[recall.Rollout] = hosts
+		overdue.Or(hosts.overdue)
 	}
 	if overdue.IsEmpty() {
-		rs.overdue = nil
-	} else if rs.overdue == nil || !overdue.Equals(rs.overdue) {
-		rs.overdue = overdue
+		t.overdue = nil
+	} else if t.overdue == nil || !overdue.Equals(t.overdue) {
+		t.overdue = overdue
 	}
 }
 
-func (l *Leader) followRecall(svc *state.Service, recall *api.Recall, away *hostsAway, troubled *roaring.Bitmap) {
-	away.overdue = roaring.New()
-	if away.all.IsEmpty() {
+func (t *rollbackTracker) updateRecall(svc *state.Service, recall *api.Recall, hosts *unreturnedHosts, offGoal *roaring.Bitmap) {
+	hosts.overdue = roaring.New()
+	if hosts.all.IsEmpty() {
 		return
 	}
-	// A release that only ran out of time, or whose bar was lifted, can be the goal again.
-	stuck := roaring.New()
+	// The release may be the goal again, if it only ran out of time or its bar was lifted. Hosts are then right to serve it.
+	stillServing := roaring.New()
 	if recall.Release != svc.Stable().GetId() && recall.Release != svc.GoalView().Candidate.GetId() {
-		stuck = roaring.And(l.state.Members(svc), l.reports.hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release))
+		stillServing = roaring.And(t.state.Members(svc), t.reports.hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release))
 	}
-	away.all.And(roaring.Or(troubled, stuck))
-	if l.time() < fleet.Millis(recall.DueFleetMs) {
+	hosts.all.And(roaring.Or(offGoal, stillServing))
+	if t.now() < fleet.Millis(recall.DueFleetMs) {
 		return
 	}
-	// A host that is down or silent is no longer this rollback's concern once it is excluded, or a later success has named
-	// it as missing. One that still serves the release always is.
-	away.overdue = roaring.And(away.all, stuck)
+	// A host that still serves the release is always overdue. One that is down or silent stops being so when it is
+	// excluded, or when a later success has named it as missing.
+	hosts.overdue = roaring.And(hosts.all, stillServing)
 	if !recall.Superseded {
-		away.overdue.Or(roaring.And(away.all, l.state.Counted(svc)))
+		hosts.overdue.Or(roaring.And(hosts.all, t.state.Counted(svc)))
 	}
 }
 
 // overdueHosts counts and names the hosts that have missed a rollback deadline, or returns nil if none has.
-func (l *Leader) overdueHosts(svc *state.Service) *api.OverdueHosts {
-	overdue := l.lane(svc.Name()).returns.overdue
-	if overdue == nil {
+func (t *rollbackTracker) overdueHosts() *api.OverdueHosts {
+	if t.overdue == nil {
 		return nil
 	}
-	names := func(hosts *roaring.Bitmap) (some []string) {
-		for it := hosts.Iterator(); it.HasNext() && len(some) < maxOverdueInStatus; {
-			some = append(some, l.state.Host(it.Next()).Name)
-		}
-		return some
-	}
-	present, silent := roaring.And(overdue, l.reports.present()), roaring.AndNot(overdue, l.reports.present())
+	present, silent := roaring.And(t.overdue, t.reports.Present()), roaring.AndNot(t.overdue, t.reports.Present())
 	return &api.OverdueHosts{
-		Present: uint32(count(present)), PresentNames: names(present), Silent: uint32(count(silent)), SilentNames: names(silent),
+		Present: uint32(count(present)), PresentNames: t.someNames(present),
+		Silent: uint32(count(silent)), SilentNames: t.someNames(silent),
 	}
 }
 
-// overdueFrom returns the oldest rollout whose rollback deadline a host has missed, or nothing.
-func (l *Leader) overdueFrom(svc *state.Service, host uint32) string {
+// overdueFrom returns the oldest rollout whose rollback deadline a host has missed, or is empty.
+func (t *rollbackTracker) overdueFrom(svc *state.Service, host uint32) string {
 	for _, recall := range svc.Recalls {
-		if away := l.lane(svc.Name()).returns.byRollout[recall.Rollout]; away != nil && away.overdue.Contains(host) {
+		if hosts := t.byRollout[recall.Rollout]; hosts != nil && hosts.overdue.Contains(host) {
 			return recall.Rollout
 		}
 	}

@@ -14,54 +14,60 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
-	// absenceWindow is how long a host must be silent, at least, before the swarm is laid out without it.
+	// absenceWindow is the least time for which a host must be silent before the swarm is laid out without it.
 	absenceWindow = 5 * time.Second
 
-	// maxAggregateEntries bounds each of an aggregate's facts, flows and troubles.
+	// maxAggregateEntries is the most facts, the most flows and the most host errors that one aggregate may have.
 	maxAggregateEntries = 1024
 )
 
-// A census merges what the relays say about the hosts. Relays are not trusted: a lie here can delay a rollout or end
-// it, but a success rests on proofs.
+// reports merges what the relays say about the hosts. Relays are not trusted: a lie here can delay a rollout or roll it
+// back, but cannot forge a success, which needs the hosts' own proofs.
 type reports struct {
-	relays []*relayView // by name
-	// Some relay hears each host in once, and several each in twice. Both are nil while they are out of date.
-	once, twice *roaring.Bitmap
-	merged      map[string]map[fact]*roaring.Bitmap
-	// changes counts the news about each service, and about presence under "".
-	changes map[string]uint64
+	known  *state.State   // for which services and hosts exist
+	relays []*relayReport // sorted by name
 
-	// The hosts heard in this window and the one before.
-	heard, heardBefore *roaring.Bitmap
-	windowEnds         time.Duration
-	windowsPassed      int
+	// These three are caches. anyRelay holds the hosts that are present at some relay, and severalRelays those that are
+	// present at more than one. Both are nil when they need to be worked out again.
+	anyRelay, severalRelays *roaring.Bitmap
+	merged                  map[string]map[fact]*roaring.Bitmap // by service
+	// versions counts the changes to each service's aggregates. Under "" it counts the changes of presence.
+	versions map[string]uint64
+
+	// The hosts that have been present at any time in the current absenceWindow, and in the one before.
+	thisWindow, lastWindow *roaring.Bitmap
+	windowEnds             time.Duration
+	windowsPassed          int
 }
 
-type relayView struct {
+// A relayReport is the latest that one relay has said.
+type relayReport struct {
 	name       string
 	present    *roaring.Bitmap
-	aggregates map[string]*aggregate
-	// bytes is the encoded size of all the aggregates. An honest relay's fit in one message, as its first summary must.
+	aggregates map[string]*aggregate // by service
+	// bytes is the encoded size of all the aggregates. An honest relay's fit in one message, because its first summary
+	// carries them all.
 	bytes int
 }
 
 type aggregate struct {
-	facts    map[fact]*claimed
-	troubles map[uint32]string
-	flows    []*api.Flow
-	bytes    int // its encoded size
+	facts      map[fact]*factHosts
+	hostErrors map[uint32]string
+	flows      []*api.Flow
+	bytes      int // its encoded size
 }
 
-// claimed is the hosts of which one relay says that a fact holds.
-type claimed struct {
+// factHosts is the hosts of which one relay says that a fact is true.
+type factHosts struct {
 	encoded []byte
 	hosts   *roaring.Bitmap
-	// heard are those of them that the relay also says are present, as of when that was the set among.
-	heard, among *roaring.Bitmap
+	// present caches the intersection of hosts with presentAtRelay. It is valid while that is the relay's present set.
+	present, presentAtRelay *roaring.Bitmap
 }
 
 type fact struct {
@@ -70,58 +76,58 @@ type fact struct {
 	count   uint32
 }
 
-func newReports(now time.Duration) *reports {
+func newReports(known *state.State, now time.Duration) *reports {
 	return &reports{
-		merged: map[string]map[fact]*roaring.Bitmap{}, changes: map[string]uint64{},
-		heard: roaring.New(), heardBefore: roaring.New(), windowEnds: now + absenceWindow,
+		known: known, merged: map[string]map[fact]*roaring.Bitmap{}, versions: map[string]uint64{},
+		thisWindow: roaring.New(), lastWindow: roaring.New(), windowEnds: now + absenceWindow,
 	}
 }
 
-// Summary takes a relay's news.
-func (l *Leader) Summary(relay string, s *api.Summary) error {
-	c := l.reports
-	i, known := slices.BinarySearchFunc(c.relays, relay,
-		func(v *relayView, name string) int { return cmp.Compare(v.name, name) })
+// Summary takes what has changed at a relay since its last summary.
+func (r *reports) Summary(relay string, s *api.Summary) error {
+	i, known := slices.BinarySearchFunc(r.relays, relay,
+		func(v *relayReport, name string) int { return cmp.Compare(v.name, name) })
 	if !known {
-		c.relays = slices.Insert(c.relays, i, &relayView{name: relay, present: roaring.New(), aggregates: map[string]*aggregate{}})
+		r.relays = slices.Insert(r.relays, i, &relayReport{name: relay, present: roaring.New(), aggregates: map[string]*aggregate{}})
 	}
-	view := c.relays[i]
+	report := r.relays[i]
 
 	if s.PresentHosts != nil {
 		present, err := fleet.DecodeHosts(s.PresentHosts)
 		if err != nil {
 			return err
 		}
-		view.present = present
-		c.presenceChanged()
+		report.present = present
+		r.presenceChanged()
 	}
 	for _, t := range s.Aggregates {
-		if _, err := l.state.Service(t.Service); err != nil {
+		if _, err := r.known.Service(t.Service); err != nil {
 			continue
 		}
-		old := cmp.Or(view.aggregates[t.Service], &aggregate{})
+		old := cmp.Or(report.aggregates[t.Service], &aggregate{})
 		parsed, err := parseAggregate(t, old)
 		if err != nil {
 			return fmt.Errorf("the aggregate of %s: %w", t.Service, err)
 		}
-		if view.bytes += parsed.bytes - old.bytes; view.bytes > fleet.MaxToLeaderBytes {
+		if report.bytes += parsed.bytes - old.bytes; report.bytes > fleet.MaxToLeaderBytes {
 			return fmt.Errorf("its aggregates add up to more than %d bytes", fleet.MaxToLeaderBytes)
 		}
-		view.aggregates[t.Service] = parsed
-		maps.DeleteFunc(c.merged[t.Service], func(f fact, _ *roaring.Bitmap) bool { return parsed.facts[f] != old.facts[f] })
-		c.changes[t.Service]++
+		report.aggregates[t.Service] = parsed
+		maps.DeleteFunc(r.merged[t.Service], func(f fact, _ *roaring.Bitmap) bool { return parsed.facts[f] != old.facts[f] })
+		r.versions[t.Service]++
 	}
 	return nil
 }
 
-// parseAggregate keeps the sets that have not changed, which in a large fleet is most of the work.
+// parseAggregate decodes an aggregate. It reuses the sets of the old one that have not changed, because in a large
+// fleet decoding them is most of the work.
 func parseAggregate(t *api.Aggregate, old *aggregate) (*aggregate, error) {
 	if max(len(t.Facts), len(t.Flows), len(t.Troubles)) > maxAggregateEntries {
 		return nil, errors.New("it has too many entries")
 	}
-	parsed := &aggregate{facts: map[fact]*claimed{}, troubles: map[uint32]string{}, flows: t.Flows, bytes: proto.Size(t)}
-	for host, trouble := range t.Troubles {
-		parsed.troubles[host] = strings.Clone(fleet.Line(trouble, fleet.MaxTroubleBytes))
+	parsed := &aggregate{facts: map[fact]*factHosts{}, hostErrors: map[uint32]string{}, flows: t.Flows, bytes: proto.Size(t)}
+	for host, message := range t.Troubles {
+		parsed.hostErrors[host] = strings.Clone(fleet.Line(message, fleet.MaxTroubleBytes))
 	}
 	for _, set := range t.Facts {
 		f := fact{set.Fact.GetKind(), set.Fact.GetSubject(), set.Fact.GetCount()}
@@ -133,53 +139,52 @@ func parseAggregate(t *api.Aggregate, old *aggregate) (*aggregate, error) {
 		if err != nil {
 			return nil, err
 		}
-		parsed.facts[f] = &claimed{encoded: set.Hosts, hosts: hosts}
+		parsed.facts[f] = &factHosts{encoded: set.Hosts, hosts: hosts}
 	}
 	return parsed, nil
 }
 
 // RelayLost forgets all that a relay has said.
-func (l *Leader) RelayLost(relay string) {
-	c := l.reports
-	c.relays = slices.DeleteFunc(c.relays, func(v *relayView) bool { return v.name == relay })
-	c.presenceChanged()
+func (r *reports) RelayLost(relay string) {
+	r.relays = slices.DeleteFunc(r.relays, func(report *relayReport) bool { return report.name == relay })
+	r.presenceChanged()
 }
 
-func (c *reports) presenceChanged() {
-	c.once, c.twice = nil, nil
-	clear(c.merged)
-	c.changes[""]++
+func (r *reports) presenceChanged() {
+	r.anyRelay, r.severalRelays = nil, nil
+	clear(r.merged)
+	r.versions[""]++
 }
 
-// present is every host that some relay hears. The caller must not change the set.
-func (c *reports) present() *roaring.Bitmap {
-	if c.once == nil {
-		c.once, c.twice = roaring.New(), roaring.New()
-		for _, view := range c.relays {
-			c.twice.Or(roaring.And(c.once, view.present))
-			c.once.Or(view.present)
+// Present returns the hosts that are reporting to some relay. The caller must not change the set.
+func (r *reports) Present() *roaring.Bitmap {
+	if r.anyRelay == nil {
+		r.anyRelay, r.severalRelays = roaring.New(), roaring.New()
+		for _, report := range r.relays {
+			r.severalRelays.Or(roaring.And(r.anyRelay, report.present))
+			r.anyRelay.Or(report.present)
 		}
-		c.heard.Or(c.once)
+		r.thisWindow.Or(r.anyRelay)
 	}
-	return c.once
+	return r.anyRelay
 }
 
-// heardTwice is the hosts that several relays hear.
-func (c *reports) heardTwice() *roaring.Bitmap {
-	c.present()
-	return c.twice
+// presentTwice returns the hosts that more than one relay reports as present.
+func (r *reports) presentTwice() *roaring.Bitmap {
+	r.Present()
+	return r.severalRelays
 }
 
-// hosts returns the hosts of which a fact holds. The caller must not change the set.
-func (c *reports) hosts(service string, kind api.Fact_Kind, subject string) *roaring.Bitmap {
-	return c.merge(service, fact{kind: kind, subject: subject})
+// hosts returns the present hosts of which a fact is true. The caller must not change the set.
+func (r *reports) hosts(service string, kind api.Fact_Kind, subject string) *roaring.Bitmap {
+	return r.merge(service, fact{kind: kind, subject: subject})
 }
 
-// failures returns how often a rollout's release has failed on the hosts that are heard.
-func (c *reports) failures(service, rollout string) (counts failureCounts) {
+// failures returns how often a rollout's release has failed on each present host.
+func (r *reports) failures(service, rollout string) (counts failureCounts) {
 	atLeast := roaring.New()
 	for n := len(counts); n > 0; n-- {
-		if exactly := c.merge(service, fact{api.Fact_KIND_FAILURES, rollout, uint32(n)}); !exactly.IsEmpty() {
+		if exactly := r.merge(service, fact{api.Fact_KIND_FAILURES, rollout, uint32(n)}); !exactly.IsEmpty() {
 			atLeast = roaring.Or(atLeast, exactly)
 		}
 		counts[n-1] = atLeast
@@ -187,10 +192,10 @@ func (c *reports) failures(service, rollout string) (counts failureCounts) {
 	return counts
 }
 
-// failuresOn returns one host's count, without building any set.
-func (c *reports) failuresOn(host uint32, service, rollout string) uint32 {
+// failuresOn returns how often a rollout's release has failed on one host, without building any set.
+func (r *reports) failuresOn(host uint32, service, rollout string) uint32 {
 	n := uint32(fleet.MaxFailuresReported)
-	for n > 0 && !c.merge(service, fact{api.Fact_KIND_FAILURES, rollout, n}).Contains(host) {
+	for n > 0 && !r.merge(service, fact{api.Fact_KIND_FAILURES, rollout, n}).Contains(host) {
 		n--
 	}
 	return n
@@ -209,59 +214,60 @@ func (f failureCounts) sum(hosts *roaring.Bitmap) (total uint32) {
 	return total
 }
 
-// merge joins what the relays say about one fact.
+// merge returns the union of what the relays say about one fact.
 //
-// A host that has just changed relay is in two relays' sums, and one of them is stale. It is healthy only if both say so.
-func (c *reports) merge(service string, f fact) *roaring.Bitmap {
-	if set := c.merged[service][f]; set != nil {
+// A host that has just moved between relays appears at both, and one of them is out of date. It counts as healthy only
+// if both say so.
+func (r *reports) merge(service string, f fact) *roaring.Bitmap {
+	if set := r.merged[service][f]; set != nil {
 		return set
 	}
-	sets := make([]*roaring.Bitmap, len(c.relays))
-	for i, view := range c.relays {
-		sets[i] = view.says(service, f)
+	sets := make([]*roaring.Bitmap, len(r.relays))
+	for i, report := range r.relays {
+		sets[i] = report.hostsWith(service, f)
 	}
 	set := roaring.FastOr(sets...)
-	if f.kind == api.Fact_KIND_HEALTHY && set.Intersects(c.heardTwice()) {
-		doubtful := roaring.And(set, c.heardTwice())
-		for i, view := range c.relays {
-			set.AndNot(roaring.AndNot(roaring.And(doubtful, view.present), sets[i]))
+	if f.kind == api.Fact_KIND_HEALTHY && set.Intersects(r.presentTwice()) {
+		doubtful := roaring.And(set, r.presentTwice())
+		for i, report := range r.relays {
+			set.AndNot(roaring.AndNot(roaring.And(doubtful, report.present), sets[i]))
 		}
 	}
-	if c.merged[service] == nil {
-		c.merged[service] = map[fact]*roaring.Bitmap{}
+	if r.merged[service] == nil {
+		r.merged[service] = map[fact]*roaring.Bitmap{}
 	}
-	c.merged[service][f] = set
+	r.merged[service][f] = set
 	return set
 }
 
-// says returns the hosts that the relay hears, and of which it says that a fact holds.
-func (v *relayView) says(service string, f fact) *roaring.Bitmap {
-	t := v.aggregates[service]
+// hostsWith returns the hosts that are present at this relay, and of which it says that a fact is true.
+func (r *relayReport) hostsWith(service string, f fact) *roaring.Bitmap {
+	t := r.aggregates[service]
 	if t == nil || t.facts[f] == nil {
 		return roaring.New()
 	}
 	set := t.facts[f]
-	if set.among != v.present {
-		set.heard, set.among = roaring.And(set.hosts, v.present), v.present
+	if set.presentAtRelay != r.present {
+		set.present, set.presentAtRelay = roaring.And(set.hosts, r.present), r.present
 	}
-	return set.heard
+	return set.present
 }
 
-// trouble returns a host's own account of what is wrong, if it has given one.
-func (c *reports) trouble(service string, host uint32) string {
-	for _, view := range c.relays {
-		if t := view.aggregates[service]; t != nil && t.troubles[host] != "" {
-			return t.troubles[host]
+// hostError returns a host's own description of what is wrong with a service, or is empty.
+func (r *reports) hostError(service string, host uint32) string {
+	for _, report := range r.relays {
+		if t := report.aggregates[service]; t != nil && t.hostErrors[host] != "" {
+			return t.hostErrors[host]
 		}
 	}
 	return ""
 }
 
-// flow sums how a build has reached the hosts of one region, or of all if region is empty.
-func (c *reports) flow(service, build, region string) *api.Flow {
+// flow adds up the bytes of a build that the hosts of one region have received, by source. An empty region means all.
+func (r *reports) flow(service, build, region string) *api.Flow {
 	sum := &api.Flow{Build: build, Region: region}
-	for _, view := range c.relays {
-		t := view.aggregates[service]
+	for _, report := range r.relays {
+		t := report.aggregates[service]
 		if t == nil {
 			continue
 		}
@@ -278,24 +284,24 @@ func (c *reports) flow(service, build, region string) *api.Flow {
 	return sum
 }
 
-func (c *reports) age(now time.Duration) {
-	if present := c.present(); now >= c.windowEnds {
-		c.heardBefore, c.heard = c.heard, present.Clone()
-		c.windowEnds = now + absenceWindow
-		c.windowsPassed++
+func (r *reports) advanceWindow(now time.Duration) {
+	if present := r.Present(); now >= r.windowEnds {
+		r.lastWindow, r.thisWindow = r.thisWindow, present.Clone()
+		r.windowEnds = now + absenceWindow
+		r.windowsPassed++
 	}
 }
 
-// Present returns the hosts that some relay hears. The caller must not change the set.
-func (l *Leader) Present() *roaring.Bitmap { return l.reports.present() }
+// knowsAbsence reports whether this leader has listened for long enough to tell a silent host from one that has yet to report.
+func (r *reports) knowsAbsence() bool { return r.windowsPassed > 0 }
 
-// Absent returns the hosts that the swarm should do without, or nil if this leader has not listened for long enough.
-func (l *Leader) Absent() *roaring.Bitmap {
-	if l.reports.windowsPassed == 0 {
+// Absent returns the hosts that the swarm should do without, or nil if it is too early in the term to say.
+func (r *reports) Absent() *roaring.Bitmap {
+	if !r.knowsAbsence() {
 		return nil
 	}
-	absent := roaring.AndNot(l.state.AllHosts(), l.reports.present())
-	absent.AndNot(l.reports.heard)
-	absent.AndNot(l.reports.heardBefore)
+	absent := roaring.AndNot(r.known.AllHosts(), r.Present())
+	absent.AndNot(r.thisWindow)
+	absent.AndNot(r.lastWindow)
 	return absent
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// What the leader pays, under its lock, for one relay's news in the last wave of 120,000 hosts.
+// BenchmarkSummaryAndStep measures the leader's work for one relay's summary, in the last wave of 120,000 hosts.
 func BenchmarkSummaryAndStep(b *testing.B) {
 	const hosts, relays = 120_000, 27
 	log := statetest.New(b, hosts, &api.Policy{})
@@ -24,12 +24,12 @@ func BenchmarkSummaryAndStep(b *testing.B) {
 	step := func() {
 		for _, p := range leader.Step(log.Stamp()).Proposals {
 			log.Apply(log.Index()+1, p.Command)
-			leader.Settled(p, true)
+			leader.Resolved(p, true)
 			leader.Durable(log.Stamp(), log.Index())
 		}
 	}
 
-	// Each relay says two things in turn, which differ in who has switched.
+	// Each relay alternates between two summaries, which differ in which hosts have switched.
 	r, random := log.Svc().Running(), rand.New(rand.NewPCG(1, 1))
 	var summaries [2 * relays]*api.Summary
 	order := random.Perm(hosts)

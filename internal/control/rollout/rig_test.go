@@ -21,7 +21,7 @@ const (
 
 var secret = []byte("the fleet's secret")
 
-// A rig is a leader over a replicated state that commits at once, and hosts that do as they are told within a step.
+// A rig runs a Leader over a log that commits at once, with hosts that reach their goal within one step.
 type rig struct {
 	*statetest.Log
 	leader *rollout.Leader
@@ -30,7 +30,7 @@ type rig struct {
 
 	// crashes says whether a build fails on a host, and kills whether it takes the host down.
 	crashes, kills func(h *host, build string) bool
-	// unsecurable is a bare majority that reaches no store.
+	// cannotMakeDurable stands for a bare majority of controllers that reaches no store.
 	cannotMakeDurable bool
 	// lie changes what the relay says.
 	lie     func(*api.Aggregate)
@@ -40,7 +40,7 @@ type rig struct {
 type host struct {
 	*api.Node
 	dead, slow bool
-	mute       bool // to challenges
+	mute       bool // does not answer challenges
 	serving    *api.Release
 	since      time.Duration
 	started    map[string]bool
@@ -112,7 +112,7 @@ func (r *rig) step() {
 		if err := r.Apply(r.Index()+1, p.Command).Err; err != nil {
 			r.T.Fatalf("the replicated state rejected %v: %v", p.Command, err)
 		}
-		r.leader.Settled(p, true)
+		r.leader.Resolved(p, true)
 	}
 	if !r.cannotMakeDurable {
 		r.leader.Durable(r.Stamp(), r.Index())
@@ -235,7 +235,7 @@ func (r *rig) exposed(to *api.Rollout) []*host {
 	return slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return !h.started[to.Id] })
 }
 
-// is makes a test of whether a build is one of those that the words stand for.
+// is returns a predicate that is true of the builds with these names.
 func is(words ...string) func(*host, string) bool {
 	return func(_ *host, build string) bool {
 		return slices.ContainsFunc(words, func(word string) bool { return statetest.BuildID(word) == build })

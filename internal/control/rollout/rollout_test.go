@@ -126,7 +126,7 @@ func TestOneHostTooManyRunsOutOfTimeAcrossFailovers(t *testing.T) {
 	}
 	wantCause(t, v1.Ending, api.Cause_CAUSE_DEADLINE)
 	if took := v1.Ending.Ended.FleetMs - v1.Accepted.FleetMs; took > 180_000 ||
-		!strings.Contains(v1.Ending.Reason, "397 of the 398") {
+		!strings.Contains(v1.Ending.Reason, "397 of 398 required hosts") {
 		t.Errorf("it took %d ms, and the reason is %q", took, v1.Ending.Reason)
 	}
 }
@@ -292,7 +292,7 @@ func TestALeaderThatWasFrozenShowsNothingNotDurableUntilAMajorityBacksItAgain(t 
 	} else {
 		for _, p := range effects.Proposals {
 			r.Apply(r.Index()+1, p.Command)
-			r.leader.Settled(p, true)
+			r.leader.Resolved(p, true)
 		}
 	}
 	for end := r.Time + time.Minute; r.Time < end; {

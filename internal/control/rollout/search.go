@@ -12,42 +12,42 @@ import (
 
 // This file chooses the commit that the train takes.
 //
-// Any commit may break the program and any may mend it, so a failure proves nothing about the commits on either side.
-// The rule is therefore that every waiting commit is tried, until it has failed itself or a later one has shipped. That
-// alone makes the newest sound commit ship, whatever the pattern of faults. All the rest is the order of the tries.
+// Any commit may break the program and any may fix it, so a failure proves nothing about the commits on either side.
+// The rule is therefore that every waiting commit is tried, unless a later one has shipped. That rule alone makes the newest
+// sound commit ship, whatever the pattern of faults. The rest of this file only decides the order of the tries.
 
-// A gap is a run of untried commits that ends at one which has failed. It may be empty.
+// A gap is a failed commit, with the untried commits that come directly before it. There may be none.
 type gap struct {
 	untried []*api.Commit
 	failed  *api.Commit
 }
 
-// choose returns the commit to take next, or nil if none is worth a try.
+// chooseCommit returns the commit to take next, or nil if none is worth a try.
 //
-// Two things are wanted. New commits should go out at once, since any of them may be the fix. And the gaps should be
-// searched, for the sound commits in them. The two take turns, the search first, because once a later commit has shipped
-// the culprit can no longer be found. While nothing has failed there is no gap, and the newest commit is all there is.
-func choose(svc *state.Service, waiting []*api.Commit) *api.Pick {
-	gaps, beyond := divide(svc, waiting)
-	searched := cmp.Or(search(gaps, waiting[len(waiting)-1].Seq), retry(svc, gaps))
+// While nothing has failed, that is the newest ready commit. After a failure there are two aims. New commits should go out
+// at once, since any of them may be the fix. And the gaps should be bisected, to ship the sound commits in them and to find
+// the culprit. The two take turns. Bisecting goes first, because once a later commit has shipped the culprit cannot be found.
+func chooseCommit(svc *state.Service, waiting []*api.Commit) *api.Pick {
+	gaps, beyond := splitAtFailures(svc, waiting)
+	older := cmp.Or(bisect(gaps, waiting[len(waiting)-1].Seq), retryTimedOut(svc, gaps))
 	if len(beyond) == 0 {
-		return searched
+		return older
 	}
 	newest := &api.Pick{Seq: beyond[len(beyond)-1].Seq, Because: "the newest ready commit"}
 	if len(gaps) == 0 {
 		return newest
 	}
 	lastFailed, lastTried := gaps[len(gaps)-1].failed, svc.Latest().GetToSeq()
-	if justSearched := lastTried != 0 && lastTried < lastFailed.Seq; searched != nil && !justSearched {
-		return searched
+	if lastWasOlder := lastTried != 0 && lastTried < lastFailed.Seq; older != nil && !lastWasOlder {
+		return older
 	}
 	newest.Because += ", which may fix " + fleet.Short(lastFailed.Id)
 	return newest
 }
 
-// divide cuts the waiting commits at those that have failed on hosts: their build is barred, or has run out of time. It
-// returns the gaps, oldest first, and the untried commits beyond the last. Only commits that are ready count as untried.
-func divide(svc *state.Service, waiting []*api.Commit) (gaps []gap, beyond []*api.Commit) {
+// splitAtFailures splits the waiting commits at those that have failed on hosts, whose build is barred or has run out of
+// time. It returns the gaps, oldest first, and the untried commits after the last. A commit that is not ready is left out.
+func splitAtFailures(svc *state.Service, waiting []*api.Commit) (gaps []gap, beyond []*api.Commit) {
 	timedOut, first := timeouts(svc), firstToTry(svc, waiting)
 	for _, c := range waiting {
 		switch {
@@ -60,10 +60,10 @@ func divide(svc *state.Service, waiting []*api.Commit) (gaps []gap, beyond []*ap
 	return gaps, beyond
 }
 
-// search halves a gap. The first gap comes before the others: it follows a sound commit, so it surely holds the start of
-// a fault, and halving it to the end names the culprit. Of the others it takes the one whose commits have waited longest
-// in all, counted in commits merged since. So wide gaps go early, and a stream of new ones cannot starve an old one.
-func search(gaps []gap, head uint64) *api.Pick {
+// bisect picks the middle commit of a gap. The first gap has priority: it follows a sound commit, so it surely holds the
+// start of a fault, and bisecting it to the end names the culprit. Among the others it takes the gap whose commits have the
+// greatest total age, counted in commits merged since. So wide gaps go early, and a stream of new gaps cannot starve an old one.
+func bisect(gaps []gap, head uint64) *api.Pick {
 	if len(gaps) == 0 {
 		return nil
 	}
@@ -87,8 +87,8 @@ func (g gap) halve(because string) *api.Pick {
 	return &api.Pick{Seq: g.untried[len(g.untried)/2].Seq, Because: because}
 }
 
-// retry takes the commit that ran out of time longest ago. That says little about a build, so each gets further turns.
-func retry(svc *state.Service, gaps []gap) *api.Pick {
+// retryTimedOut picks the commit that ran out of time longest ago. A timeout says little about a build, so it is tried again.
+func retryTimedOut(svc *state.Service, gaps []gap) *api.Pick {
 	timedOut := timeouts(svc)
 	var oldest *api.Commit
 	for _, g := range gaps {
@@ -117,11 +117,11 @@ func timeouts(svc *state.Service) map[string]int64 {
 	return at
 }
 
-// firstToTry returns the number of the oldest commit that the train may take.
+// firstToTry returns the sequence number of the oldest commit that the train may take.
 //
-// Health checks may not see a fault that an operator has rolled back, so a search would let it through. The train keeps
-// to the commits after the one that was rolled back. It goes back behind a later failure only as far as the commit that
-// was newest at the thaw, which is the operator's word that the fix is in.
+// If an operator has rolled a commit back, the health checks may be blind to its fault, and bisecting would ship the fault
+// again. So the train takes only later commits. If one of those fails, it bisects no further back than the commit that was
+// newest at the thaw, since by thawing the operator said that the fix was in.
 func firstToTry(svc *state.Service, waiting []*api.Commit) uint64 {
 	var rolledBack, lastBarred uint64
 	for _, c := range waiting {

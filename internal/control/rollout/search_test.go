@@ -116,7 +116,7 @@ func TestTheNewestSoundCommitShipsFromALongPush(t *testing.T) {
 	}
 }
 
-// playPattern ends a push after each commit that has a bar under it in pushes.
+// playPattern merges the pattern's commits. A "|" in pushes ends a push after the commit at that position.
 func playPattern(t *testing.T, pattern, pushes string) {
 	b, newestSound := newBranch(t, pattern), 0
 	for i := 1; i <= len(pattern); i++ {
@@ -145,7 +145,7 @@ func playPattern(t *testing.T, pattern, pushes string) {
 	}
 }
 
-func TestBadCommitsThatKeepComingDoNotStrandASoundOne(t *testing.T) {
+func TestBadCommitsThatKeepComingDoNotHoldUpASoundOne(t *testing.T) {
 	b := newBranch(t, "ccsc"+strings.Repeat("c", 200))
 	b.mergeAndBuild("c1")
 	b.runTrain()
@@ -160,7 +160,7 @@ func TestBadCommitsThatKeepComingDoNotStrandASoundOne(t *testing.T) {
 	}
 }
 
-func TestABuildThatOnlyRunsOutOfTimeDoesNotStrandTheOneBefore(t *testing.T) {
+func TestABuildThatOnlyRunsOutOfTimeDoesNotHoldUpTheOneBefore(t *testing.T) {
 	r := newRig(t, 3, &api.Policy{DeadlineMs: 60_000})
 	hanging := []string{"c1", "c2"}
 	r.lie = func(aggregate *api.Aggregate) {
@@ -185,7 +185,7 @@ func TestABuildThatOnlyRunsOutOfTimeDoesNotStrandTheOneBefore(t *testing.T) {
 	r.runUntil("c2 live", func() bool { return r.stageOf("c2") == "live" })
 }
 
-func TestABuildThatStallsDoesNotStrandTheOneBefore(t *testing.T) {
+func TestABuildThatStallsDoesNotHoldUpTheOneBefore(t *testing.T) {
 	r := newRig(t, 3, nil)
 	r.mergeAndBuild("c1", "c2")
 	r.runUntil("the wave", func() bool { return len(r.goal.GetAssignments()) > 0 })
@@ -197,7 +197,7 @@ func TestABuildThatStallsDoesNotStrandTheOneBefore(t *testing.T) {
 	}
 }
 
-// Health checks may not see what an operator saw, so no commit is searched that may lack the operator's fix.
+// Health checks may not see what an operator saw, so bisecting must not try a commit that may lack the operator's fix.
 func TestTheSearchAfterAnOperatorsRollbackStartsAtTheThaw(t *testing.T) {
 	b := newBranch(t, "sscsc")
 	b.mergeAndBuild("c1")

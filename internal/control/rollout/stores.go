@@ -7,52 +7,56 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/state"
 )
 
-// stores is what each linked store says that it holds.
+// stores holds the inventory of each connected store, and brings the replicated state up to date with them.
 type stores struct {
-	holding map[string]map[string]bool
-	// changes counts inventories, and checked is where each service stood when it last had no news.
-	changes uint64
-	checked map[string][2]uint64
+	inventories map[string]map[string]bool // by store, then by build
+	// received counts the inventories that have come in.
+	received uint64
+	// upToDate has, for each service, the moment at which its builds were last found to need no update.
+	upToDate map[string]storesVersion
 }
 
+type storesVersion struct{ inventoriesReceived, serviceIndex uint64 }
+
 func newStores() *stores {
-	return &stores{holding: map[string]map[string]bool{}, checked: map[string][2]uint64{}}
+	return &stores{inventories: map[string]map[string]bool{}, upToDate: map[string]storesVersion{}}
 }
 
 // Inventory takes a store's list of the builds that it holds whole, verified and synced.
-func (l *Leader) Inventory(store string, inventory *api.Inventory) {
-	holding := map[string]bool{}
+func (s *stores) Inventory(store string, inventory *api.Inventory) {
+	builds := map[string]bool{}
 	for _, build := range inventory.GetBuilds() {
-		holding[build] = true
+		builds[build] = true
 	}
-	l.stores.holding[store] = holding
-	l.stores.changes++
+	s.inventories[store] = builds
+	s.received++
 }
 
-// StoreLost says that a store has fallen silent. Its disk still counts, until it says otherwise or is retired.
-func (l *Leader) StoreLost(store string) { delete(l.stores.holding, store) }
+// StoreLost says that a store has disconnected. Its copies still count, until it reports otherwise or is retired.
+func (s *stores) StoreLost(store string) { delete(s.inventories, store) }
 
-func (s *stores) anyLinked() bool { return len(s.holding) > 0 }
+func (s *stores) anyConnected() bool { return len(s.inventories) > 0 }
 
-func (s *stores) anyHolds(build string) bool {
-	for _, holding := range s.holding {
-		if holding[build] {
-			return true
+// missing reports whether some stores are connected, and none of them holds the build.
+func (s *stores) missing(build string) bool {
+	for _, builds := range s.inventories {
+		if builds[build] {
+			return false
 		}
 	}
-	return false
+	return s.anyConnected()
 }
 
-// news returns a command for the newest build whose stores are not as the replicated state has them, or nil.
-func (s *stores) news(svc *state.Service) *api.Command {
-	at := [2]uint64{s.changes, svc.ChangedIndex}
-	if s.checked[svc.Name()] == at {
+// nextUpdate returns a command for the newest build whose recorded stores differ from the inventories, or nil.
+func (s *stores) nextUpdate(svc *state.Service) *api.Command {
+	version := storesVersion{s.received, svc.ChangedIndex}
+	if s.upToDate[svc.Name()] == version {
 		return nil
 	}
 	for _, b := range slices.Backward(svc.Builds) {
-		holders := slices.DeleteFunc(slices.Clone(b.Stores), func(store string) bool { return s.holding[store] != nil })
-		for store, holding := range s.holding {
-			if holding[b.Id] {
+		holders := slices.DeleteFunc(slices.Clone(b.Stores), func(store string) bool { return s.inventories[store] != nil })
+		for store, builds := range s.inventories {
+			if builds[b.Id] {
 				holders = append(holders, store)
 			}
 		}
@@ -61,6 +65,6 @@ func (s *stores) news(svc *state.Service) *api.Command {
 			return &api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: b.Id, Stores: holders}}}
 		}
 	}
-	s.checked[svc.Name()] = at
+	s.upToDate[svc.Name()] = version
 	return nil
 }

@@ -15,83 +15,96 @@ import (
 )
 
 const (
-	// firstStagingGuess stands in for the time that hosts need to fetch a build, until that has been seen.
+	// firstStagingGuess stands in for the time that hosts need to fetch a build, until that has been measured.
 	firstStagingGuess = 3 * time.Second
-	// retryPause separates two attempts at the same release.
+	// retryPause is the gap between two attempts at the same build.
 	retryPause = 5 * time.Second
-	// stalledPause comes between a stalled rollout and another try at any build that has been tried. Hosts could not run
-	// it, which is unlikely to change soon.
+	// stalledPause is the gap between a stalled rollout and a retry of any build that has stalled or run out of time. Some
+	// hosts could not run the build, and that is unlikely to change soon.
 	stalledPause = 5 * time.Minute
-	// maxHostsNamed bounds the silent hosts that a status names.
+	// maxHostsNamed is the most hosts that one line of a status names.
 	maxHostsNamed = 10
 )
 
-// depart starts the train's next rollout, if a commit is ready for one.
-func (l *Leader) depart(svc *state.Service, lane *lane) decision {
+// A train turns one service's merged commits into rollouts, one after another. While a rollout runs, it has hosts fetch
+// (stage) the next build, so that the next rollout can start at once. search.go chooses among the waiting commits.
+type train struct {
+	*term
+	// stagingTakes is a moving average of how long hosts need to fetch a build, or zero before the first measurement.
+	stagingTakes time.Duration
+	// inTransit is the staged pick, if it had not reached the hosts and the stores when it was last checked.
+	inTransit *api.Pick
+	// arrivedSeq is the commit whose staged build has arrived during the running rollout, or zero.
+	arrivedSeq uint64
+}
+
+// depart starts the next rollout, if a commit is ready for one. No rollout may be running.
+func (t *train) depart(svc *state.Service) decision {
 	waiting := slices.DeleteFunc(slices.Clone(svc.Queue()), (*api.Commit).GetDropped)
 	switch {
 	case len(waiting) == 0:
 		return decision{}
 	case svc.FrozenBecause != "":
 		return decision{wait: waitf("an operator to thaw it (%s)", svc.FrozenBecause)}
-	case l.state.Counted(svc).IsEmpty():
+	case t.state.Counted(svc).IsEmpty():
 		return decision{wait: waitf("a host to match the service")}
 	}
 
-	pick := choose(svc, waiting)
+	pick := chooseCommit(svc, waiting)
 	if pick == nil {
-		return decision{wait: whyNoTrain(svc, waiting)}
+		return decision{wait: whyNoCommitIsReady(svc, waiting)}
 	}
-	// The hosts that are left would only switch, wait for the deadline, and switch back.
-	if lacked := l.lackedHosts(svc); lacked != "" {
-		return decision{wait: waitf("hosts to return or be excluded: %s", lacked)}
+	// Without enough hosts for a success, the others would only switch, wait for the deadline, and switch back.
+	if shortage := t.hostShortage(svc); shortage != "" {
+		return decision{wait: waitf("hosts to return or be excluded: %s", shortage)}
 	}
-	// A staged build leaves at once, where another would keep every commit waiting for its bytes.
-	if c := svc.Commit(svc.Next.GetSeq()); svc.Stageable(c) {
-		switch stale := lane.staleAt(svc); {
-		case l.time() >= stale:
-		case svc.Shippable(c):
+	// Prefer the staged build, even to a newer one: it can start at once, and a newer one would have to be fetched first.
+	if staged := svc.Commit(svc.Next.GetSeq()); svc.Stageable(staged) {
+		switch until := t.preferStagedUntil(svc); {
+		case t.now() >= until:
+		case svc.Shippable(staged):
 			pick = svc.Next
-		case pick.Seq < c.Seq && l.arriving(svc, c):
+		case pick.Seq < staged.Seq && t.builds.BuiltOrUploading(t.now(), svc, staged):
 			return decision{wait: waitf("the staged build, of commit %s, to be in stores of %d regions",
-				fleet.Short(c.Id), state.ReadyRegions).until(stale)}
+				fleet.Short(staged.Id), state.ReadyRegions).until(until)}
 		}
 	}
-	last := svc.Latest()
-	if last.GetEnding().GetCause() == api.Cause_CAUSE_STALLED && timeouts(svc)[svc.Commit(pick.Seq).Build] != 0 {
-		if retry := fleet.Millis(last.Ending.Ended.FleetMs) + stalledPause; l.time() < retry {
-			return decision{wait: waitf("a new commit, or a second try (%s)", last.Ending.Reason).until(retry)}
-		}
-	}
-	if last.GetRelease().GetBuild() == svc.Commit(pick.Seq).Build &&
-		last.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK {
-		if retry := fleet.Millis(last.Ending.Ended.FleetMs) + retryPause; l.time() < retry {
-			return decision{wait: waitf("a moment before trying the same build again").until(retry)}
-		}
+	if pause := pauseBeforeRetry(svc, svc.Commit(pick.Seq).Build); t.now() < pause.ends {
+		return decision{wait: pause}
 	}
 	return decision{command: &api.Command{Kind: &api.Command_Depart{Depart: pick}}}
 }
 
-// lackedHosts says which silent hosts put a success out of reach, or nothing if enough are heard.
-func (l *Leader) lackedHosts(svc *state.Service) string {
-	counted := l.state.Counted(svc)
-	silent, spare := roaring.AndNot(counted, l.reports.present()), fleet.MayBeMissing(count(counted))
+// pauseBeforeRetry returns the wait that must be over before a build that has been tried is rolled out again.
+func pauseBeforeRetry(svc *state.Service, build string) wait {
+	last := svc.Latest()
+	ending := last.GetEnding()
+	ended := fleet.Millis(ending.GetEnded().GetFleetMs())
+	switch {
+	case ending.GetCause() == api.Cause_CAUSE_STALLED && timeouts(svc)[build] != 0:
+		return waitf("a new commit, or a second try (%s)", ending.Reason).until(ended + stalledPause)
+	case ending.GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK && last.Release.Build == build:
+		return waitf("a short pause before the same build is tried again").until(ended + retryPause)
+	}
+	return wait{}
+}
+
+// hostShortage says which silent hosts make a success impossible, or is empty if enough hosts are reporting.
+func (t *train) hostShortage(svc *state.Service) string {
+	counted := t.state.Counted(svc)
+	silent, spare := roaring.AndNot(counted, t.reports.Present()), fleet.MayBeMissing(count(counted))
 	if svc.Deleted || count(silent) <= spare {
 		return ""
 	}
-	var names []string
-	for host := range roaring.Values(silent) {
-		if len(names) == maxHostsNamed {
-			names = append(names, fmt.Sprintf("and %d more", count(silent)-maxHostsNamed))
-			break
-		}
-		names = append(names, l.state.Host(host).Name)
+	names := t.someNames(silent)
+	if more := count(silent) - len(names); more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
 	}
-	return fmt.Sprintf("a success needs %d of the %d hosts, and only %d are heard (silent: %s)",
+	return fmt.Sprintf("a success needs %d of the %d hosts, and only %d are reporting (silent: %s)",
 		count(counted)-spare, count(counted), count(counted)-count(silent), strings.Join(names, ", "))
 }
 
-func whyNoTrain(svc *state.Service, waiting []*api.Commit) wait {
+func whyNoCommitIsReady(svc *state.Service, waiting []*api.Commit) wait {
 	head := waiting[len(waiting)-1]
 	switch {
 	case head.Built == nil:
@@ -103,7 +116,7 @@ func whyNoTrain(svc *state.Service, waiting []*api.Commit) wait {
 	return waitf("a commit that fixes %s (%s)", fleet.Short(bad.Id), bad.Subject)
 }
 
-// culpritBefore returns the last commit named as bad among those waiting, up to and including c.
+// culpritBefore returns the newest waiting commit, up to and including c, that has been named as a culprit.
 func culpritBefore(svc *state.Service, c *api.Commit) *api.Commit {
 	for _, earlier := range slices.Backward(svc.Queue()) {
 		if earlier.Seq <= c.Seq && earlier.CulpritBecause != "" && !earlier.Dropped {
@@ -113,35 +126,31 @@ func culpritBefore(svc *state.Service, c *api.Commit) *api.Commit {
 	return nil
 }
 
-// stageNext sends hosts the next train's build while this one bakes. Choosing early lets the bytes arrive and choosing
-// late carries more commits, so it chooses as late as still lets the bytes arrive. The build may be one that is still being
-// stored: hosts then fetch it as the stores do.
-func (l *Leader) stageNext(svc *state.Service, r *api.Rollout, lane *lane) *api.Command {
-	if svc.FrozenBecause != "" || !lane.progress.staged && !state.InLastWave(r) || l.timeLeft(r) > lane.lead() {
+// stageNext returns the command that has hosts fetch the next rollout's build during this one, or nil. An early choice
+// gives the build time to arrive, and a late one carries more commits, so it chooses as late as still lets the build arrive.
+// The build may still be uploading: hosts then fetch it while the stores do.
+func (t *train) stageNext(running *progress) *api.Command {
+	svc, r := running.svc, running.Rollout
+	stillFetching := !running.staged && !state.InLastWave(r)
+	if svc.FrozenBecause != "" || stillFetching || t.leastTimeLeft(r) > t.headStart() {
 		return nil
 	}
-	if next := svc.Next; next != nil {
-		age := l.time() - fleet.Millis(next.At.FleetMs)
-		holding := l.reports.hosts(svc.Name(), api.Fact_KIND_HOLDS, svc.NextBuild().GetId())
-		if lane.progress.nextStaged != next.Seq && count(holding) >= state.Needed(r) && svc.Shippable(svc.Commit(next.Seq)) {
-			lane.progress.nextStaged = next.Seq
-			lane.noteStaging(age)
-		}
-		if lane.underWay = nil; lane.progress.nextStaged != next.Seq {
-			lane.underWay = next
-		}
-		if lane.underWay != nil || age < 2*lane.lead() {
+	if svc.Next != nil {
+		age := t.now() - fleet.Millis(svc.Next.At.FleetMs)
+		t.trackStaged(svc, r, age)
+		// A staged build is replaced only if it has arrived, and the rollout has taken much longer than expected.
+		if t.inTransit != nil || age < 2*t.headStart() {
 			return nil
 		}
 	}
 
 	queue := svc.Queue()
-	// With a rejected commit ahead, the next choice depends on how this rollout ends.
+	// If a later commit is barred, the next choice depends on how this rollout ends.
 	if slices.ContainsFunc(queue, func(c *api.Commit) bool { return c.Seq > r.ToSeq && !c.Dropped && barOn(svc, c) != nil }) {
 		return nil
 	}
 	for _, c := range slices.Backward(queue) {
-		if c.Seq > max(r.ToSeq, svc.Next.GetSeq()) && svc.Stageable(c) && l.arriving(svc, c) {
+		if c.Seq > max(r.ToSeq, svc.Next.GetSeq()) && svc.Stageable(c) && t.builds.BuiltOrUploading(t.now(), svc, c) {
 			return &api.Command{Kind: &api.Command_StageNext{
 				StageNext: &api.Pick{Seq: c.Seq, Because: "the newest commit that was built in time to be staged"},
 			}}
@@ -150,44 +159,61 @@ func (l *Leader) stageNext(svc *state.Service, r *api.Rollout, lane *lane) *api.
 	return nil
 }
 
-// timeLeft is the least time that a rollout still needs.
-func (l *Leader) timeLeft(r *api.Rollout) time.Duration {
+// trackStaged notes whether the build that was staged age ago has now reached the hosts and the stores.
+func (t *train) trackStaged(svc *state.Service, running *api.Rollout, age time.Duration) {
+	next := svc.Next
+	holding := t.reports.hosts(svc.Name(), api.Fact_KIND_HOLDS, svc.NextBuild().GetId())
+	if t.arrivedSeq != next.Seq && count(holding) >= state.Needed(running) && svc.Shippable(svc.Commit(next.Seq)) {
+		t.arrivedSeq = next.Seq
+		t.measureStaging(age)
+	}
+	t.inTransit = nil
+	if t.arrivedSeq != next.Seq {
+		t.inTransit = next
+	}
+}
+
+// rolloutStaged notes that the running rollout's own build has just reached its hosts. If it was still in transit when
+// the rollout began, it is timed from when it was staged. Otherwise a head start that was too short would get shorter still.
+func (t *train) rolloutStaged(r *api.Rollout) {
+	fetchBegan := r.Accepted
+	if t.inTransit != nil && t.inTransit.Seq == r.ToSeq {
+		fetchBegan = t.inTransit.At
+	}
+	t.measureStaging(t.now() - fleet.Millis(fetchBegan.FleetMs))
+	t.inTransit = nil
+}
+
+// measureStaging adds a measurement to the average. A very short one means that hosts held the build already, and is ignored.
+func (t *train) measureStaging(took time.Duration) {
+	if took > 10*StepEvery {
+		t.stagingTakes = (took + cmp.Or(t.stagingTakes, took)) / 2
+	}
+}
+
+// headStart is how long before the end of a rollout the next build is staged.
+func (t *train) headStart() time.Duration { return cmp.Or(t.stagingTakes, firstStagingGuess) * 5 / 4 }
+
+// leastTimeLeft is the baking time that a rollout still has to serve.
+func (t *train) leastTimeLeft(r *api.Rollout) time.Duration {
 	bake := fleet.Millis(r.Policy.BakeMs)
 	left := bake * time.Duration(len(r.Policy.WavesPercent)-len(r.Waves))
-	if ends, reached := state.BakedAt(r); reached {
-		return left + max(0, ends-l.time())
+	if ends, baking := state.BakedAt(r); baking {
+		return left + max(0, ends-t.now())
 	} else if len(r.Waves) > 0 {
 		return left + bake
 	}
 	return left
 }
 
-// lead is how long before the end of a rollout the next build sets out.
-func (ln *lane) lead() time.Duration { return cmp.Or(ln.stagingTakes, firstStagingGuess) * 5 / 4 }
-
-// staleAt is when the train no longer prefers the staged build. One that is late is worth half a rollout's wait: a train
-// that left without it would have a build of its own to fetch, and would cost the commits in it a whole one.
-func (ln *lane) staleAt(svc *state.Service) time.Duration {
-	stale := fleet.Millis(svc.Next.At.FleetMs) + 3*ln.lead()
-	if last := svc.Latest(); ln.underWay != nil && last != nil {
+// preferStagedUntil is when the train stops preferring the staged build. It waits for one that is late for up to half the
+// length of the last rollout. To leave without it would mean fetching another build, and its commits would wait for a
+// whole rollout more.
+func (t *train) preferStagedUntil(svc *state.Service) time.Duration {
+	until := fleet.Millis(svc.Next.At.FleetMs) + 3*t.headStart()
+	if last := svc.Latest(); t.inTransit != nil && last != nil {
 		ended := last.Ending.Ended.FleetMs
-		return max(stale, fleet.Millis(ended+(ended-last.Accepted.FleetMs)/2))
+		return max(until, fleet.Millis(ended+(ended-last.Accepted.FleetMs)/2))
 	}
-	return stale
-}
-
-// setOut is when hosts were first told to fetch a rollout's build. Timing only what was left to do at the departure
-// would shorten the lead each time that it had been too short.
-func (ln *lane) setOut(r *api.Rollout) time.Duration {
-	if ahead := ln.underWay; ahead != nil && ahead.Seq == r.ToSeq {
-		return fleet.Millis(ahead.At.FleetMs)
-	}
-	return fleet.Millis(r.Accepted.FleetMs)
-}
-
-// noteStaging learns how long staging takes. A build that hosts held already teaches nothing.
-func (ln *lane) noteStaging(took time.Duration) {
-	if took > 10*StepEvery {
-		ln.stagingTakes = (took + cmp.Or(ln.stagingTakes, took)) / 2
-	}
+	return until
 }

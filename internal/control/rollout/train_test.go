@@ -119,7 +119,7 @@ func TestAFrozenTrainWaits(t *testing.T) {
 	r.runUntil("c1 live", func() bool { return r.stageOf("c1") == "live" })
 }
 
-func TestBuildersTakeTheNewestFirstAndADeadOnesWork(t *testing.T) {
+func TestBuildersTakeTheNewestCommitFirstAndTakeOverFromADeadBuilder(t *testing.T) {
 	r := newRig(t, 3, nil)
 	r.Merge("c1", "c2")
 	claim := func(builder string) string { _, c := r.leader.Claim(r.Stamp(), builder); return c.GetId() }
@@ -134,7 +134,7 @@ func TestBuildersTakeTheNewestFirstAndADeadOnesWork(t *testing.T) {
 		t.Fatalf("c took %q from the silent builder", got)
 	}
 
-	// A new head that finds no free builder takes the one that is on the backlog.
+	// A new head that finds no free builder preempts the builder that is working on an older commit.
 	r.Merge("c3")
 	r.runFor(2 * time.Second)
 	if head, backlog, next := extend("c", "c2"), extend("b", "c1"), claim("b"); !head || backlog || next != "c3" {
@@ -164,7 +164,7 @@ func TestATrainWhoseBuildIsLostMakesWay(t *testing.T) {
 	}
 }
 
-func TestABuildThatCameLateMakesTheNextSetOutSooner(t *testing.T) {
+func TestABuildThatCameLateGivesTheNextALongerHeadStart(t *testing.T) {
 	r := newRig(t, 20, threeWaves())
 	fetching := func(slow bool) {
 		for _, h := range r.hosts {
@@ -175,19 +175,19 @@ func TestABuildThatCameLateMakesTheNextSetOutSooner(t *testing.T) {
 	r.runFor(time.Second)
 	first := r.Svc().Running()
 	r.mergeAndBuild("c2")
-	r.runUntil("c2 sets out", func() bool { return r.Svc().Next != nil })
-	setOut := r.Time
+	r.runUntil("c2 staged", func() bool { return r.Svc().Next != nil })
+	stagedAt := r.Time
 	fetching(true)
 	r.ending(first)
 	r.runFor(time.Second)
 	fetching(false)
-	second, took := r.Svc().Running(), r.Time-setOut
+	second, took := r.Svc().Running(), r.Time-stagedAt
 
 	r.mergeAndBuild("c3")
-	r.runUntil("c3 sets out", func() bool { return r.Svc().Next != nil })
-	setOut = r.Time
-	if r.ending(second); r.Time-setOut < took {
-		t.Errorf("c2 took %v to arrive, and c3 was given %v", took, r.Time-setOut)
+	r.runUntil("c3 staged", func() bool { return r.Svc().Next != nil })
+	stagedAt = r.Time
+	if r.ending(second); r.Time-stagedAt < took {
+		t.Errorf("c2 took %v to arrive, and c3 was given %v", took, r.Time-stagedAt)
 	}
 }
 

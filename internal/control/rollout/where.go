@@ -14,16 +14,16 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// WhereInAll finds a commit in each of the services, by the start of its id. The answer is about the service in which
-// the commit has fared worst, and lists the others.
-func (l *Leader) WhereInAll(now *api.Stamp, services []*state.Service, prefix string) (*api.GetCommitResponse, error) {
+// WhereInAll finds a commit, by a prefix of its id, in each of the services. The answer is about the service in which the
+// commit is doing worst, and lists the others.
+func (s statusReader) WhereInAll(now *api.Stamp, services []*state.Service, prefix string) (*api.GetCommitResponse, error) {
 	var all []*api.GetCommitResponse
 	var having, lacking []*state.Service
 	notFound := &state.Rejection{Kind: state.NotFound, Message: "there are no services yet"}
 	for _, svc := range services {
 		c, err := svc.FindCommit(prefix)
 		if err == nil {
-			all, having = append(all, l.Where(now, svc, c)), append(having, svc)
+			all, having = append(all, s.Where(now, svc, c)), append(having, svc)
 		} else if rejection, ok := errors.AsType[*state.Rejection](err); ok && rejection.Kind == state.NotFound {
 			notFound, lacking = rejection, append(lacking, svc)
 		} else {
@@ -39,34 +39,35 @@ func (l *Leader) WhereInAll(now *api.Stamp, services []*state.Service, prefix st
 			if c := all[i].Commit; willSee(svc, other, c) {
 				all = append(all, &api.GetCommitResponse{
 					Service: svc.Name(), Commit: &api.Commit{Id: c.Id, Subject: c.Subject, Author: c.Author},
-					Stage: "waiting", Explanation: cmp.Or(l.sourceTrouble(svc), "no builder has seen it for this service yet"),
-					HostCount: uint32(count(l.state.Members(svc))),
+					Stage: "waiting", Explanation: cmp.Or(s.builds.SourceProblem(s.now(), svc), "no builder has seen it for this service yet"),
+					HostCount: uint32(count(s.state.Members(svc))),
 				})
 				break
 			}
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *api.GetCommitResponse) int { return cmp.Compare(fortune(a), fortune(b)) })
+	slices.SortStableFunc(all, func(a, b *api.GetCommitResponse) int { return cmp.Compare(stageRank(a), stageRank(b)) })
 	all[0].Others = slices.Clone(all[1:])
 	return all[0], nil
 }
 
-// willSee reports whether a service follows the same branch as another, and has yet to come to that one's commit c.
+// willSee reports whether svc follows the same branch as other, and has not yet reached other's commit c.
 func willSee(svc, other *state.Service, c *api.Commit) bool {
-	mine, theirs := svc.Spec.Source, other.Spec.Source
-	if mine == nil || c.Dropped || mine.Repository != theirs.GetRepository() || mine.Branch != theirs.GetBranch() {
+	own, theirs := svc.Spec.Source, other.Spec.Source
+	if own == nil || c.Dropped || own.Repository != theirs.GetRepository() || own.Branch != theirs.GetBranch() {
 		return false
 	}
 	if head := other.CommitByID(svc.Head); head != nil {
 		return head.Seq < c.Seq
 	}
-	// Its head is unknown to the other service, so it is either ahead of that one or from before that one began.
+	// The other service does not know svc's head. So svc is either ahead of it, or so far behind that its head is older
+	// than the other's first commit. Only in the second case has it yet to see c.
 	return svc.CommitByID(other.Head) == nil && (len(svc.Commits) == 0 ||
 		svc.Commits[len(svc.Commits)-1].Seen.FleetMs < other.Commits[0].Seen.FleetMs)
 }
 
-// fortune orders the stages of a commit: those at which it has failed, then those on the way, then live.
-func fortune(where *api.GetCommitResponse) int {
+// stageRank orders the stages of a commit from worst to best: failed, on its way, live.
+func stageRank(where *api.GetCommitResponse) int {
 	switch where.Stage {
 	case "failed", "dropped":
 		return 0
@@ -77,23 +78,23 @@ func fortune(where *api.GetCommitResponse) int {
 }
 
 // Where says how far a commit has come, and where its time went. The caller may keep the answer.
-func (l *Leader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *api.GetCommitResponse {
-	l.now = now
+func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *api.GetCommitResponse {
+	s.stamp = now
 	if c.Dropped {
 		c = cmp.Or(shippedRecord(svc, c.Id), c)
 	}
-	where := &api.GetCommitResponse{Service: svc.Name(), Commit: proto.CloneOf(c), HostCount: uint32(count(l.state.Members(svc)))}
+	where := &api.GetCommitResponse{Service: svc.Name(), Commit: proto.CloneOf(c), HostCount: uint32(count(s.state.Members(svc)))}
 
 	var carrier *api.Rollout
 	if c.ShippedIn != "" {
-		_, carrier, _ = l.state.FindRollout(c.ShippedIn)
+		_, carrier, _ = s.state.FindRollout(c.ShippedIn)
 	} else if r := svc.Running(); r.GetToSeq() >= c.Seq && !c.Dropped {
 		carrier = r
 	}
 	where.Rollout = cmp.Or(carrier.GetId(), c.ShippedIn)
-	where.LiveHosts = uint32(count(l.hostsRunning(svc, c)))
-	where.Stage, where.Explanation = l.stageOf(svc, c, carrier)
-	l.divideTime(where, svc, c, carrier)
+	where.LiveHosts = uint32(count(s.hostsRunning(svc, c)))
+	where.Stage, where.Explanation = s.stageOf(svc, c, carrier)
+	s.fillInTimes(where, svc, c, carrier)
 	return where
 }
 
@@ -109,19 +110,20 @@ func shippedRecord(svc *state.Service, id string) *api.Commit {
 }
 
 // hostsRunning returns the hosts that are healthy on a release that contains the commit.
-func (l *Leader) hostsRunning(svc *state.Service, c *api.Commit) *roaring.Bitmap {
+func (s statusReader) hostsRunning(svc *state.Service, c *api.Commit) *roaring.Bitmap {
 	hosts := roaring.New()
 	for _, release := range fleet.Releases(svc.Goal) {
 		if tip := svc.CommitByID(release.Commit); tip.GetSeq() == c.Seq || tip.GetSeq() > c.Seq && !c.Dropped {
-			hosts.Or(l.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, release.Id))
+			hosts.Or(s.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, release.Id))
 		}
 	}
 	return hosts
 }
 
-func (l *Leader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Rollout) (stage, explanation string) {
-	waiting := l.lane(svc.Name()).waiting.what
-	culprit, claim, undone := culpritBefore(svc, c), l.claimOn(svc, c), svc.Latest()
+// stageOf names a commit's stage and explains it. The carrier is the rollout that shipped it or is shipping it, or nil.
+func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Rollout) (stage, explanation string) {
+	waiting := s.service(svc.Name()).waiting.what
+	culprit, claim, latest := culpritBefore(svc, c), s.builds.ClaimOn(s.now(), svc, c), svc.Latest()
 	failedItself := c.BuildFailure != "" || barOn(svc, c) != nil
 	switch {
 	case c.ShippedIn != "" && c.Dropped:
@@ -133,22 +135,23 @@ func (l *Leader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Rollout
 	case carrier != nil:
 		return "rolling_out", fmt.Sprintf("rollout %s has opened %d of %d waves, and is waiting for %s",
 			carrier.Id, len(carrier.Waves), len(carrier.Policy.WavesPercent), cmp.Or(waiting, "its next step"))
-	case undone.GetWithdrawal() != nil && undone.ToSeq >= c.Seq:
+	case latest.GetWithdrawal() != nil && latest.ToSeq >= c.Seq:
 		return "held", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit",
-			undone.Id, undone.Withdrawal.OrderedBy)
+			latest.Id, latest.Withdrawal.OrderedBy)
 	case culprit == c:
-		return "failed", "it is the culprit, and ships with its fix: " + c.CulpritBecause + suffix(c.BuildFailure)
-	case culprit != nil && failedItself && !l.fixedBetween(svc, culprit, c): // Until it has failed it may be the fix.
+		return "failed", "it is the culprit, and ships with its fix: " + c.CulpritBecause + onNewLine(c.BuildFailure)
+	case culprit != nil && failedItself && !fixedBetween(svc, culprit, c):
+		// A commit that has not failed itself may be the fix, so it is not called held.
 		return "held", fmt.Sprintf("it is on top of the culprit %s (%s), and ships with the fix",
-			fleet.Short(culprit.Id), culprit.Subject) + suffix(c.BuildFailure)
+			fleet.Short(culprit.Id), culprit.Subject) + onNewLine(c.BuildFailure)
 	case c.BuildFailure != "":
-		return "failed", "it does not build, and ships with the first later commit that does" + suffix(c.BuildFailure)
+		return "failed", "it does not build, and ships with the first later commit that does" + onNewLine(c.BuildFailure)
 	case svc.Barred(c.Build) != nil:
 		return "held", "its build was rejected, and it ships with the fix: " + svc.Barred(c.Build).Reason
-	case svc.Next.GetSeq() >= c.Seq && l.lackedHosts(svc) == "":
+	case svc.Next.GetSeq() >= c.Seq && s.service(svc.Name()).train.hostShortage(svc) == "":
 		return "staged", "hosts are fetching the build that will carry it, for the next rollout"
 	case claim != nil && c.Built == nil:
-		return "building", claim.builder + " is building it" + afterFailure(c)
+		return "building", claim.Builder + " is building it" + afterFailure(c)
 	case c.Built == nil:
 		return "waiting", "it is waiting for a builder" + afterFailure(c)
 	case svc.Running() != nil:
@@ -158,8 +161,8 @@ func (l *Leader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Rollout
 	}
 }
 
-// fixedBetween reports whether a commit that broke the build has been followed, by c at the latest, by one that builds.
-func (l *Leader) fixedBetween(svc *state.Service, culprit, c *api.Commit) bool {
+// fixedBetween reports whether the culprit failed to build, and some later commit, up to and including c, did build.
+func fixedBetween(svc *state.Service, culprit, c *api.Commit) bool {
 	return culprit.BuildFailure != "" && slices.ContainsFunc(svc.Queue(), func(later *api.Commit) bool {
 		return later.Seq > culprit.Seq && later.Seq <= c.Seq && later.Build != ""
 	})
@@ -170,27 +173,28 @@ func afterFailure(c *api.Commit) string {
 	if len(c.FailedOn) == 0 {
 		return ""
 	}
-	return ", to see whether a failure on " + c.FailedOn[0] + " repeats" + suffix(c.FirstFailure)
+	return ", to see whether a failure on " + c.FailedOn[0] + " repeats" + onNewLine(c.FirstFailure)
 }
 
-func suffix(detail string) string {
+func onNewLine(detail string) string {
 	if detail == "" {
 		return ""
 	}
 	return "\n" + detail
 }
 
-// divideTime splits the time since a commit was seen. What is not building, moving, starting or baking is queueing.
-func (l *Leader) divideTime(where *api.GetCommitResponse, svc *state.Service, c *api.Commit, r *api.Rollout) {
-	end := cmp.Or(c.Shipped, l.now).FleetMs
+// fillInTimes splits the time since a commit was seen into building, transferring, starting and baking. The rest is queueing.
+func (s statusReader) fillInTimes(where *api.GetCommitResponse, svc *state.Service, c *api.Commit, r *api.Rollout) {
+	end := cmp.Or(c.Shipped, s.stamp).FleetMs
 	built := cmp.Or(svc.Commit(r.GetToSeq()), c)
 	where.BuildMs = built.BuildTookMs
-	if claim := l.claimOn(svc, built); claim != nil && built.Built == nil {
-		where.BuildMs = (l.time() - claim.since).Milliseconds()
+	if claim := s.builds.ClaimOn(s.now(), svc, built); claim != nil && built.Built == nil {
+		where.BuildMs = (s.now() - claim.Since).Milliseconds()
 	}
 
 	if r != nil {
-		// Each wave starts until it is reached, and bakes until the next opens. Before the first, the build is moving.
+		// A wave is starting from when it opens until enough hosts are healthy, and then baking until the next wave opens.
+		// The time before the first wave is the transfer.
 		until := end
 		for _, wave := range slices.Backward(r.Waves) {
 			reached := until

@@ -5,8 +5,8 @@ var Bugs = []Bug{
 	{
 		Name: "deadline-restarts", Promise: "P1", What: "each new leader starts the deadline afresh",
 		Edits: []Edit{{
-			"internal/control/rollout/waves.go", "if l.time() >= state.GiveUpAt(r) &&",
-			"if l.time() >= max(state.GiveUpAt(r), l.began+fleet.TimeAllowed(r.Policy)) &&",
+			"internal/control/rollout/progress.go", "if p.now() >= state.GiveUpAt(p.Rollout) &&",
+			"if p.now() >= max(state.GiveUpAt(p.Rollout), p.began+fleet.TimeAllowed(p.Policy)) &&",
 		}},
 		Check: scenario("wrong-clocks"),
 	},
@@ -51,12 +51,12 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "skip-the-permit-wait", Promise: "P5", What: "a rollback commits while permits are still good",
-		Edits: []Edit{{"internal/control/rollout/leader.go", "l.time() < drained {", "false {"}},
+		Edits: []Edit{{"internal/control/rollout/service.go", "s.now() < expired {", "false {"}},
 		Check: []string{"explore", "--seeds", "200"},
 	},
 	{
 		Name: "forget-extended-permits", Promise: "P5", What: "a change of goal waits only as long as ordinary permits last",
-		Edits: []Edit{{"internal/control/rollout/lane.go", "return fleet.ExtendedPermitDrain", "return fleet.PermitDrain"}},
+		Edits: []Edit{{"internal/control/rollout/permits.go", "return fleet.ExtendedPermitDrain", "return fleet.PermitDrain"}},
 		Check: []string{"explore", "--seeds", "200"},
 	},
 	{
@@ -72,9 +72,9 @@ var Bugs = []Bug{
 	{
 		Name: "count-a-host-twice", Promise: "P6", What: "a healthy host's proof also counts for a dead one",
 		Edits: []Edit{
-			{"internal/control/rollout/waves.go", "; healthy < need {", "; healthy+1 < need || healthy == 0 {"},
-			{"internal/control/rollout/proof.go", "\tenough, allAnswered :=",
-				"\tif rest := roaring.AndNot(v.counted, v.present); count(rest) == 1 {\nproven.Or(rest)\n}\nenough, allAnswered :="},
+			{"internal/control/rollout/waves.go", "if healthy < need {", "if healthy+1 < need || healthy == 0 {"},
+			{"internal/control/rollout/attestation.go", "\tenough, allAnswered :=",
+				"\tif rest := roaring.AndNot(p.counted, p.present); count(rest) == 1 {\nproven.Or(rest)\n}\nenough, allAnswered :="},
 		},
 		Check: scenario("dead-host"),
 	},
@@ -98,7 +98,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "fix-never-ships", Promise: "P9", What: "after a bad commit the train takes no later one",
-		Edits: []Edit{{"internal/control/rollout/search.go", "\tgaps, beyond := divide(svc, waiting)\n", "\tgaps, beyond := divide(svc, waiting)\n" +
+		Edits: []Edit{{"internal/control/rollout/search.go", "\tgaps, beyond := splitAtFailures(svc, waiting)\n", "\tgaps, beyond := splitAtFailures(svc, waiting)\n" +
 			"\tif len(gaps) > 0 {\n\t\tgaps, beyond = gaps[:1], nil\n\t}\n"}},
 		Check: scenario("commits-through-faults"),
 	},

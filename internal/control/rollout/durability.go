@@ -1,0 +1,100 @@
+package rollout
+
+import (
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	// stuckAfter is how long entries may wait to become durable before the leader stops adding decisions to them.
+	stuckAfter = 3 * time.Second
+
+	// A tick is an entry that only records the time. A controller that restarts knows the fleet time only as of the last
+	// entry, so the log never goes longer than idleTick without one. While a rollout runs, the gap is also at most
+	// 1/ticksPerSlack of the margin that its deadline leaves.
+	idleTick      = time.Minute
+	ticksPerSlack = 4
+	// storelessTick is the gap while there is work to do and no store is connected. Each tick then tests whether entries
+	// can still become durable.
+	storelessTick = 500 * time.Millisecond
+)
+
+// durability tracks how much of the log is durable, and from that what the leader may decide and show. An entry is durable
+// when it would survive the loss of one controller's disk: it is on one controller more than a majority, or in a store.
+type durability struct {
+	*term
+	durableIndex uint64        // the log is durable up to here
+	advancedAt   time.Duration // when durableIndex last rose
+	// behindSince is when durableIndex last rose, or last covered the whole log.
+	behindSince time.Duration
+}
+
+// Durable says that the log up to index is durable.
+func (d *durability) Durable(now *api.Stamp, index uint64) {
+	d.stamp = now
+	if index > d.durableIndex {
+		d.durableIndex = index
+		d.advancedAt, d.behindSince = d.now(), d.now()
+	}
+}
+
+func (d *durability) update() {
+	if d.state.Index() <= d.durableIndex {
+		d.behindSince = d.now()
+	}
+}
+
+// stuck reports whether committed entries have stopped becoming durable.
+func (d *durability) stuck() bool {
+	return d.state.Index() > d.durableIndex && d.now()-d.behindSince > stuckAfter
+}
+
+// mayDecide keeps the leader from committing an ending that it then could not show. With no store connected, durability
+// depends on a spare controller, so an entry must have become durable just now.
+func (d *durability) mayDecide() bool {
+	return !d.stuck() && (d.stores.anyConnected() || d.now()-d.advancedAt < 2*storelessTick)
+}
+
+// MayShow reports whether a service's record, as it stands, can be shown to hosts and people.
+func (d *durability) MayShow(svc *state.Service) bool {
+	return d.begun && (svc.ChangedIndex <= d.durableIndex || svc.ChangedIndex == svc.EndedIndex && d.Inevitable(svc.Latest()))
+}
+
+// Inevitable reports whether a rollout's ending can be shown although it is not durable. That is so for a rollback that
+// is past its deadline, because if the entry were lost, any later leader would roll back too.
+//
+// A later leader might give another reason, so this one must be sure that none has shown an ending yet. It is sure for
+// PermitLife after its last committed entry: a later term began after that entry, and one that has lost entries shows
+// nothing for its first PermitDrain.
+func (d *durability) Inevitable(r *api.Rollout) bool {
+	return d.stuckPastDeadline(r) && d.sinceLastEntry() < fleet.PermitLife
+}
+
+// stuckPastDeadline reports whether the log is stuck, and a rollout has been rolled back and is out of time. Time that was
+// charged to the rollout only by a wall clock does not count here, since the next leader's wall clock may disagree.
+func (d *durability) stuckPastDeadline(r *api.Rollout) bool {
+	return d.stuck() && r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK &&
+		d.now() >= state.GiveUpAt(r)+fleet.Millis(r.LostMs)
+}
+
+// tickEvery is the longest that the log may now go without an entry.
+func (d *durability) tickEvery() time.Duration {
+	every := idleTick
+	for _, svc := range d.state.Services() {
+		if r := svc.Running(); r != nil {
+			slack := fleet.Millis(r.Policy.DeadlineMs) - fleet.TimeAllowed(r.Policy)
+			every = min(every, slack/ticksPerSlack)
+		}
+		if (svc.Running() != nil || len(svc.Queue()) > 0) && !d.stores.anyConnected() && !d.stuck() {
+			return storelessTick
+		}
+		// Keep the last entry recent enough for Inevitable.
+		if svc.EndedIndex > d.durableIndex && d.stuckPastDeadline(svc.Latest()) {
+			every = min(every, fleet.PermitLife/4)
+		}
+	}
+	return every
+}

@@ -1,0 +1,78 @@
+package rollout
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// permits grants one service's permits, and knows when they expire.
+//
+// A command that takes a release away from some hosts may be committed only when no permit for it is still valid. So the
+// leader suspends the command's scopes, waits for their last permits to expire, and keeps them suspended until the command
+// has been applied.
+type permits struct {
+	*term
+	// published is the goal that hosts have been sent, and grantable are the scopes in which it allows permits.
+	published *api.Goal
+	grantable []fleet.Scope
+	// expiries is when the last permit that this leader granted in each scope will have expired.
+	expiries map[fleet.Scope]time.Duration
+	// suspended are the scopes that get no new permits, because a command that revokes them is waiting or in flight.
+	suspended []fleet.Scope
+}
+
+// publish notes that a goal is being sent to the hosts.
+func (p *permits) publish(goal *api.Goal) {
+	p.published = goal
+	p.grantable = fleet.Partition(goal).Scopes()
+	for scope := range p.expiries {
+		if !slices.Contains(p.grantable, scope) {
+			delete(p.expiries, scope)
+		}
+	}
+}
+
+// suspend stops granting permits in these scopes, and returns when the last of their permits will have expired. An
+// earlier leader may have granted any permit that the goal allows, up to the moment when this term began.
+func (p *permits) suspend(goal *api.Goal, scopes []fleet.Scope) (expired time.Duration) {
+	p.suspended = scopes
+	for _, scope := range scopes {
+		expired = max(expired, p.began+drainTime(fleet.MayExtend(goal, scope)), p.expiries[scope])
+	}
+	return expired
+}
+
+func (p *permits) resume() { p.suspended = nil }
+
+// drainTime is how long after its grant a permit has surely expired.
+func drainTime(extended bool) time.Duration {
+	if extended {
+		return fleet.ExtendedPermitDrain
+	}
+	return fleet.PermitDrain
+}
+
+// answer adds the answer to one request to a grant. A permit is granted only under a goal that is both committed and
+// published, and not while its scope is suspended. In those two cases the grant says that the goal is changing, so that
+// hosts wait for the new one. A leader that cannot make its decisions durable has no new goal to promise, and says nothing.
+func (p *permits) answer(grant *api.Grant, goal *api.Goal, want *api.Activation) {
+	scope := fleet.ScopeOf(want)
+	epoch := fleet.GroupEpoch(goal, scope.Group)
+	unpublished := fleet.GroupEpoch(p.published, scope.Group) != epoch
+	switch {
+	case unpublished && p.durability.stuck():
+	case unpublished || slices.Contains(p.suspended, scope):
+		if !slices.Contains(grant.Changing, want.Service) {
+			grant.Changing = append(grant.Changing, want.Service)
+		}
+	case slices.Contains(p.grantable, scope) && fleet.Life(grant, goal, scope) == 0:
+		extended := want.Extended && fleet.MayExtend(goal, scope)
+		p.expiries[scope] = max(p.expiries[scope], p.now()+drainTime(extended))
+		grant.Allowed = append(grant.Allowed, &api.Activation{
+			Service: want.Service, Group: scope.Group, Release: scope.Release, Epoch: epoch, Extended: extended,
+		})
+	}
+}

@@ -1,0 +1,176 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/buildqueue"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// progress is what the leader has observed of one running rollout, and decides that rollout's next step. Hosts repeat
+// their facts in every report, so a new leader soon observes the same.
+//
+// Every set of hosts in it holds only hosts that count towards the rollout's success.
+type progress struct {
+	*term
+	*api.Rollout
+	svc *state.Service
+
+	// These sets describe the present moment. Each call of observe replaces them.
+	counted  *roaring.Bitmap
+	present  *roaring.Bitmap // are reporting to some relay
+	holding  *roaring.Bitmap // have the whole build on disk
+	assigned *roaring.Bitmap // have been told to switch to the release
+	healthy  *roaring.Bitmap // are assigned, and healthy on the release
+	failures failureCounts
+
+	// These accumulate: a host stays in them even if it falls silent.
+	started  *roaring.Bitmap
+	tried    *roaring.Bitmap // have been healthy on the release, or have failed on it
+	evidence evidence
+
+	// staged means that enough hosts for a success have held the build at some point.
+	staged bool
+	// availableAt is when the build was last known to be on the hosts or in a store.
+	availableAt time.Duration
+	// mostlySilentSince is when most of the hosts that started the release fell silent, or zero if they have not.
+	mostlySilentSince time.Duration
+
+	openWave    waveProgress
+	best        bestProgress
+	trial       trial
+	comparisons []comparisonState // one for each of the policy's comparisons
+	attestation *attestation
+
+	// failure is the command that will roll the rollout back, once the permits for its release have expired.
+	failure *api.Command
+}
+
+func newProgress(t *term, r *api.Rollout) *progress {
+	return &progress{
+		term: t, Rollout: r, started: roaring.New(), tried: roaring.New(), evidence: newEvidence(),
+		trial:       trial{startedAt: map[uint32]time.Duration{}},
+		comparisons: make([]comparisonState, len(r.Policy.Comparisons)),
+	}
+}
+
+// observe brings the progress up to date with the replicated state and the hosts' reports.
+func (p *progress) observe(svc *state.Service) {
+	p.svc, p.Rollout = svc, svc.Running()
+	if p.counted == nil || count(p.counted) != int(p.HostCount) {
+		p.counted = state.Hosts(p.CountedHosts)
+	}
+	p.assigned = p.counted
+	if !state.InLastWave(p.Rollout) {
+		p.assigned = roaring.And(state.Hosts(svc.WaveHosts), p.counted)
+	}
+	p.present = roaring.And(p.counted, p.reports.Present())
+	p.holding = roaring.And(p.counted, p.reported(api.Fact_KIND_HOLDS, p.Release.Build))
+	p.healthy = roaring.And(p.assigned, p.reported(api.Fact_KIND_HEALTHY, p.Release.Id))
+	p.failures = p.reports.failures(p.Service, p.Id)
+	p.staged = p.staged || count(p.holding) >= state.Needed(p.Rollout)
+
+	p.gatherEvidence()
+	p.timeTrial()
+	p.noteBestProgress()
+}
+
+// reported returns the hosts, counted or not, that report a fact about this service.
+func (p *progress) reported(kind api.Fact_Kind, subject string) *roaring.Bitmap {
+	return p.reports.hosts(p.Service, kind, subject)
+}
+
+// silent returns the hosts that started the release and are no longer reporting.
+func (p *progress) silent() *roaring.Bitmap { return roaring.AndNot(p.started, p.present) }
+
+func count(set *roaring.Bitmap) int { return int(set.GetCardinality()) }
+
+// decide returns the rollout's next step. It is rolled back if there is a reason to, and otherwise goes on with its waves.
+// waitingFor is what the service was last waiting for, which a rollback at the deadline gives as its reason.
+func (p *progress) decide(waitingFor string) decision {
+	if p.checkForFailure(waitingFor); p.failure != nil {
+		return decision{command: p.failure}
+	}
+	d := p.nextWaveStep()
+	d.analyses = p.dueAnalyses()
+	if d.wait.what != "" && d.wait.ends == 0 {
+		d.wait.ends = state.GiveUpAt(p.Rollout)
+	}
+	return d
+}
+
+// checkForFailure sets p.failure if the rollout must be rolled back.
+func (p *progress) checkForFailure(waitingFor string) {
+	// Only a failure for a lost build is ever taken back: if the build turns up, the replicated state would reject it.
+	if p.failure.GetFail().GetCause() == api.Cause_CAUSE_OVERTAKEN && !p.svc.BuildLost(p.Rollout) {
+		p.failure = nil
+	}
+	if p.now() >= state.GiveUpAt(p.Rollout) && (p.failure == nil || !p.durability.mayDecide()) {
+		p.fail(api.Cause_CAUSE_DEADLINE, fmt.Sprintf("out of time after %v, while waiting for %s",
+			fleet.TimeAllowed(p.Policy), cmp.Or(waitingFor, "a majority of controllers")))
+	}
+	if p.failure != nil {
+		return
+	}
+	if reason := p.whyBuildIsBad(); reason != "" {
+		p.fail(api.Cause_CAUSE_VERDICT, reason)
+	} else if reason := p.whyStalled(); reason != "" {
+		p.fail(api.Cause_CAUSE_STALLED, reason)
+	} else if p.buildIsLost() {
+		p.fail(api.Cause_CAUSE_OVERTAKEN, "every store has lost or damaged its build, and a later one is ready")
+	}
+}
+
+// buildIsLost reports whether the build has been in no store for some time, while a later one is ready. To wait for
+// the deadline then would hold up every commit behind this one.
+func (p *progress) buildIsLost() bool {
+	if p.availableAt == 0 || p.staged || !p.svc.BuildLost(p.Rollout) {
+		p.availableAt = p.now()
+	}
+	return p.now() > p.availableAt+buildqueue.LostAfter
+}
+
+// fail keeps an earlier failure with the same cause, so that the reason and the time of the decision do not change.
+func (p *progress) fail(cause api.Cause, reason string) {
+	if p.failure.GetFail().GetCause() != cause {
+		p.failure = &api.Command{
+			Decided: p.stamp, Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: p.Id, Cause: cause, Reason: reason}},
+		}
+	}
+}
+
+// exampleHost names one of the hosts for a message. It prefers one that has reported an error, and quotes that.
+func (p *progress) exampleHost(hosts *roaring.Bitmap) string {
+	for host := range roaring.Values(hosts) {
+		if message := p.reports.hostError(p.Service, host); message != "" {
+			return p.state.Host(host).Name + ": " + message
+		}
+	}
+	return "for example " + p.state.Host(hosts.Minimum()).Name
+}
+
+// whyNotHealthy explains one host that is not healthy on the release, or has not proved that it is.
+func (p *progress) whyNotHealthy(host uint32) string {
+	switch message := p.reports.hostError(p.Service, host); {
+	case !p.present.Contains(host) && p.started.Contains(host):
+		return "fell silent after starting the build"
+	case !p.present.Contains(host):
+		return "silent"
+	case message != "":
+		return message
+	case p.healthy.Contains(host):
+		return "healthy now, but did not prove that it was healthy throughout the last bake"
+	case p.started.Contains(host):
+		return "still starting"
+	case p.holding.Contains(host):
+		return "holds the build, but has not started it"
+	default:
+		return "still fetching the build"
+	}
+}

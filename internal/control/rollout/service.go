@@ -1,0 +1,186 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const maxQueuedOrders = 64
+
+// A service is what the leader holds in memory for one service. It collects decisions from its parts, and orders from
+// operators, and sends them to the log one at a time. No service waits for another.
+type service struct {
+	*term
+	permits   permits
+	train     train
+	rollbacks rollbackTracker
+	progress  *progress // of the running rollout, or else of the last one; nil if this leader has seen none
+
+	// orders are the operators' commands that have yet to be proposed, oldest first.
+	orders []*Proposal
+	slot   proposalSlot
+	// waiting is what the status shows the service to be waiting for.
+	waiting wait
+}
+
+func newService(t *term) *service {
+	return &service{
+		term: t, train: train{term: t}, rollbacks: rollbackTracker{term: t},
+		permits: permits{term: t, expiries: map[fleet.Scope]time.Duration{}},
+	}
+}
+
+// A decision is a command, or else the reason why there is none yet. Either may come with work for the driver.
+type decision struct {
+	command   *api.Command
+	wait      wait
+	challenge *api.Challenge
+	analyses  []*Analysis
+}
+
+// A wait says what a service is waiting for.
+type wait struct {
+	what string        // completes the sentence "Waiting for ..."
+	ends time.Duration // the fleet time by which it will be over, or zero if that is unknown
+}
+
+func waitf(format string, args ...any) wait { return wait{what: fmt.Sprintf(format, args...)} }
+
+func (w wait) until(at time.Duration) wait { return wait{w.what, at} }
+
+// A Proposal is a command on its way to the log.
+type Proposal struct {
+	Command *api.Command
+	slot    *proposalSlot // nil until it is proposed, and for an order that is committed at once
+}
+
+// A proposalSlot lets one proposal at a time be on its way to the log, so that each is decided on the result of the last.
+type proposalSlot struct{ inFlight bool }
+
+// propose hands a proposal to the driver, unless the slot is taken.
+func (s *proposalSlot) propose(out *Effects, now *api.Stamp, p *Proposal) {
+	if !s.inFlight {
+		s.inFlight = true
+		p.Command.At, p.slot = now, s
+		out.Proposals = append(out.Proposals, p)
+	}
+}
+
+// enqueue takes an order that may revoke permits.
+func (s *service) enqueue(svc *state.Service, order *Proposal) error {
+	if len(s.orders) >= maxQueuedOrders {
+		return ErrBusy
+	}
+	// A rollback that names no rollout means the newest, so pin it now. Otherwise, if a verdict rolled that one back
+	// first, the order would withdraw the success before it.
+	rollback, newest := order.Command.GetRollback(), svc.Latest()
+	if rollback != nil && newest.GetEnding().GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+		rollback.Rollout = cmp.Or(rollback.Rollout, newest.GetId())
+	}
+	s.orders = append(s.orders, order)
+	return nil
+}
+
+// step publishes the service's goal if that has become safe, and moves the service on by at most one command.
+func (s *service) step(out *Effects, svc *state.Service) {
+	if !s.goalPublished(svc) && s.durability.MayShow(svc) {
+		s.permits.publish(svc.Goal)
+		out.Goals = append(out.Goals, svc.Goal)
+	}
+	if !s.slot.inFlight {
+		s.proposeNext(out, svc)
+	}
+	s.rollbacks.update(svc)
+}
+
+func (s *service) goalPublished(svc *state.Service) bool { return s.permits.published == svc.Goal }
+
+// proposeNext proposes the service's next command, once every permit that the command revokes has expired. It decides
+// afresh at each step of that wait, so a more urgent command can take the place of a waiting one.
+func (s *service) proposeNext(out *Effects, svc *state.Service) {
+	own := s.decide(svc)
+	s.waiting = own.wait
+	if own.challenge != nil {
+		out.Challenges = append(out.Challenges, own.challenge)
+	}
+	out.Analyses = append(out.Analyses, own.analyses...)
+
+	s.permits.resume()
+	p := s.chooseProposal(out, svc, own.command)
+	if p == nil {
+		return
+	}
+	p.Command.Service, p.Command.At = svc.Name(), s.stamp
+	revoked := s.state.Revokes(p.Command)
+	if expired := s.permits.suspend(svc.Goal, revoked); s.now() < expired {
+		s.waiting = waitf("permits to run out, before the goal changes").until(expired)
+		return
+	}
+	s.orders = slices.DeleteFunc(s.orders, func(order *Proposal) bool { return order == p })
+	state.MarkDrained(p.Command, revoked)
+	s.slot.propose(out, s.stamp, p)
+}
+
+// chooseProposal returns what goes to the log next, or nil. A rollback at the deadline comes first, then the operators'
+// orders, and then the leader's own command.
+func (s *service) chooseProposal(out *Effects, svc *state.Service, own *api.Command) *Proposal {
+	switch {
+	case own.GetFail() != nil && s.now() >= state.GiveUpAt(svc.Running()):
+		return &Proposal{Command: own}
+	case len(s.orders) > 0 && s.orders[0].Command.GetStartRollout() != nil && !s.goalPublished(svc):
+		// Do not start a rollout until earlier entries are durable. Its rollback at the deadline would be shown without
+		// waiting for that, and would expose them.
+		if s.durability.stuck() {
+			out.Refused = append(out.Refused, s.orders[0])
+			s.orders = s.orders[1:]
+		}
+		return nil
+	case len(s.orders) > 0:
+		return s.orders[0]
+	case own == nil:
+		return nil
+	case !s.durability.mayDecide() || !s.goalPublished(svc):
+		s.waiting = waitf("the last decision to be copied to one more controller, or to a store")
+		return nil
+	}
+	return &Proposal{Command: own}
+}
+
+// decide returns the leader's own next move. Each source of commands gets a turn only if those before it have none.
+func (s *service) decide(svc *state.Service) (d decision) {
+	switch {
+	case svc.Deleted:
+		return decision{}
+	case svc.Running() == nil:
+		d = s.train.depart(svc)
+	default:
+		s.observeRollout(svc)
+		d = s.progress.decide(s.waiting.what)
+		if d.command == nil {
+			d.command = s.train.stageNext(s.progress)
+		}
+	}
+	if d.command == nil {
+		d.command = s.stores.nextUpdate(svc)
+	}
+	return d
+}
+
+func (s *service) observeRollout(svc *state.Service) {
+	r := svc.Running()
+	if s.progress == nil || s.progress.Id != r.Id {
+		s.progress = newProgress(s.term, r)
+		s.train.arrivedSeq = 0
+	}
+	wasStaged := s.progress.staged
+	s.progress.observe(svc)
+	if s.progress.staged && !wasStaged {
+		s.train.rolloutStaged(r)
+	}
+}

@@ -1,0 +1,56 @@
+package rollout
+
+import (
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/buildqueue"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A term holds what all the parts of a Leader share: the replicated state, the time, and what the leader has been told.
+type term struct {
+	cfg   Config
+	state *state.State
+
+	// stamp is the time of the latest event, and began is the fleet time at which the term began.
+	stamp *api.Stamp
+	began time.Duration
+	// begun means that the term's first command has been applied.
+	begun bool
+
+	reports    *reports
+	stores     *stores
+	durability *durability
+	builds     *buildqueue.Queue
+	services   map[string]*service
+}
+
+// Begun reports whether the term's first command has been applied. Until then the replicated state must not be shown.
+func (t *term) Begun() bool { return t.begun }
+
+// now is the fleet time of the latest event.
+func (t *term) now() time.Duration { return fleet.Millis(t.stamp.FleetMs) }
+
+func (t *term) sinceLastEntry() time.Duration { return t.now() - fleet.Millis(t.state.Now().FleetMs) }
+
+// hadTimeForReports reports whether the term is old enough for every live host's report to have reached this leader.
+func (t *term) hadTimeForReports() bool { return t.now() >= t.began+fleet.ReportLife }
+
+func (t *term) service(name string) *service {
+	if t.services[name] == nil {
+		t.services[name] = newService(t)
+	}
+	return t.services[name]
+}
+
+// someNames returns the names of the first maxHostsNamed hosts of a set.
+func (t *term) someNames(hosts *roaring.Bitmap) (names []string) {
+	for it := hosts.Iterator(); it.HasNext() && len(names) < maxHostsNamed; {
+		names = append(names, t.state.Host(it.Next()).Name)
+	}
+	return names
+}

@@ -1,0 +1,61 @@
+package rollout
+
+import (
+	"hash/crc32"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+)
+
+// This file decides which hosts a wave takes. A rule for which hosts are eligible, or preferred, belongs in chooseWaveHosts.
+// A rule for how they are spread over the fleet belongs in spreadOverRacks. The last wave needs neither: it takes every host.
+
+// chooseWaveHosts picks up to n more hosts for an early wave, from those that hold the build. Hosts on which the stable
+// build keeps failing would show nothing about the new one, so they are left for later if there are enough others.
+func (p *progress) chooseWaveHosts(n int) *roaring.Bitmap {
+	preferred := roaring.AndNot(p.holding, p.evidence.stableFails)
+	if hosts := p.spreadOverRacks(preferred, n); count(hosts) >= n {
+		return hosts
+	}
+	return p.spreadOverRacks(p.holding, n)
+}
+
+// spreadOverRacks picks up to n of the eligible hosts that are not assigned yet. It goes round the regions and, within
+// each, round the racks. The starting point depends on the build, so that the same hosts are not always first.
+func (p *progress) spreadOverRacks(eligible *roaring.Bitmap, n int) *roaring.Bitmap {
+	free := roaring.AndNot(eligible, p.assigned)
+	unavailable := func(host uint32) bool { return !free.Contains(host) }
+	offset := int(crc32.ChecksumIEEE([]byte(p.Release.Build))>>8) + count(p.assigned)
+
+	var regions [][]uint32
+	for _, region := range p.state.Regions() {
+		var racks [][]uint32
+		for _, rack := range region.Racks {
+			racks = append(racks, slices.DeleteFunc(rotate(rack.Hosts.ToArray(), offset), unavailable))
+		}
+		regions = append(regions, interleave(rotate(racks, offset), n))
+	}
+	return roaring.BitmapOf(interleave(rotate(regions, offset), n)...)
+}
+
+func rotate[T any](list []T, by int) []T {
+	if len(list) == 0 {
+		return nil
+	}
+	by %= len(list)
+	return append(list[by:len(list):len(list)], list[:by]...)
+}
+
+// interleave takes one from each list in turn, until it has n or the lists run out.
+func interleave(lists [][]uint32, n int) []uint32 {
+	var taken []uint32
+	for round, found := 0, true; found; round++ {
+		found = false
+		for _, list := range lists {
+			if round < len(list) && len(taken) < n {
+				taken, found = append(taken, list[round]), true
+			}
+		}
+	}
+	return taken
+}
