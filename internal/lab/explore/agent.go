@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A host may do without a permit only if it has had none for unpermittedFor. If the leader has told it to wait for a
-	// change of goal in that time, it must have had none for deferredFor.
+	// A host may do without a permit only if it has asked for one in vain for unpermittedFor. If the leader has told it to
+	// wait for a change of goal in that time, it must have asked for deferredFor.
 	unpermittedFor, deferredFor = 5 * time.Second, 17 * time.Second
 	// worthUsing is how much of a permit must be left when it arrives, for the checker to hold it against the host.
 	worthUsing = 200 * ms
@@ -25,8 +25,9 @@ type agentRecord struct {
 	answeredAt time.Duration
 
 	asks []loggedAsk
-	// permittedAt is when a permit last came that the host could use, or else when the agent started.
-	permittedAt time.Duration
+	// waiting is true from an ask until a permit comes that the host could use, and waitingSince is when that ask was made.
+	waiting      bool
+	waitingSince time.Duration
 	// toldToWaitAt is when the leader last said that the goal was about to change.
 	toldToWaitAt time.Duration
 }
@@ -43,14 +44,22 @@ func (r *agentRecord) GoalAdopted(goal *api.Goal) {
 	r.goal = goal
 }
 
-func (r *agentRecord) Asked(ask *api.Ask) {
-	now := r.host.w.now()
+func (r *agentRecord) Asked(ask *api.Ask) { r.asked(r.host.w.now(), ask) }
+
+func (r *agentRecord) asked(now time.Duration, ask *api.Ask) {
+	if !r.waiting {
+		r.waiting, r.waitingSince = true, now
+	}
 	r.asks = slices.DeleteFunc(r.asks, func(a loggedAsk) bool { return now-a.at > fleet.ExtendedPermitLife })
 	r.asks = append(r.asks, loggedAsk{ask, now})
 }
 
 func (r *agentRecord) Answered(permit *api.Permit, grant *api.Grant) {
-	now, goal := r.host.w.now(), r.goal
+	r.answered(r.host.w.now(), permit, grant)
+}
+
+func (r *agentRecord) answered(now time.Duration, permit *api.Permit, grant *api.Grant) {
+	goal := r.goal
 	r.answeredAt = now
 	if len(grant.Changing) > 0 {
 		r.toldToWaitAt = now
@@ -58,7 +67,7 @@ func (r *agentRecord) Answered(permit *api.Permit, grant *api.Grant) {
 	for _, a := range r.asks {
 		life := max(fleet.Life(grant, goal, fleet.ScopeOf(a.Activation)), fleet.Life(grant, goal, fleet.ScopeOf(a.StandIn)))
 		if slices.Equal(a.Nonce, permit.Nonce) && now+worthUsing < a.at+life {
-			r.permittedAt = now
+			r.waiting = false
 		}
 	}
 }
@@ -66,7 +75,7 @@ func (r *agentRecord) Answered(permit *api.Permit, grant *api.Grant) {
 // cutOff reports whether a host that has nothing healthy may start its last good build without a permit, as P4 allows.
 func (r *agentRecord) cutOff(now time.Duration) bool {
 	if now-r.toldToWaitAt < unpermittedFor {
-		return now-r.permittedAt >= deferredFor
+		return r.waiting && now-r.waitingSince >= deferredFor
 	}
-	return now-r.permittedAt >= unpermittedFor
+	return r.waiting && now-r.waitingSince >= unpermittedFor
 }

@@ -224,7 +224,7 @@ func (c *checker) GoalPublished(goal *api.Goal) {
 
 func (c *checker) AgentStarting(h *world.Host) hostdriver.Tracer {
 	host := c.w.hostNamed[h.Name]
-	host.agent = &agentRecord{host: host, answeredAt: c.w.now(), permittedAt: c.w.now()}
+	host.agent = &agentRecord{host: host, answeredAt: c.w.now()}
 	return host.agent
 }
 
