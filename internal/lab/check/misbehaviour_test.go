@@ -107,6 +107,7 @@ func TestACrashingBuildMustGetItsVerdict(t *testing.T) {
 		"excused until the deadline": {crashed().timesOut(69, "bad"), "P5.*verdict was due"},
 		"with nobody to give one":    {crashed().noMajority(13, 60).timesOut(69, "bad"), ""},
 		"blamed for one supervisor":  {blamed(h1), "P10.*blamed"},
+		"blamed for two on one host": {blamed(h1).fault(11.5, 11.5, scenario.Kill, scenario.Supervisor, h1), "P10.*blamed"},
 		"blamed for two":             {blamed(h1, h2), ""},
 	})
 }

@@ -281,14 +281,19 @@ func firstCrashes(o *rollout, hosts []*instance) (crashes []moment) {
 	return crashes
 }
 
-// supervisorsLost counts the hosts' supervisors that were killed or frozen from outside while a rollout ran.
-func (r *record) supervisorsLost(o *rollout) (lost int) {
+// framedBySupervisors reports whether enough supervisors were killed or frozen from outside, while a rollout ran, to make
+// a verdict: on two of the service's hosts, or twice on its only host.
+func (r *record) framedBySupervisors(o *rollout) bool {
+	hosts, struck, losses := r.hostsOf(o.Service), map[string]bool{}, 0
 	for _, f := range r.faults {
-		if f.ofSupervisors() && f.during(o.ordered, o.ended) {
-			lost += len(f.Nodes)
+		for _, h := range hosts {
+			if f.ofSupervisors() && f.on(h.Name) && f.during(o.ordered, o.ended) {
+				struck[h.Name] = true
+				losses++
+			}
 		}
 	}
-	return lost
+	return len(struck) >= 2 || len(hosts) == 1 && losses >= 2
 }
 
 // P10: a fault must not get a sound build barred. But a host cannot tell who killed or froze a supervisor, so two such
@@ -296,7 +301,7 @@ func (r *record) supervisorsLost(o *rollout) (lost int) {
 func (r *record) onlyBadBuildsAreBlamed() {
 	for _, o := range r.rollouts {
 		made := r.programOf(o.Release)
-		if o.Ending.GetCause() != api.Cause_CAUSE_VERDICT || made == nil || !made.Behaviour.Sound() || r.supervisorsLost(o) >= 2 {
+		if o.Ending.GetCause() != api.Cause_CAUSE_VERDICT || made == nil || !made.Behaviour.Sound() || r.framedBySupervisors(o) {
 			continue
 		}
 		if !slices.ContainsFunc(r.hostsOf(o.Service), func(h *instance) bool {
