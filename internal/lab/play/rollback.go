@@ -35,7 +35,7 @@ func (s *rollback) act(ctx context.Context) {
 	defer cancel()
 	const reason = "the scenario says so"
 	id, refused, err := s.service.RollBack(limited, "", reason)
-	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition && s.followsARollback(limited) {
 		// After a rollout that was rolled back, the success before it is withdrawn only if the order names it.
 		if meant := s.inForce(limited); meant != "" {
 			id, refused, err = s.service.RollBack(limited, meant, reason)
@@ -56,6 +56,20 @@ func (s *rollback) act(ctx context.Context) {
 		})
 	}
 	s.thaw(ctx)
+}
+
+// followsARollback reports whether the last rollout to end was rolled back. Nothing else is a reason to refuse an order
+// for not naming its rollout.
+func (s *rollback) followsARollback(ctx context.Context) (follows bool) {
+	testbed.Await(ctx, func() bool {
+		found, err := s.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.service.Name})
+		newestFirst := found.GetRollouts()
+		if i := slices.IndexFunc(newestFirst, func(r *api.Rollout) bool { return r.Ending != nil }); i >= 0 {
+			follows = newestFirst[i].Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK
+		}
+		return err == nil
+	})
+	return follows
 }
 
 // inForce returns the ID of the running rollout, or else of the one that made the stable release. It returns "" if no
