@@ -15,6 +15,8 @@ const (
 	propagationTime = 3 * second
 	// recoveryTime is how long a host with no healthy program may take to serve again.
 	recoveryTime = 30 * second
+	// fetchPatience is the least that such a host waits for its goal's build before it starts the fallback.
+	fetchPatience = 15 * second
 	// slowLinkAllowance is what a host under a delay is given to roll back, beyond the deadline. A lab's deadline is
 	// seconds where a real one is minutes, but round trips do not shrink with it.
 	slowLinkAllowance = 8 * longestRoundTrip
@@ -89,7 +91,7 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 			newer = append(newer, n)
 		}
 	}
-	if len(newer) > 1 || len(newer) == 1 && !r.mayHaveFailed(h, newer[0], a.until) {
+	if len(newer) > 1 || len(newer) == 1 && !r.mayHaveFailed(h, newer[0], a.until) && !r.mayStillFetch(h, newer[0], a) {
 		return "P4", "although its goal was rollout " + newer[len(newer)-1].Id
 	}
 	return "", ""
@@ -134,6 +136,16 @@ func (r *record) outsideWaves(h *instance, o *rollout, by moment) bool {
 func (r *record) mayHaveFailed(h *instance, o *rollout, by moment) bool {
 	tried := slices.IndexFunc(h.processes, func(p *process) bool { return p.Build == o.build() && p.started < by })
 	return tried >= 0 && (badOn(r.programOf(o.Release), h) || r.affected(h.Name, h.processes[tried].forked, by, harmsPrograms...))
+}
+
+// mayStillFetch reports whether a host may have stopped waiting for a rollout's build to arrive: it had never started that
+// build, and had served nobody for fetchPatience.
+func (r *record) mayStillFetch(h *instance, o *rollout, a activation) bool {
+	started := slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == o.build() && p.started < a.forked })
+	return !started && !r.ever(a.forked-fetchPatience, a.forked, func(t moment) bool {
+		seen := h.seenAt(t)
+		return seen.by != nil && seen.Error == ""
+	})
 }
 
 // mayBeIsolated reports whether P4's exception may apply: the host was cut off, and had no healthy program.
