@@ -136,6 +136,8 @@ func (m *Machine) reason() string {
 	switch {
 	case m.withoutPermit:
 		return "no permit can be had, nothing healthy is running, and it is the last good build"
+	case m.standingIn && m.lacks(m.target()):
+		return "nothing healthy is running, and only the goal's fallback is on disk"
 	case m.standingIn:
 		return "nothing healthy is running, and only the goal's fallback can get a permit"
 	case m.finishingRollback():

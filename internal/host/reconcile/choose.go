@@ -4,10 +4,11 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// choose decides which release the host should be running. That is its target, unless nothing healthy is serving and no
-// permit comes for the target. The host then falls back on its last good build.
+// choose decides which release the host should be running. That is its target, unless nothing healthy is serving and
+// either no permit comes for the target or its build does not arrive. The host then falls back on its last good build.
 func (m *Machine) choose() {
 	wasStandingIn := m.standingIn
 	target := m.target()
@@ -28,12 +29,17 @@ func (m *Machine) choose() {
 	if m.standIn(target) == nil {
 		return
 	}
-	begin := m.standInPermitted() && (m.waitedTooLong() || m.liveProgram(good) != nil)
+	begin := m.standInPermitted() && (m.waitedTooLong() || m.liveProgram(good) != nil) || m.fetchedTooLong(target)
 	// The host stays with a stand-in until it serves. Otherwise permits that come and go could keep it down for good.
 	persist := wasStandingIn && !m.gaveUp(good)
 	if begin || persist {
 		m.want, m.standingIn = good, true
 	}
+}
+
+// fetchedTooLong reports whether the host has had nothing healthy for so long that it must stop waiting for r's build.
+func (m *Machine) fetchedTooLong(r *api.Release) bool {
+	return m.lacks(r) && m.reached(max(m.startedAt, m.servedUntil)+fleet.CutOffAtLatest)
 }
 
 // standIn returns the release to ask a permit for as well as r, when nothing healthy is serving. It is the last good

@@ -97,6 +97,7 @@ type Machine struct {
 	verifyTakes   time.Duration // how long the last verification that passed took
 
 	permits           permits
+	servedUntil       time.Duration            // when something healthy was last serving
 	failedAt          map[string]time.Duration // the last failure of each rollout's release, since the agent started
 	hostError         hostError
 	lost              []*api.Program // programs that died with their supervisor, and are not yet counted
@@ -108,7 +109,7 @@ type Machine struct {
 	actions       []Action
 	want          *api.Release // what the host should be running; nil for nothing
 	withoutPermit bool         // want is the last good build, and needs no permit
-	standingIn    bool         // want is the goal's fallback, because no permit comes for the target
+	standingIn    bool         // want is the goal's fallback, because the target gets no permit or has not arrived
 }
 
 // New returns the machine for a service. Memory is what was last saved, and goal is the goal in it, with its signature

@@ -153,7 +153,7 @@ func (m *Machine) reviewPermits() {
 		p.waiting = false
 	}
 	if p.wasServed || m.served() {
-		p.downSince = m.now
+		p.downSince, m.servedUntil = m.now, m.now
 	}
 	p.wasServed = m.served()
 	if p.answered != nil {
