@@ -22,4 +22,5 @@ they have all finished. A stolen relay would then be able to say so falsely, and
 rollback, which P11 forbids. So a rollback just after a grant waits 2.04 s.
 
 **Permits name a release.** Opening a wave takes the *stable* release from some hosts, and nobody has been asking for
-that. So waves do not wait, though the last wave's hosts were given permits for the candidate a moment ago.
+that. So waves do not wait, though the last wave's hosts were given permits for the candidate a moment ago. Permits now
+also name a group of hosts: see [assignments](assignments.md).

@@ -16,9 +16,10 @@ formats. The log, the files on disk and the messages between nodes were not, so 
 - **Packages are grouped by the part of the system that they serve** ([ARCHITECTURE.md](../docs/ARCHITECTURE.md)).
 - **A goal is a list of [assignments](assignments.md).** Which permits a change must wait for now follows from comparing
   the old list with the new, so a new policy only has to produce assignments.
-- **The leader, the relay and the host each have one driver** that carries out their effects. The leader's had been
-  written three times, for the product, `sim` and `explore`, and the lab's two copies ignored refusals and comparisons.
-- **Types with several jobs were split**, such as [the cache's `Copy`](cache.md#the-parts-of-a-copy).
+- **The leader, the relay and the host each have [one driver](one-simulator.md)** that carries out their effects. The
+  leader's had been written three times, for the product, `sim` and `explore`, and the lab's two copies ignored refusals
+  and comparisons.
+- **Types with several jobs were split**, such as `rollout.Leader` and [the cache's `Copy`](cache.md#the-parts-of-a-copy).
 - **Durations that depend on each other stand together** in `internal/fleet/timing.go`, and the compiler checks their
   relations.
 
@@ -29,9 +30,10 @@ An optimisation had to show a gain on real processes that justified its code.
 | What | Last commit that has it | What its removal cost |
 |---|---|---|
 | [Drafts](drafts.md), which sent chunks while a build was still being hashed | 938f897 | 3.5 s on a manual `ship` that takes 5 s to read its program. Nothing for commits. |
-| [Forewarning](slowest-commit.md), a message that told hosts when their wave would open | 60ad6df | Hosts verify a large build when it is staged instead. That verification may be 5 minutes old, and not 2 s, which [P2](../docs/GUARANTEES.md#p2-only-verified-bytes-run) now states. |
+| [Forewarning](slowest-commit.md#reading-ahead-without-a-message), a message that told hosts when their wave would open | 60ad6df | No time: Corvane's simulated p99 went from 299.6 to 299.4 s. Hosts verify a large build when it is staged instead. That verification may be 5 minutes old, and not 2 s, which [P2](../docs/GUARANTEES.md#p2-only-verified-bytes-run) now states. |
 | [`Hasten`](cache.md#hashing-the-needed-build-first), which hashed the needed build first after a restart | 7ebc17e | 0.3 s with two builds of 300 MB on one core. |
 | [Raw system calls and batching under TLS](one-port.md#measured-on-a-real-fleet-and-removed) | 1e304b2 | About 9% more CPU and 1% more time. |
+| Raw system calls in the cache | 6fe7ff4 | Nothing that could be measured. |
 | [Our own encoder of metrics](metrics.md) | e76695f | 2 to 3 ms at each start of the binary. |
 
 One candidate stayed. [Freezing a draining program](drain.md) before killing it saves about 1.5 requests in each such

@@ -1,8 +1,9 @@
 # The simulator
 
-120,000 hosts and 10 GB are a billion transfers of a piece, and each cost 23 µs or more in the swarm's own code and the model.
-The problem was to do less than that without flattering. [scale-history](scale-history.md) has the results, the check of today's
-reduction, and the simplifications. **Every figure here is simulated**, and is one run. Costs are from a busy machine.
+120,000 hosts and 10 GB are a billion transfers of a piece, and each cost 23 µs or more in the swarm's own code and the
+model. The problem was to do less than that without flattering. [scale-history](scale-history.md) has the results, the
+check of today's reduction, and the simplifications. **Every figure here is simulated**, and is one run. Costs are from
+a busy machine.
 
 A model of flows would be fast, but it would not run the code that picks pieces, and that is the code in doubt. Fewer racks
 would model away depth. That leaves fewer hosts in a rack, larger pieces, and more cores.
@@ -72,8 +73,9 @@ the rest follows, and short messages get in between: 17.2 s, at the lumps' price
 
 **One event for a batch of notes** saved only 15%, and was removed. The time goes on cache misses in each host's own state.
 
-**Sharing the drivers with `explore`.** Those are built round random delays, stolen relays and a judge that sees everything
-at once. None of that survives running regions side by side, so the simulator has its own.
+**Sharing the drivers with `explore`.** Those are built round random delays, stolen relays and a judge that sees
+everything at once. None of that survives running regions side by side, so the simulator got its own. That was [later
+reversed](one-simulator.md).
 
 ## What it found
 

@@ -3,7 +3,7 @@
 This entry accounts for the time from merge to healthy, and records what shortened it. *Staging* is sending a build to
 the hosts before its rollout starts, and the *head start* is how long before. **The message by which the leader
 announced the next wave (forewarning, under "Reading ahead") has since been removed.** Hosts now verify a large build as
-soon as it is staged: see [restructuring](restructuring.md).
+soon as it is staged: see [the last section](#reading-ahead-without-a-message).
 
 The slowest commit is the one that merges just after a train's build was begun. It waits for that build, for that
 train, and then for its own. So a second inside a rollout costs it two, and a second on the way to the hosts costs one.
@@ -104,19 +104,20 @@ These are means of twelve seeds of Corvane's commits, against 308.7 s at `c64c5c
 
 ## Reading ahead without a message
 
-The message described above, `Forewarning`, ran through the leader, the relay, the host and both simulators. `60ad6df` is the last
-commit that has it. Now a host verifies a staged build of 1 GB or more as soon as it is whole, and uses the result within
-5 minutes if the files' inodes and change times are the same.
+The message described above, `Forewarning`, ran through the leader, the relay, the host and both simulators. `60ad6df`
+is the last commit that has it. Now a host verifies a staged build of 1 GB or more as soon as it is whole, and uses the
+result within 5 minutes if the files' inodes and change times are the same.
 
 | | With the message | Without |
 |---|--:|--:|
 | Corvane's commits, simulated as above: median p99 (worst), s | 299.6 (308.1) | 299.4 (308.4) |
 | Real processes, 2 GB, three waves of one host: from each wave's opening to the start, ms | 433, 3, 5 | 198, 6, 6 |
 
-The real figures are one run each, on a busy machine. A first wave opens as soon as the build has arrived, so it still waits for
-the reading. The cost is a wider assumption in P2: for a large build, a bit that changes without a write through the file system
-goes unseen for up to 5 minutes, where it was 2 s. Smaller builds are not read ahead, and keep the 2 s. So the 10 MB builds of
-`damage-before-a-wave`, and those of `explore`, no longer reach this code. `read-ahead.txt` and an agent test cover it.
+The real figures are one run each, on a busy machine. A first wave opens as soon as the build has arrived, so it still
+waits for the reading. The cost is a wider assumption in P2: for a large build, a bit that changes without a write
+through the file system goes unseen for up to 5 minutes, where it was 2 s. Smaller builds are not read ahead, and keep
+the 2 s. So the 10 MB builds of `damage-before-a-wave`, and those of `explore`, no longer reach this code.
+`read-ahead.txt` and an agent test cover it.
 
 Two ways of keeping the 2 s were considered and not built. Reading a staged build over and over would keep every disk busy.
 A host that guessed its wave's time would need the bake time and the draw, which is the message again.

@@ -43,7 +43,7 @@ stays on the goal's list of withdrawn ones, which cut-off hosts go by, until a n
 A controller reads its log again after an upgrade ([upgrades](upgrades.md)). Had the replicated state worked out the
 wider rollback for itself, an old entry would have given a new goal under an old epoch. So the leader writes what else
 is taken back, and which bars `--retry` lifts, into the entry. An older follower stops at such an entry and asks to be
-upgraded.
+upgraded. (Those fields have [since been removed](assignments.md).)
 
 ## The rollback deadline
 
