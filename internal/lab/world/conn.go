@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/hostdriver"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -90,6 +92,9 @@ func (c *hostConn) fail(err error) {
 func (c *hostConn) HeardAt() time.Duration { return c.heardAt }
 
 func (c *hostConn) Send(m *api.HostToRelay, _ time.Duration) error {
+	if m.Report != nil {
+		m = proto.CloneOf(m) // The relay edits a report as it checks it, and the host goes on using its own.
+	}
 	c.up.send(func() { c.far.receive(m) })
 	return nil
 }
