@@ -31,6 +31,13 @@ relay every 2 s. Each move lost the answers on their way, and closed the spare c
 host took itself to be cut off and started a withdrawn build. Now it does not move while it is searching, and otherwise
 gives a relay 3 s. No rule of `explore` was changed.
 
+Of the next 1,940 seeds, two broke a promise. Neither is explained or fixed yet. They replay at commit 4c85e0e.
+
+- Seed 1000000252 (P9). A stop-first build crashes on all three hosts, yet each rollout of it runs out of time and does not
+  blame it, so the train tries it for ever and a later commit never ships. The stable build had crashed once, long before.
+- Seed 1112 (P1). A rollout was overtaken by an entry that never became durable. Two elections in a row lost entries, and the
+  rollout was still running 88 s after it had been accepted.
+
 ## Figures
 
 One run each, before and after. Drafts and forewarning were removed, and goals became assignments, between the two.
