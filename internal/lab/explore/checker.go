@@ -19,7 +19,8 @@ const (
 	freshWithin = 3200 * ms
 	// unseenDamage is how long a flipped bit can escape the check before a start.
 	unseenDamage = 5 * time.Second
-	// backWithin is how long, with no fault in force, a host may go on serving what was taken from it.
+	// backWithin is how long a host may go on serving a barred build that its goal no longer assigns to it. The time
+	// counts only while no fault is in force.
 	backWithin = 20 * time.Second
 	// electionCost is the most that each election after the first may add to a rollout.
 	electionCost = 5 * time.Second
