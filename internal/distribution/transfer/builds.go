@@ -47,13 +47,13 @@ type trackedBuild struct {
 
 // syncBuilds opens the builds that are wanted or watched, and lets go of those that have left the disk.
 func (n *Node) syncBuilds(now swarm.Time, onDisk []string) {
-	for _, h := range n.builds {
-		h.stage = nil
+	for _, tracked := range n.builds {
+		tracked.stage = nil
 	}
 	for _, service := range slices.Sorted(maps.Keys(n.wants)) {
 		for _, stage := range n.wants[service] {
-			if h := n.track(stage.Build); h.stage == nil {
-				h.stage = stage
+			if tracked := n.track(stage.Build); tracked.stage == nil {
+				tracked.stage = stage
 			}
 		}
 	}
@@ -63,28 +63,28 @@ func (n *Node) syncBuilds(now swarm.Time, onDisk []string) {
 		}
 	}
 
-	for id, h := range n.builds {
+	for id, tracked := range n.builds {
 		_, listed := slices.BinarySearch(onDisk, id)
 		switch {
-		case h.opening:
-		case !listed && h.stage == nil:
-			n.close(now, h)
+		case tracked.opening:
+		case !listed && tracked.stage == nil:
+			n.close(now, tracked)
 			delete(n.builds, id)
-		case !listed && h.copy != nil:
-			h.stale = true // The list may be older than the copy, so the cache is asked again.
+		case !listed && tracked.copy != nil:
+			tracked.stale = true // The list may be older than the copy, so the cache is asked again.
 			fallthrough
-		case (listed || h.manifest != nil) && h.needsOpening():
-			if now >= h.retryAt {
-				h.opening, h.stale = true, false
-				stage, manifest, signature := h.stage, h.manifest, h.signature
-				n.tasks.Go(func() { n.open(h, stage, manifest, signature) })
+		case (listed || tracked.manifest != nil) && tracked.needsOpening():
+			if now >= tracked.retryAt {
+				tracked.opening, tracked.stale = true, false
+				stage, manifest, signature := tracked.stage, tracked.manifest, tracked.signature
+				n.tasks.Go(func() { n.open(tracked, stage, manifest, signature) })
 			}
-		case h.copy != nil:
-			if base := baseOf(h.copy); base != h.base {
-				h.base = base
+		case tracked.copy != nil:
+			if base := baseOf(tracked.copy); base != tracked.base {
+				tracked.base = base
 				n.core.Opened(now, id, base, nil)
 			}
-			n.checkWhole(h)
+			n.checkWhole(tracked)
 		}
 	}
 }
@@ -96,22 +96,24 @@ func (n *Node) track(id string) *trackedBuild {
 	return n.builds[id]
 }
 
-// needsOpening is also true after a disk error, because Cache.Begin repairs what it can and retries a failed final
-// sync.
-func (h *trackedBuild) needsOpening() bool {
-	return h.copy == nil || h.stale ||
-		h.stage != nil && (h.diskErr != nil || h.begunAs == nil || h.begunAs.Base != h.stage.Base)
+// needsOpening reports whether open must be called: the node has no current copy of the build, or wants the build and
+// has not begun it with the right delta base. A wanted build is also opened again after a disk error, because
+// Cache.Begin repairs what it can and retries a failed final sync.
+func (tracked *trackedBuild) needsOpening() bool {
+	return tracked.copy == nil || tracked.stale ||
+		tracked.stage != nil && (tracked.diskErr != nil ||
+			tracked.begunAs == nil || tracked.begunAs.Base != tracked.stage.Base)
 }
 
 // open finds or begins the cache's copy. That can take as long as hashing or copying the build.
-func (n *Node) open(h *trackedBuild, stage *api.Stage, manifest *artifact.Manifest, signature *api.Signed) {
+func (n *Node) open(tracked *trackedBuild, stage *api.Stage, manifest *artifact.Manifest, signature *api.Signed) {
 	var err error
-	c, found := n.Cache.Get(h.id)
+	c, found := n.Cache.Get(tracked.id)
 	if found {
 		manifest, signature = c.Manifest(), c.Signature()
 	}
 	if stage != nil && manifest != nil {
-		n.update(func(now swarm.Time) { n.describe(now, h, manifest, signature) })
+		n.update(func(now swarm.Time) { n.describe(now, tracked, manifest, signature) })
 		var begun *cache.Copy
 		if begun, err = n.Cache.Begin(manifest, signature, stage.Base); err == nil {
 			c = begun
@@ -119,47 +121,47 @@ func (n *Node) open(h *trackedBuild, stage *api.Stage, manifest *artifact.Manife
 	}
 
 	n.update(func(now swarm.Time) {
-		h.opening = false
-		if h.copy != nil && h.copy != c {
-			n.close(now, h)
+		tracked.opening = false
+		if tracked.copy != nil && tracked.copy != c {
+			n.close(now, tracked)
 		}
-		n.setDiskError(h, err)
+		n.setDiskError(tracked, err)
 		if err != nil {
-			h.retryAt = now + reopenAfter
+			tracked.retryAt = now + reopenAfter
 		} else {
-			h.begunAs = stage
+			tracked.begunAs = stage
 		}
 		if c == nil {
 			return
 		}
-		n.describe(now, h, manifest, signature)
-		if h.copy == nil {
-			h.copy, h.unwatch = c, c.Watch(func(chunk int) { n.chunkChanged(c, chunk) })
+		n.describe(now, tracked, manifest, signature)
+		if tracked.copy == nil {
+			tracked.copy, tracked.unwatch = c, c.Watch(func(chunk int) { n.chunkChanged(c, chunk) })
 			wait.Nudge(n.changed)
 		}
-		h.base = baseOf(c)
-		n.core.Opened(now, h.id, h.base, c.Have())
-		n.checkWhole(h)
+		tracked.base = baseOf(c)
+		n.core.Opened(now, tracked.id, tracked.base, c.Have())
+		n.checkWhole(tracked)
 	})
 	wait.Nudge(n.nudge)
 }
 
 // describe records the manifest, so that peers can fetch it before the copy on disk is open.
-func (n *Node) describe(now swarm.Time, h *trackedBuild, manifest *artifact.Manifest, signature *api.Signed) {
-	h.manifest, h.signature = manifest, signature
-	n.core.Described(now, h.id, manifest.NumChunks(), manifest.ChunkBytes())
+func (n *Node) describe(now swarm.Time, tracked *trackedBuild, manifest *artifact.Manifest, signature *api.Signed) {
+	tracked.manifest, tracked.signature = manifest, signature
+	n.core.Described(now, tracked.id, manifest.NumChunks(), manifest.ChunkBytes())
 }
 
-func (n *Node) close(now swarm.Time, h *trackedBuild) {
-	h.stopWatching()
-	h.manifest, h.signature, h.copy, h.begunAs, h.whole = nil, nil, nil, nil, false
-	n.core.Closed(now, h.id)
+func (n *Node) close(now swarm.Time, tracked *trackedBuild) {
+	tracked.stopWatching()
+	tracked.manifest, tracked.signature, tracked.copy, tracked.begunAs, tracked.whole = nil, nil, nil, nil, false
+	n.core.Closed(now, tracked.id)
 }
 
-func (h *trackedBuild) stopWatching() {
-	if h.unwatch != nil {
-		h.unwatch()
-		h.unwatch = nil
+func (tracked *trackedBuild) stopWatching() {
+	if tracked.unwatch != nil {
+		tracked.unwatch()
+		tracked.unwatch = nil
 	}
 }
 
@@ -171,35 +173,36 @@ func baseOf(c *cache.Copy) string { return c.BaseFor(-1) }
 func (n *Node) chunkChanged(c *cache.Copy, chunk int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if h := n.builds[c.Manifest().ID()]; h != nil && h.copy == c {
+	if tracked := n.builds[c.Manifest().ID()]; tracked != nil && tracked.copy == c {
 		now := n.now()
-		n.core.Holds(now, h.id, chunk, c.Has(chunk))
+		n.core.Holds(now, tracked.id, chunk, c.Has(chunk))
 		if n.storing == 0 {
 			n.wakeBy(now, now)
 		}
-		n.checkWhole(h)
+		n.checkWhole(tracked)
 	}
 }
 
-func (n *Node) checkWhole(h *trackedBuild) {
-	if whole := h.copy.IsWhole(); whole != h.whole {
-		h.whole = whole
-		if whole && h.stage != nil {
-			n.Log.Info("has a build", "build", fleet.Short(h.id), "took", (n.now() - h.since).Round(time.Millisecond))
+func (n *Node) checkWhole(tracked *trackedBuild) {
+	if whole := tracked.copy.IsWhole(); whole != tracked.whole {
+		tracked.whole = whole
+		if whole && tracked.stage != nil {
+			n.Log.Info("has a build", "build", fleet.Short(tracked.id),
+				"took", (n.now() - tracked.since).Round(time.Millisecond))
 		}
-		h.since = n.now()
+		tracked.since = n.now()
 		wait.Nudge(n.changed)
 	}
 }
 
-func (n *Node) setDiskError(h *trackedBuild, err error) {
-	if (err == nil) != (h.diskErr == nil) {
+func (n *Node) setDiskError(tracked *trackedBuild, err error) {
+	if (err == nil) != (tracked.diskErr == nil) {
 		wait.Nudge(n.changed)
 		if err != nil {
-			n.Log.Warn("cannot store a build; will keep trying", "build", fleet.Short(h.id), "error", err)
+			n.Log.Warn("cannot store a build; will keep trying", "build", fleet.Short(tracked.id), "error", err)
 		}
 	}
-	h.diskErr = err
+	tracked.diskErr = err
 }
 
 // checkManifest checks what a peer sent as the build's manifest: first the signature, then the hash, and only then the contents.

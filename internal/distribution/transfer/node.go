@@ -97,8 +97,8 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	n.tasks.Wait()
 	n.update(func(now swarm.Time) {
-		for _, h := range n.builds {
-			h.stopWatching()
+		for _, tracked := range n.builds {
+			tracked.stopWatching()
 		}
 	})
 	return nil
@@ -134,8 +134,8 @@ func (n *Node) Drop(service string) {
 // Added reports that the caller has begun a build in the cache itself, so that peers waiting for it are told at once.
 func (n *Node) Added(build string) {
 	n.update(func(swarm.Time) {
-		if h := n.builds[build]; h != nil {
-			h.stale, h.retryAt = true, 0
+		if tracked := n.builds[build]; tracked != nil {
+			tracked.stale, tracked.retryAt = true, 0
 		}
 	})
 	wait.Nudge(n.nudge)
@@ -154,8 +154,8 @@ func (n *Node) Flow(build string) *api.Flow {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	flow := n.core.Flow(build)
-	if h := n.builds[build]; flow != nil && h != nil && h.copy != nil {
-		flow.DoneBytes = h.copy.HeldBytes()
+	if tracked := n.builds[build]; flow != nil && tracked != nil && tracked.copy != nil {
+		flow.DoneBytes = tracked.copy.HeldBytes()
 	}
 	return flow
 }
@@ -164,8 +164,8 @@ func (n *Node) Flow(build string) *api.Flow {
 func (n *Node) Trouble(build string) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if h := n.builds[build]; h != nil {
-		return h.diskErr
+	if tracked := n.builds[build]; tracked != nil {
+		return tracked.diskErr
 	}
 	return nil
 }

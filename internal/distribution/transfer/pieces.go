@@ -46,8 +46,8 @@ type upload struct {
 }
 
 func (n *Node) upload(u swarm.Upload) upload {
-	if h := n.builds[u.Build]; h != nil {
-		return upload{h.manifest, h.signature, h.copy, u.Piece, u.Base}
+	if tracked := n.builds[u.Build]; tracked != nil {
+		return upload{tracked.manifest, tracked.signature, tracked.copy, u.Piece, u.Base}
 	}
 	return upload{}
 }
@@ -199,8 +199,8 @@ func (n *Node) receiveManifest(build string, answer []byte) func(swarm.Time) (sw
 		if err != nil {
 			return swarm.Wrong, err
 		}
-		if h := n.track(build); h.manifest == nil {
-			n.describe(now, h, manifest, signature)
+		if tracked := n.track(build); tracked.manifest == nil {
+			n.describe(now, tracked, manifest, signature)
 			wait.Nudge(n.nudge)
 		}
 		return swarm.Stored, nil
@@ -211,9 +211,9 @@ func (n *Node) receiveManifest(build string, answer []byte) func(swarm.Time) (sw
 func (n *Node) receivePiece(build string, piece int, answer []byte) func(swarm.Time) (swarm.Outcome, error) {
 	var c *cache.Copy
 	n.mu.Lock()
-	h := n.builds[build]
-	if h != nil {
-		c = h.copy
+	tracked := n.builds[build]
+	if tracked != nil {
+		c = tracked.copy
 	}
 	n.storing++
 	n.mu.Unlock()
@@ -229,16 +229,16 @@ func (n *Node) receivePiece(build string, piece int, answer []byte) func(swarm.T
 			return swarm.Wrong, err
 		case errors.Is(err, cache.ErrNoBase):
 			return swarm.Undecodable, nil
-		case c == nil || h.copy != c:
+		case c == nil || tracked.copy != c:
 			return swarm.Unstorable, nil
 		case errors.Is(err, cache.ErrCollected):
-			h.stale = true
+			tracked.stale = true
 			return swarm.Unstorable, nil
 		case err != nil:
-			n.setDiskError(h, err)
+			n.setDiskError(tracked, err)
 			return swarm.Unstorable, nil
 		}
-		n.checkWhole(h)
+		n.checkWhole(tracked)
 		return swarm.Stored, nil
 	}
 }
