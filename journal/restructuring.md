@@ -70,3 +70,32 @@ Words that cross packages were replaced by a script (e76695f), on the assumption
 not. The script turned the lab's `--door` flag into `--rack gateway`, turned ordinary English doors into rack gateways,
 and wrote paths such as "replicated state/commits.go". The tests passed, because it had changed them to match. Every
 file then had to be read by hand, and `internal/docs_test.go` now checks what the documents cite.
+
+## A newcomer's trial
+
+A reader who had not seen the project was given a fresh clone, without its history, and five minutes.
+
+**Finding where a change belongs.** The README led to the table in [CONTRIBUTING.md](../CONTRIBUTING.md), which named
+the right file for all three changes. None of the changes was actually made.
+
+| Change | Files to edit | Stumble |
+|---|---|---|
+| A gRPC health check | `health/health.go`, `supervisor/health.go`, `api/fleet.proto`, `servicefile/keys.go`, `fleet/service.go`, `docs/SERVICE-FILE.md` | A search for the field `Http` missed, as it is `HttpPath`. The table now names the message. |
+| A rule for a wave's hosts | `rollout/wavehosts.go` | The table and the file both said that eligibility belongs in `chooseWaveHosts`. But a trial's peer joins a wave without it, so a rule that excludes hosts would have leaked. Both now say so. |
+| An Azure Blob store | `store/backends.go`, `cli/roles.go`, `store/bucket_test.go`, `docs/CLI.md` | None. |
+
+**Reading comments.** Lines of comment were drawn at random from `internal/`, tests excepted, and each whole comment was
+read without its code. The first five were understood at once, though the one on `history.Phase` was vague. Of 40 more:
+
+| Grade | Count | Packages |
+|---|--:|---|
+| Understood at once | 27 | |
+| Needed a second reading | 11 | `consensus` (2), `state` (2), `aggregate` (2), `reconcile`, `transfer`, `lab/world`, `lab/history`, `lab/scenario` |
+| Not understood | 2 | `swarm`, `lab/explore` |
+
+Most of the 13 used a word that is defined elsewhere, or a pronoun with no clear subject. They have been rewritten. They
+were only a sample, so about a third of the other comments are probably as hard, and nobody has graded the new wording.
+
+**Words.** The glossary lacked *grant*, *trial*, *peer*, *piece*, *stripe*, *neighbourhood*, *witness*, *mark*, *fence* and
+*the fleet's time*, and had only one of the two meanings of *floor*. It has them now. *Testimony* and *stride* are
+explained where they are declared. In `transfer`, a `trackedBuild` was called `h`, which elsewhere is a host.

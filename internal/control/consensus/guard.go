@@ -109,7 +109,8 @@ func (n *Node) fence(ctx context.Context, first bootDecision) bootDecision {
 	return v
 }
 
-// probe asks every server of these roles for its term and last position, after applying the fence if there is one.
+// probe asks the other nodes in the member list that have one of these roles for their term and last log position. If
+// fence is not nil, each of them first raises its term to the fence's, and then answers.
 func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) evidence {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()

@@ -42,7 +42,8 @@ type Witness struct {
 	state testimony      // the same, parsed
 }
 
-// testimony is api.Testimony with its signatures checked.
+// A testimony is what a witness knows of the log: the leader's latest mark, and the term below which it refuses marks.
+// It is an api.Testimony whose signatures have been checked. The package comment defines these words.
 type testimony struct {
 	mark  *api.Mark // nil if the witness is new or has lost its disk
 	fence uint64    // marks from earlier terms are refused

@@ -10,8 +10,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// settings returns how the next rollout is to run its build. A service's settings are its run section, and each change to
-// them is a revision. Rollouts take the newest, unless that has been withdrawn: then they keep those of the stable release.
+// settings returns the settings (the run section of the service file) for the next rollout. Each change to them is a
+// revision. A rollout uses the newest revision. If that was withdrawn along with a release that contained it, the
+// rollout uses the stable release's settings instead.
 func (svc *Service) settings() *api.Run {
 	if svc.SettingsWithdrawnWith != "" {
 		return svc.Stable().Run

@@ -251,10 +251,10 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 
 // beginTerm applies a leader's first command, which repairs the state if the election may have lost entries.
 //
-// One decision is published without being durable: the rollback at a rollout's deadline. That entry can be lost, along
-// with the clock ticks before it, so after such an election the fleet's clock cannot show that the deadline is still
-// ahead. A rollout therefore continues only if the wall clock also says that there is time left, and is not behind the
-// fleet's clock.
+// The rollback at a rollout's deadline is the only decision that is published before it is durable. If it was among
+// the lost entries, operators have seen a rollback that this state lacks, and the rollout must not go on. The fleet's
+// time (see Clock) cannot rule that out, because the entries that advanced it may be lost too. So a running rollout is
+// rolled back if the wall clock says that its deadline has passed, or is too far behind the fleet's time to be trusted.
 func (s *State) beginTerm(begin *api.BeginTerm) {
 	if len(s.data.MemberList.Servers) == 0 {
 		for _, founder := range begin.GetFounders() {

@@ -18,8 +18,9 @@ const (
 	// are small because a host shares its link among all who request from it, so more neighbours make each hop slower.
 	rackRings   = 3
 	stripeRings = 2
-	// maxStrideGrowth is the largest ratio between the strides of successive rings. A group that would need more gives
-	// each ring its own order: see join.
+	// A ring links each host to the one that is a fixed number of places further on, and that number is its stride.
+	// maxStrideGrowth is the largest ratio between one ring's stride and that of the ring before. If a group is so large
+	// that its strides would grow faster, join shuffles the hosts anew for each ring instead.
 	maxStrideGrowth = 5
 	// A region has two gateway groups, or maxGatewayGroups if it has at least manyRacks racks. With more, each would
 	// get so thin a share of a slow store or WAN link that its first pieces would be late.

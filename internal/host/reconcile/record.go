@@ -201,8 +201,8 @@ func (m *Machine) retryAt(r *api.Release) (at time.Duration) {
 	return at
 }
 
-// coolingDown reports whether the host has given up on the release, and can afford to try it only now and then. It cannot
-// unless something healthy is serving that the goal still allows.
+// coolingDown reports whether the host should leave long pauses between tries of the release. It should if it has given
+// up on the release, and meanwhile has a healthy program serving its assigned release or its fallback.
 func (m *Machine) coolingDown(r *api.Release) bool {
 	return m.gaveUp(r) && m.served() && (runs(m.serving(), m.assigned.Release) || runs(m.serving(), m.assigned.Fallback))
 }

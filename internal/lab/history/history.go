@@ -43,7 +43,7 @@ type Begin struct {
 	WallUnixMs int64 `json:"wall_unix_ms"`
 }
 
-// A Phase is the start of a part of the run.
+// A Phase is a milestone of a lab run. It is recorded when the run reaches it.
 type Phase string
 
 const (
@@ -251,7 +251,8 @@ type Probe struct {
 	Build   string `json:"build,omitempty"`
 	PID     int    `json:"pid,omitempty"`
 	Error   string `json:"error,omitempty"`
-	// PreviousSent is when the request before this one was sent. That one got the last recorded result.
+	// PreviousSent is when the client sent the request before this one. That request may have no Probe of its own,
+	// because repeated answers are not recorded. Its result was that of the client's previous Probe.
 	PreviousSent time.Duration `json:"previous_sent,omitempty"`
 }
 

@@ -26,7 +26,8 @@ const (
 	Join      = "join"
 )
 
-// The moments of a step that a fault can wait for.
+// These are the values of a fault's "on" key. The fault is injected when the scenario's current step reaches that point:
+// its build is ready, a rollback is committed, or its rollout has ended (for a rollback step, the rollback has).
 const (
 	OnBuildReady        = "build_ready"
 	OnRollbackCommitted = "rollback_committed"

@@ -20,8 +20,10 @@ var (
 	errTimeout = errors.New("timed out")
 )
 
-// A hostConn is a host's connection to a relay, and the hostdriver.Conn at the host's end. Making one takes a round trip
-// for TCP, which a frozen relay's machine completes too, and another for the handshake.
+// A hostConn is a simulated connection from a host to a relay. It implements hostdriver.Conn for the host.
+//
+// Connecting takes two round trips, one for TCP and one for the handshake. The first succeeds even if the relay is
+// frozen, because its kernel still answers.
 type hostConn struct {
 	agent  *agent
 	relay  *Relay
@@ -31,7 +33,7 @@ type hostConn struct {
 
 	// These belong to the host's clock. heardAt is on its boot clock, and zero until the connection is established.
 	heardAt time.Duration
-	// far belongs to the relay's.
+	// far is the relay's end of the connection, and belongs to the relay's clock.
 	far *relayEnd
 }
 

@@ -127,8 +127,9 @@ func (r *Relay) takeGrant(reply *api.GrantReply) error {
 	return nil
 }
 
-// issuePermits turns each grant into permits. A grant waits until the relay has the goals that it refers to, because a
-// host must get those first.
+// issuePermits gives a permit to each host in every batch of requests that the leader has answered. That signed answer
+// is the batch's grant. A batch is held back until the relay has the goals that its grant refers to, because a host must
+// receive a goal before a permit for it.
 func (r *Relay) issuePermits() {
 	goalIsMissing := func(a *api.Activation) bool {
 		s := r.serviceNamed[a.Service]

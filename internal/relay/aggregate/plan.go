@@ -90,7 +90,8 @@ type Placement struct {
 // A placeID is a digest of a neighbourhood. It is all that the relay keeps of one that has been sent.
 type placeID [sha256.Size]byte
 
-// Survey returns nil if no neighbourhood can have changed since the last survey.
+// Survey copies what a Planner needs to work out each host's neighbourhood, which is its peers and gateways in the
+// swarm. It returns nil if none of that has changed since the last call.
 func (r *Relay) Survey() *Survey {
 	d := &r.fleet
 	if !d.unplanned {
