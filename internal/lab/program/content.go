@@ -49,11 +49,33 @@ func (s skip) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
-// edit applies the payload's nth edit, from 1, to a stream of the given size.
-func (p Payload) edit(n int, c scenario.Content, old io.Reader, size int64) (io.Reader, int64) {
-	rng, fresh := rand.New(rand.NewPCG(p.Seed, uint64(n))), newNoise(p.Key, n)
+// An edit is a change to a payload's stream.
+type edit struct {
+	// relinker is nil unless the edit is a relink, which comes before the spots.
+	relinker *relinker
+	spots    []spot
+	fresh    noise
+}
+
+// A spot replaces the bytes from start until end with as many fresh ones, and inserts some more.
+type spot struct{ start, end, inserted int64 }
+
+// drawEdit returns the payload's nth edit, from 1, given where its files end before that.
+func (p Payload) drawEdit(n int, c scenario.Content, ends []int64) edit {
+	rng, size := rand.New(rand.NewPCG(p.Seed, uint64(n))), ends[len(ends)-1]
+	e := edit{fresh: newNoise(p.Key, n)}
+	if c.Files > 0 {
+		for _, file := range slices.Sorted(slices.Values(rng.Perm(len(ends))[:c.Files])) {
+			s := spot{end: ends[file]}
+			if file > 0 {
+				s.start = ends[file-1]
+			}
+			e.spots = append(e.spots, s)
+		}
+		return e
+	}
 	if c.Kind == scenario.Relink {
-		old = &relinker{from: old, stride: c.EveryBytes, raise: 8 * (1 + rng.Uint32N(31)), rng: rand.NewPCG(rng.Uint64(), 0)}
+		e.relinker = &relinker{stride: c.EveryBytes, raise: 8 * (1 + rng.Uint32N(31)), rng: rand.NewPCG(rng.Uint64(), 0)}
 	}
 	each := int64(float64(size) * c.Percent / 100 / float64(c.Spots))
 	// The positions are drawn among the bytes that are kept, so the edited spots cannot overlap.
@@ -62,17 +84,42 @@ func (p Payload) edit(n int, c scenario.Content, old io.Reader, size int64) (io.
 		keptBefore[i] = rng.Int64N(size - each*int64(c.Spots) + 1)
 	}
 	slices.Sort(keptBefore)
-	var parts []io.Reader
-	var kept int64
-	for _, k := range keptBefore {
-		var inserted int64
+	for i, kept := range keptBefore {
+		start := kept + int64(i)*each
+		s := spot{start: start, end: start + each}
 		if c.Shifts {
-			inserted = 1 + rng.Int64N(maxInsertBytes)
+			s.inserted = 1 + rng.Int64N(maxInsertBytes)
 		}
-		parts = append(parts, io.LimitReader(old, k-kept), skip{old, each}, io.LimitReader(fresh, each+inserted))
-		kept, size = k, size+inserted
+		e.spots = append(e.spots, s)
 	}
-	return io.MultiReader(append(parts, old)...), size
+	return e
+}
+
+func (e edit) apply(old io.Reader) io.Reader {
+	if e.relinker != nil {
+		e.relinker.from, old = old, e.relinker
+	}
+	var parts []io.Reader
+	var at int64
+	for _, s := range e.spots {
+		replaced := s.end - s.start
+		parts = append(parts, io.LimitReader(old, s.start-at), skip{old, replaced}, io.LimitReader(e.fresh, replaced+s.inserted))
+		at = s.end
+	}
+	return io.MultiReader(append(parts, old)...)
+}
+
+// endsAfter returns where the files end after the edit. Inserted bytes go to the file in which their spot ends.
+func (e edit) endsAfter(ends []int64) []int64 {
+	after, spots := make([]int64, len(ends)), e.spots
+	var inserted int64
+	for i, end := range ends {
+		for ; len(spots) > 0 && spots[0].end <= end; spots = spots[1:] {
+			inserted += spots[0].inserted
+		}
+		after[i] = end + inserted
+	}
+	return after
 }
 
 // A relinker imitates shifted addresses by incrementing one word in every stride. It picks the word at random, because a

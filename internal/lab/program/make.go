@@ -39,6 +39,9 @@ type metadata struct {
 	SizeBytes int64              `json:"size_bytes"`
 	WholeCRC  uint32             `json:"whole_crc"`
 	SampleCRC uint32             `json:"sample_crc"`
+	// The three fields above describe the payload's first file, and OthersCRC covers the rest.
+	Files     int    `json:"files,omitempty"`
+	OthersCRC uint32 `json:"others_crc,omitempty"`
 }
 
 // Make writes the build into dir, and returns the size of its payload. The cache is a folder that builders may share.
@@ -47,48 +50,59 @@ func (r Recipe) Make(dir, cache string) (sizeBytes int64, err error) {
 	if err := errors.Join(os.MkdirAll(dir, 0o755), os.MkdirAll(cache, 0o755)); err != nil {
 		return 0, err
 	}
-	file, err := os.Create(filepath.Join(dir, PayloadFile))
+	c := metadata{ID: r.ID(), Behaviour: r.Behaviour, Hosts: r.Hosts, Files: r.Payload.Files}
+	err = r.Payload.read(cache, func(stream io.Reader, ends []int64) (err error) {
+		c.SizeBytes, sizeBytes = ends[0], ends[len(ends)-1]
+		c.WholeCRC, c.OthersCRC, err = writeFiles(stream, dir, ends)
+		return err
+	})
+	if err != nil {
+		return 0, fmt.Errorf("making a payload: %w", err)
+	}
+	file, err := os.Open(filepath.Join(dir, PayloadFile))
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
-	whole := crc32.New(castagnoli)
-	c := metadata{ID: r.ID(), Behaviour: r.Behaviour, Hosts: r.Hosts}
-	if c.SizeBytes, err = r.Payload.write(io.MultiWriter(file, whole), cache); err != nil {
-		return 0, fmt.Errorf("making a payload: %w", err)
-	}
-	c.WholeCRC = whole.Sum32()
 	if c.SampleCRC, err = sample(file, c.SizeBytes); err != nil {
 		return 0, err
 	}
 	text, _ := json.Marshal(c)
-	return c.SizeBytes, errors.Join(
+	return sizeBytes, errors.Join(
 		os.WriteFile(filepath.Join(dir, cardFile), text, 0o644),
 		os.WriteFile(filepath.Join(dir, Command), []byte(script), 0o755))
 }
 
-// write writes the payload, by way of its last checkpoint.
-func (p Payload) write(w io.Writer, cache string) (int64, error) {
+// read calls use with the payload's bytes, made by way of its last checkpoint, and with where its files end.
+func (p Payload) read(cache string, use func(stream io.Reader, ends []int64) error) error {
 	edits := p.edits()
 	done := max(len(edits)-1, 0) / checkpointEvery * checkpointEvery
-	stream, size := io.Reader(io.LimitReader(newNoise(p.Key, 0), p.SizeBytes)), p.SizeBytes
+	ends, err := p.fileEnds(done)
+	if err != nil {
+		return err
+	}
+	stream := io.LimitReader(newNoise(p.Key, 0), p.SizeBytes)
 	if done > 0 || p.Path != "" {
 		file, err := p.open(done, cache)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		defer file.Close()
-		info, err := file.Stat()
-		if err != nil {
-			return 0, err
-		}
-		stream, size = file, info.Size()
+		stream = file
 	}
 	for n := done; n < len(edits); n++ {
-		stream, size = p.edit(n+1, edits[n], stream, size)
+		e := p.drawEdit(n+1, edits[n], ends)
+		stream, ends = e.apply(stream), e.endsAfter(ends)
 	}
-	// The wrapping keeps io.Copy to large blocks.
-	return io.CopyBuffer(struct{ io.Writer }{w}, struct{ io.Reader }{stream}, make([]byte, blockBytes))
+	return use(stream, ends)
+}
+
+func (p Payload) write(w io.Writer, cache string) error {
+	return p.read(cache, func(stream io.Reader, _ []int64) error {
+		// The wrapping keeps io.Copy to large blocks.
+		_, err := io.CopyBuffer(struct{ io.Writer }{w}, struct{ io.Reader }{stream}, make([]byte, blockBytes))
+		return err
+	})
 }
 
 // open returns the payload as it is after some edits, from the cache if it can.
@@ -104,7 +118,7 @@ func (p Payload) open(edits int, cache string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err = p.after(edits).write(file, cache); err == nil {
+	if err = p.after(edits).write(file, cache); err == nil {
 		err = os.Rename(file.Name(), path(edits))
 	}
 	if err != nil {
@@ -166,7 +180,7 @@ func Check(dir string) error {
 		return err
 	}
 	defer payload.Close()
-	return c.check(payload, true)
+	return errors.Join(c.check(payload, true), c.checkOthers(dir))
 }
 
 // A Source is the one file of a service's repository.

@@ -18,7 +18,7 @@ var relink = scenario.Content{Kind: scenario.Relink, Percent: 0.5, Spots: 20, Sh
 func payloadBytes(t *testing.T, p Payload, cache string) []byte {
 	t.Helper()
 	var b bytes.Buffer
-	if _, err := p.write(&b, cache); err != nil {
+	if err := p.write(&b, cache); err != nil {
 		t.Fatal(err)
 	}
 	return b.Bytes()
@@ -119,5 +119,37 @@ func TestAServerFindsOneWrongByte(t *testing.T) {
 	os.WriteFile(path, payload, 0o644)
 	if !complains() {
 		t.Error("it missed a wrong byte")
+	}
+}
+
+func TestAnEditOfManyFilesLeavesTheOthersAlone(t *testing.T) {
+	const files = 500
+	payload := NewPayload(2e6, 1)
+	payload.Files = files
+	before := t.TempDir()
+	if _, err := (Recipe{Payload: payload}).Make(before, t.TempDir()); err != nil {
+		t.Fatal(err)
+	}
+	for want, content := range map[int]scenario.Content{
+		3: {Kind: scenario.Edit, Files: 3},
+		1: {Kind: scenario.Edit, Spots: 1, Shifts: true},
+	} {
+		after := t.TempDir()
+		if _, err := (Recipe{Payload: payload.Next(content)}).Make(after, t.TempDir()); err != nil {
+			t.Fatal(err)
+		}
+		changed := 0
+		for n := range files {
+			old, _ := os.ReadFile(filepath.Join(before, fileName(n)))
+			if edited, err := os.ReadFile(filepath.Join(after, fileName(n))); err != nil || !bytes.Equal(old, edited) {
+				changed++
+			}
+		}
+		if err := Check(after); err != nil || changed != want {
+			t.Errorf("%+v changed %d files, want %d (%v)", content, changed, want, err)
+		}
+		if os.WriteFile(filepath.Join(after, fileName(7)), []byte("damage"), 0o644); Check(after) == nil {
+			t.Error("a damaged file went unnoticed")
+		}
 	}
 }

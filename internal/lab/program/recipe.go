@@ -1,5 +1,6 @@
 // Package program makes what the lab ships: a small real server and its payload. A build is a folder of three files:
-// "server", a script that starts it; "program.json", which says what it is and how it behaves; and "payload". The
+// "server", a script that starts it; "program.json", which says what it is and how it behaves; and "payload", which
+// has more files beside it if the scenario says so. The
 // server's code is in the lab's own binary, as a Python program's is in the interpreter, so a build is all payload.
 package program
 
@@ -25,6 +26,8 @@ type Recipe struct {
 type Payload struct {
 	Path      string `json:"path,omitempty"`
 	SizeBytes int64  `json:"size_bytes,omitempty"`
+	// Files is how many files the bytes are cut into. Zero means one.
+	Files int `json:"files,omitempty"`
 	// Key makes the random bytes, and differs from run to run. Seed places the edits, and does not.
 	Key   string `json:"key"`
 	Seed  uint64 `json:"seed"`
@@ -46,7 +49,7 @@ func NewPayload(sizeBytes int64, seed uint64) Payload {
 func (p Payload) Next(c scenario.Content) Payload {
 	switch c.Kind {
 	case scenario.Fresh:
-		return NewPayload(p.SizeBytes, p.Seed)
+		p.Key, p.Path, p.Edits = rand.Text(), "", nil
 	case scenario.File:
 		p.Path, p.Edits = c.Path, nil
 	case scenario.Edit, scenario.Relink:

@@ -53,6 +53,7 @@ var ErrCrashed = errors.New("crashing, as the scenario says")
 
 type server struct {
 	metadata
+	dir     string
 	payload *os.File
 	self    history.Process
 	sick    atomic.Bool
@@ -129,7 +130,7 @@ func inheritsSocket() bool { return os.Getenv("LISTEN_FDS") != "" }
 
 // load reads the build and logs its start. A damaged build runs on, as a real one might, and says so in the log.
 func load(dir string, started time.Duration) *server {
-	s := &server{self: history.Process{
+	s := &server{dir: dir, self: history.Process{
 		Host:    os.Getenv("FLEETWAVE_HOST"),
 		Service: os.Getenv("FLEETWAVE_SERVICE"),
 		Build:   os.Getenv("FLEETWAVE_BUILD"),
@@ -151,6 +152,9 @@ func load(dir string, started time.Duration) *server {
 	}
 	if err == nil {
 		err = s.check(s.payload, os.Getenv(EnvCheck) == "whole")
+	}
+	if err == nil && os.Getenv(EnvCheck) == "whole" {
+		err = s.checkOthers(dir)
 	}
 	if err != nil {
 		s.log(clock.Boot(), history.BadPayload, err)
@@ -236,7 +240,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(BuildHeader, s.self.Build)
 	w.Header().Set(PIDHeader, strconv.Itoa(s.self.PID))
 	if r.URL.Path == CheckPath {
-		if err := s.check(s.payload, true); err != nil {
+		if err := errors.Join(s.check(s.payload, true), s.checkOthers(s.dir)); err != nil {
 			s.log(clock.Boot(), history.BadPayload, err)
 		}
 	}

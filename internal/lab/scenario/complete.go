@@ -17,6 +17,7 @@ const (
 	maxServers = 1000
 	maxCommits = 1_000_000
 	maxSpots   = 100_000
+	maxFiles   = 1_000_000
 	maxRTTMs   = 60_000
 	maxNumber  = 1e9
 )
@@ -175,6 +176,13 @@ func (c *completion) service(s *Service) {
 	c.time("deadline_s", &s.Deadline)
 	c.time("rollback_deadline_s", &s.RollbackDeadline)
 	c.oneOf("front", s.Front, "http", "tcp", "inherit")
+	c.within("files", float64(s.Files), maxFiles)
+	c.time("every_s", &s.Every)
+	orDefault(&s.OnCulprit, OnCulpritWait)
+	c.oneOf("on_culprit", s.OnCulprit, OnCulpritWait, OnCulpritRevert)
+	c.within("canary.groups", float64(s.Canary.Groups), maxServers)
+	c.within("canary.hosts_per_group", float64(s.Canary.HostsPerGroup), maxServers)
+	c.need((s.Canary.Groups == 0) == (s.Canary.HostsPerGroup == 0), "canary needs both groups and hosts_per_group")
 }
 
 func (c *completion) step(s Step) {
@@ -185,6 +193,9 @@ func (c *completion) step(s Step) {
 	kind, service, at := s.Head()
 	c.time("at_s", at)
 	c.need(kind == "wait" || c.Service(service) != nil, "there is no service %q", service)
+	if content, svc := s.content(), c.Service(service); content != nil && svc != nil {
+		c.within("content.files", float64(content.Files), float64(max(svc.Files, 1)))
+	}
 	switch {
 	case s.Ship != nil:
 		c.content(&s.Ship.Content)
@@ -192,6 +203,7 @@ func (c *completion) step(s Step) {
 			s.Ship.Behaviour = c.behaviourBefore(s)
 		}
 		c.behaviour(&s.Ship.Behaviour)
+		c.need(s.Ship.Behaviour.Conflicts == 0, "conflicts is for bad commits only")
 		kind := s.Ship.Behaviour.Kind
 		c.need(kind != BuildFails && kind != BuildFlaky, "%s is for commits only", kind)
 		c.within("read_s", float64(s.Ship.Shipper.Read), maxNumber)
@@ -241,10 +253,12 @@ func (c *completion) commits(s *Commits) {
 	}
 	c.content(&s.Content)
 	c.behaviour(&s.Behaviour)
+	c.need(s.Behaviour.Conflicts == 0, "conflicts is for bad commits only")
 	for _, position := range slices.Sorted(maps.Keys(s.Bad)) {
 		c.need(position >= 1 && position <= s.Count, "bad names position %d, but there are %d commits", position, s.Count)
 		bad := s.Bad[position]
 		c.behaviour(&bad)
+		c.within("conflicts", float64(bad.Conflicts), maxCommits)
 		s.Bad[position] = bad
 	}
 }
@@ -258,7 +272,8 @@ func (c *completion) content(v *Content) {
 		orDefault(&v.EveryBytes, 256)
 		c.need(v.EveryBytes >= 4 && v.EveryBytes <= 1<<24, "content.every_bytes must be between 4 and %d", 1<<24)
 	}
-	if v.Kind == Edit || v.Kind == Relink {
+	c.need(v.Files == 0 || v.Kind == Edit, "content.files goes with the kind edit, and with no other")
+	if v.Files == 0 && (v.Kind == Edit || v.Kind == Relink) {
 		if v.Percent == 0 && v.Spots == 0 {
 			v.Percent = 1
 		}

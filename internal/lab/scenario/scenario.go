@@ -86,7 +86,26 @@ type Service struct {
 	RollbackDeadline Seconds   `json:"rollback_deadline_s,omitempty"`
 	// Front is "http" (the default) or "tcp" for a program on $PORT, and "inherit" for one that inherits its socket.
 	Front string `json:"front,omitempty"`
+	// Files is how many files the payload has. Zero means one.
+	Files  int    `json:"files,omitempty"`
+	Canary Canary `json:"canary,omitzero"`
+	// OnCulprit is OnCulpritWait or OnCulpritRevert.
+	OnCulprit string `json:"on_culprit,omitempty"`
+	// Every is the least time between two rollouts.
+	Every Seconds `json:"every_s,omitempty"`
 }
+
+// Canary is how many extra hosts a service has, on which each commit's build is tried.
+type Canary struct {
+	Groups        int `json:"groups"`
+	HostsPerGroup int `json:"hosts_per_group"`
+}
+
+// What Fleetwave is to do about a bad commit.
+const (
+	OnCulpritWait   = "wait"
+	OnCulpritRevert = "revert"
+)
 
 // SizeBytes is the size of a fresh payload.
 func (s *Service) SizeBytes() int64 { return int64(s.SizeMB*1e6 + 0.5) }
@@ -205,6 +224,8 @@ type Content struct {
 	Shifts     bool    `json:"shifts,omitempty"`
 	EveryBytes int     `json:"every_bytes,omitempty"`
 	Path       string  `json:"path,omitempty"`
+	// Files, in an edit, is how many files are rewritten. No other byte then changes.
+	Files int `json:"files,omitempty"`
 }
 
 // The kinds of behaviour.
@@ -233,6 +254,8 @@ type Behaviour struct {
 	S            Seconds  `json:"s,omitempty"`
 	Regions      []string `json:"regions,omitempty"`
 	HostsPercent float64  `json:"hosts_percent,omitempty"`
+	// Conflicts, in a bad commit, is how many of the following commits change the same lines.
+	Conflicts int `json:"conflicts,omitempty"`
 }
 
 // Sound reports whether a program with this behaviour builds and runs.

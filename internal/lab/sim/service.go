@@ -168,6 +168,10 @@ func (svc *service) edited(c scenario.Content) *payload {
 	p := *svc.payload
 	p.number, p.rewritten = len(svc.w.builds)+1, slices.Clone(p.rewritten)
 	random := svc.w.Rand("edit", svc.Name, p.number)
+	if c.Files > 0 {
+		svc.w.note("a rewritten file is simulated as a spot of the mean file's size")
+		c.Spots, c.Percent = c.Files, 100*float64(c.Files)/float64(max(svc.Files, 1))
+	}
 	for range c.Spots {
 		left := int(float64(p.size) * c.Percent / 100 / float64(c.Spots))
 		for part := random.IntN(len(p.rewritten)); left > 0; part, left = (part+1)%len(p.rewritten), left-p.partBytes {

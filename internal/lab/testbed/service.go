@@ -51,9 +51,11 @@ type Service struct {
 func newService(b *Bed, index int) *Service {
 	spec := &b.Scenario.Services[index]
 	following, stopFollowing := context.WithCancel(b.life)
+	payload := program.NewPayload(spec.SizeBytes(), b.Scenario.Rand("edits", spec.Name).Uint64())
+	payload.Files = spec.Files
 	return &Service{
 		following: following, stopFollowing: stopFollowing, Service: spec, bed: b, port: b.Network.Port(firstServicePort + index),
-		payload:  program.NewPayload(spec.SizeBytes(), b.Scenario.Rand("edits", spec.Name).Uint64()),
+		payload:  payload,
 		programs: map[string]program.Recipe{}, positions: map[string]int{}, probes: map[string]*history.Probe{},
 		rollouts: map[string]*Rollout{}, holdings: map[string][]Holding{}, signalled: map[string]time.Duration{},
 	}
