@@ -204,6 +204,54 @@ func (Cause) EnumDescriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{2}
 }
 
+type Source_OnCulprit int32
+
+const (
+	// A person merges a fix.
+	Source_ON_CULPRIT_WAIT Source_OnCulprit = 0
+	// A builder pushes a revert to the branch.
+	Source_ON_CULPRIT_REVERT Source_OnCulprit = 1
+)
+
+// Enum value maps for Source_OnCulprit.
+var (
+	Source_OnCulprit_name = map[int32]string{
+		0: "ON_CULPRIT_WAIT",
+		1: "ON_CULPRIT_REVERT",
+	}
+	Source_OnCulprit_value = map[string]int32{
+		"ON_CULPRIT_WAIT":   0,
+		"ON_CULPRIT_REVERT": 1,
+	}
+)
+
+func (x Source_OnCulprit) Enum() *Source_OnCulprit {
+	p := new(Source_OnCulprit)
+	*p = x
+	return p
+}
+
+func (x Source_OnCulprit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Source_OnCulprit) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[3].Descriptor()
+}
+
+func (Source_OnCulprit) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[3]
+}
+
+func (x Source_OnCulprit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Source_OnCulprit.Descriptor instead.
+func (Source_OnCulprit) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{9, 0}
+}
+
 type Run_Front int32
 
 const (
@@ -247,11 +295,11 @@ func (x Run_Front) String() string {
 }
 
 func (Run_Front) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[3].Descriptor()
+	return file_fleet_proto_enumTypes[4].Descriptor()
 }
 
 func (Run_Front) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[3]
+	return &file_fleet_proto_enumTypes[4]
 }
 
 func (x Run_Front) Number() protoreflect.EnumNumber {
@@ -295,11 +343,11 @@ func (x Run_Replace) String() string {
 }
 
 func (Run_Replace) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[4].Descriptor()
+	return file_fleet_proto_enumTypes[5].Descriptor()
 }
 
 func (Run_Replace) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[4]
+	return &file_fleet_proto_enumTypes[5]
 }
 
 func (x Run_Replace) Number() protoreflect.EnumNumber {
@@ -1012,7 +1060,15 @@ type Source struct {
 	BuildTimeoutMs int64  `protobuf:"varint,5,opt,name=build_timeout_ms,json=buildTimeoutMs,proto3" json:"build_timeout_ms,omitempty"`
 	PollMs         int64  `protobuf:"varint,6,opt,name=poll_ms,json=pollMs,proto3" json:"poll_ms,omitempty"`
 	// Run like build_command once the output has been hashed. The output is published only if this succeeds.
-	VerifyCommand string `protobuf:"bytes,7,opt,name=verify_command,json=verifyCommand,proto3" json:"verify_command,omitempty"`
+	VerifyCommand string           `protobuf:"bytes,7,opt,name=verify_command,json=verifyCommand,proto3" json:"verify_command,omitempty"`
+	OnCulprit     Source_OnCulprit `protobuf:"varint,20,opt,name=on_culprit,json=onCulprit,proto3,enum=fleetwave.v1.Source_OnCulprit" json:"on_culprit,omitempty"`
+	// The most culprits that are reverted in any hour. Set only if on_culprit is revert.
+	MaxRevertsPerHour uint32 `protobuf:"varint,21,opt,name=max_reverts_per_hour,json=maxRevertsPerHour,proto3" json:"max_reverts_per_hour,omitempty"`
+	// A file on the builders with the token or the SSH key for pushing. If empty, builders push as they fetch.
+	PushCredential string `protobuf:"bytes,22,opt,name=push_credential,json=pushCredential,proto3" json:"push_credential,omitempty"`
+	// Git pathspecs, of which those that start with "!" exclude. If there are any, a commit that changes no matching file
+	// is not built.
+	Paths         []string `protobuf:"bytes,23,rep,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1094,6 +1150,34 @@ func (x *Source) GetVerifyCommand() string {
 		return x.VerifyCommand
 	}
 	return ""
+}
+
+func (x *Source) GetOnCulprit() Source_OnCulprit {
+	if x != nil {
+		return x.OnCulprit
+	}
+	return Source_ON_CULPRIT_WAIT
+}
+
+func (x *Source) GetMaxRevertsPerHour() uint32 {
+	if x != nil {
+		return x.MaxRevertsPerHour
+	}
+	return 0
+}
+
+func (x *Source) GetPushCredential() string {
+	if x != nil {
+		return x.PushCredential
+	}
+	return ""
+}
+
+func (x *Source) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
 }
 
 // How a host runs a build.
@@ -2493,8 +2577,13 @@ func (x *Ending) GetMissing() []*MissingHost {
 type Notification struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// rollout.succeeded, rollout.rolled_back or rollout.withdrawn.
-	Type          string   `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
-	Rollout       *Rollout `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Type    string   `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Rollout *Rollout `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// For commit.reverted and commit.revert_refused: the service, and the culprit.
+	Service string  `protobuf:"bytes,20,opt,name=service,proto3" json:"service,omitempty"`
+	Culprit *Commit `protobuf:"bytes,21,opt,name=culprit,proto3" json:"culprit,omitempty"`
+	// For commit.reverted: the commits that their authors must land again, oldest first. The first is the culprit.
+	LandAgain     []*Commit `protobuf:"bytes,22,rep,name=land_again,json=landAgain,proto3" json:"land_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2539,6 +2628,27 @@ func (x *Notification) GetType() string {
 func (x *Notification) GetRollout() *Rollout {
 	if x != nil {
 		return x.Rollout
+	}
+	return nil
+}
+
+func (x *Notification) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Notification) GetCulprit() *Commit {
+	if x != nil {
+		return x.Culprit
+	}
+	return nil
+}
+
+func (x *Notification) GetLandAgain() []*Commit {
+	if x != nil {
+		return x.LandAgain
 	}
 	return nil
 }
@@ -2663,6 +2773,87 @@ func (x *Withdrawal) GetReason() string {
 	return ""
 }
 
+// What has become of the revert of one culprit. It is pending while it has neither a commit nor a refusal.
+type Revert struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Decided *Stamp                 `protobuf:"bytes,1,opt,name=decided,proto3" json:"decided,omitempty"`
+	// The two or more hosts or builders that proved the failure. Empty if the revert was refused without being tried.
+	ProvedBy []string `protobuf:"bytes,2,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
+	// The commit that reverts the culprit.
+	Commit string `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Why the culprit has not been reverted, and what to do about it.
+	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The builders that could not push it. Any other builder may still try.
+	RefusedOn     []string `protobuf:"bytes,5,rep,name=refused_on,json=refusedOn,proto3" json:"refused_on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revert) Reset() {
+	*x = Revert{}
+	mi := &file_fleet_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revert) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revert) ProtoMessage() {}
+
+func (x *Revert) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revert.ProtoReflect.Descriptor instead.
+func (*Revert) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Revert) GetDecided() *Stamp {
+	if x != nil {
+		return x.Decided
+	}
+	return nil
+}
+
+func (x *Revert) GetProvedBy() []string {
+	if x != nil {
+		return x.ProvedBy
+	}
+	return nil
+}
+
+func (x *Revert) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *Revert) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *Revert) GetRefusedOn() []string {
+	if x != nil {
+		return x.RefusedOn
+	}
+	return nil
+}
+
 // One commit on the first-parent line of a service's branch.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2685,6 +2876,21 @@ type Commit struct {
 	CulpritBecause string `protobuf:"bytes,13,opt,name=culprit_because,json=culpritBecause,proto3" json:"culprit_because,omitempty"`
 	// A force push took it off the branch.
 	Dropped bool `protobuf:"varint,14,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// It changes nothing under source.paths, and so is never built.
+	Ignored bool `protobuf:"varint,60,opt,name=ignored,proto3" json:"ignored,omitempty"`
+	// The commits that its message says it reverts.
+	Reverts []string `protobuf:"bytes,61,rep,name=reverts,proto3" json:"reverts,omitempty"`
+	// The later commit on the branch that reverts it.
+	RevertedBy string `protobuf:"bytes,62,opt,name=reverted_by,json=revertedBy,proto3" json:"reverted_by,omitempty"`
+	// Set if it was reverted because of a culprit: the culprit's id, which is its own unless it only conflicted.
+	RevertedWith string `protobuf:"bytes,63,opt,name=reverted_with,json=revertedWith,proto3" json:"reverted_with,omitempty"`
+	// Set on a culprit once Fleetwave has decided whether to revert it.
+	Revert *Revert `protobuf:"bytes,64,opt,name=revert,proto3" json:"revert,omitempty"`
+	// Set if it lies between reverted commits and their revert. It is then built without these, oldest first. Such a build
+	// can show whether the commit is bad too, but is not on the branch, and so never ships.
+	Without []string `protobuf:"bytes,65,rep,name=without,proto3" json:"without,omitempty"`
+	// The results of earlier attempts to build it are ignored, because `without` has changed since.
+	FirstValidAttempt uint32 `protobuf:"varint,66,opt,name=first_valid_attempt,json=firstValidAttempt,proto3" json:"first_valid_attempt,omitempty"`
 	// The commits that a merge commit brought in.
 	Merged []string `protobuf:"bytes,15,rep,name=merged,proto3" json:"merged,omitempty"`
 	// Set only until the commit has been built: the build that a builder most recently began to upload for it.
@@ -2703,7 +2909,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2921,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2934,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Commit) GetId() string {
@@ -2827,6 +3033,55 @@ func (x *Commit) GetDropped() bool {
 		return x.Dropped
 	}
 	return false
+}
+
+func (x *Commit) GetIgnored() bool {
+	if x != nil {
+		return x.Ignored
+	}
+	return false
+}
+
+func (x *Commit) GetReverts() []string {
+	if x != nil {
+		return x.Reverts
+	}
+	return nil
+}
+
+func (x *Commit) GetRevertedBy() string {
+	if x != nil {
+		return x.RevertedBy
+	}
+	return ""
+}
+
+func (x *Commit) GetRevertedWith() string {
+	if x != nil {
+		return x.RevertedWith
+	}
+	return ""
+}
+
+func (x *Commit) GetRevert() *Revert {
+	if x != nil {
+		return x.Revert
+	}
+	return nil
+}
+
+func (x *Commit) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+func (x *Commit) GetFirstValidAttempt() uint32 {
+	if x != nil {
+		return x.FirstValidAttempt
+	}
+	return 0
 }
 
 func (x *Commit) GetMerged() []string {
@@ -2939,7 +3194,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03run\x18\x03 \x01(\v2\x11.fleetwave.v1.RunR\x03run\x12,\n" +
 	"\x05hosts\x18\x04 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12,\n" +
 	"\x06policy\x18\x05 \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\x12\x16\n" +
-	"\x06notify\x18\x06 \x03(\tR\x06notify\"\xe7\x01\n" +
+	"\x06notify\x18\x06 \x03(\tR\x06notify\"\xcf\x03\n" +
 	"\x06Source\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -2949,7 +3204,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06output\x18\x04 \x01(\tR\x06output\x12(\n" +
 	"\x10build_timeout_ms\x18\x05 \x01(\x03R\x0ebuildTimeoutMs\x12\x17\n" +
 	"\apoll_ms\x18\x06 \x01(\x03R\x06pollMs\x12%\n" +
-	"\x0everify_command\x18\a \x01(\tR\rverifyCommand\"\xc4\x04\n" +
+	"\x0everify_command\x18\a \x01(\tR\rverifyCommand\x12=\n" +
+	"\n" +
+	"on_culprit\x18\x14 \x01(\x0e2\x1e.fleetwave.v1.Source.OnCulpritR\tonCulprit\x12/\n" +
+	"\x14max_reverts_per_hour\x18\x15 \x01(\rR\x11maxRevertsPerHour\x12'\n" +
+	"\x0fpush_credential\x18\x16 \x01(\tR\x0epushCredential\x12\x14\n" +
+	"\x05paths\x18\x17 \x03(\tR\x05paths\"7\n" +
+	"\tOnCulprit\x12\x13\n" +
+	"\x0fON_CULPRIT_WAIT\x10\x00\x12\x15\n" +
+	"\x11ON_CULPRIT_REVERT\x10\x01\"\xc4\x04\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x12-\n" +
@@ -3108,10 +3371,14 @@ const file_fleet_proto_rawDesc = "" +
 	"\adecided\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x12)\n" +
 	"\x05ended\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\x05ended\x12#\n" +
 	"\rhealthy_count\x18\x06 \x01(\rR\fhealthyCount\x123\n" +
-	"\amissing\x18\a \x03(\v2\x19.fleetwave.v1.MissingHostR\amissing\"S\n" +
+	"\amissing\x18\a \x03(\v2\x19.fleetwave.v1.MissingHostR\amissing\"\xd2\x01\n" +
 	"\fNotification\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12/\n" +
-	"\arollout\x18\x02 \x01(\v2\x15.fleetwave.v1.RolloutR\arollout\"9\n" +
+	"\arollout\x18\x02 \x01(\v2\x15.fleetwave.v1.RolloutR\arollout\x12\x18\n" +
+	"\aservice\x18\x14 \x01(\tR\aservice\x12.\n" +
+	"\aculprit\x18\x15 \x01(\v2\x14.fleetwave.v1.CommitR\aculprit\x123\n" +
+	"\n" +
+	"land_again\x18\x16 \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\"9\n" +
 	"\vMissingHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa5\x01\n" +
@@ -3121,7 +3388,14 @@ const file_fleet_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\tcommitted\x12\x1d\n" +
 	"\n" +
 	"ordered_by\x18\x03 \x01(\tR\torderedBy\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x82\x05\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xa5\x01\n" +
+	"\x06Revert\x12-\n" +
+	"\adecided\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x12\x1b\n" +
+	"\tproved_by\x18\x02 \x03(\tR\bprovedBy\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1d\n" +
+	"\n" +
+	"refused_on\x18\x05 \x03(\tR\trefusedOn\"\xf4\x06\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -3138,7 +3412,15 @@ const file_fleet_proto_rawDesc = "" +
 	"shipped_in\x18\v \x01(\tR\tshippedIn\x12-\n" +
 	"\ashipped\x18\f \x01(\v2\x13.fleetwave.v1.StampR\ashipped\x12'\n" +
 	"\x0fculprit_because\x18\r \x01(\tR\x0eculpritBecause\x12\x18\n" +
-	"\adropped\x18\x0e \x01(\bR\adropped\x12\x16\n" +
+	"\adropped\x18\x0e \x01(\bR\adropped\x12\x18\n" +
+	"\aignored\x18< \x01(\bR\aignored\x12\x18\n" +
+	"\areverts\x18= \x03(\tR\areverts\x12\x1f\n" +
+	"\vreverted_by\x18> \x01(\tR\n" +
+	"revertedBy\x12#\n" +
+	"\rreverted_with\x18? \x01(\tR\frevertedWith\x12,\n" +
+	"\x06revert\x18@ \x01(\v2\x14.fleetwave.v1.RevertR\x06revert\x12\x18\n" +
+	"\awithout\x18A \x03(\tR\awithout\x12.\n" +
+	"\x13first_valid_attempt\x18B \x01(\rR\x11firstValidAttempt\x12\x16\n" +
 	"\x06merged\x18\x0f \x03(\tR\x06merged\x12\x18\n" +
 	"\astoring\x18\x10 \x01(\tR\astoring\x12\x1b\n" +
 	"\tfailed_on\x18\x11 \x03(\tR\bfailedOn\x12#\n" +
@@ -3183,106 +3465,113 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_fleet_proto_goTypes = []any{
-	(Role)(0),            // 0: fleetwave.v1.Role
-	(Outcome)(0),         // 1: fleetwave.v1.Outcome
-	(Cause)(0),           // 2: fleetwave.v1.Cause
-	(Run_Front)(0),       // 3: fleetwave.v1.Run.Front
-	(Run_Replace)(0),     // 4: fleetwave.v1.Run.Replace
-	(*Signed)(nil),       // 5: fleetwave.v1.Signed
-	(*Stamp)(nil),        // 6: fleetwave.v1.Stamp
-	(*Node)(nil),         // 7: fleetwave.v1.Node
-	(*MemberList)(nil),   // 8: fleetwave.v1.MemberList
-	(*Keys)(nil),         // 9: fleetwave.v1.Keys
-	(*Envelope)(nil),     // 10: fleetwave.v1.Envelope
-	(*Limits)(nil),       // 11: fleetwave.v1.Limits
-	(*WanLimit)(nil),     // 12: fleetwave.v1.WanLimit
-	(*Service)(nil),      // 13: fleetwave.v1.Service
-	(*Source)(nil),       // 14: fleetwave.v1.Source
-	(*Run)(nil),          // 15: fleetwave.v1.Run
-	(*Health)(nil),       // 16: fleetwave.v1.Health
-	(*Selector)(nil),     // 17: fleetwave.v1.Selector
-	(*Values)(nil),       // 18: fleetwave.v1.Values
-	(*Policy)(nil),       // 19: fleetwave.v1.Policy
-	(*Comparison)(nil),   // 20: fleetwave.v1.Comparison
-	(*Build)(nil),        // 21: fleetwave.v1.Build
-	(*Release)(nil),      // 22: fleetwave.v1.Release
-	(*Stage)(nil),        // 23: fleetwave.v1.Stage
-	(*Goal)(nil),         // 24: fleetwave.v1.Goal
-	(*Assignment)(nil),   // 25: fleetwave.v1.Assignment
-	(*PermitScope)(nil),  // 26: fleetwave.v1.PermitScope
-	(*Rollout)(nil),      // 27: fleetwave.v1.Rollout
-	(*Wave)(nil),         // 28: fleetwave.v1.Wave
-	(*Ending)(nil),       // 29: fleetwave.v1.Ending
-	(*Notification)(nil), // 30: fleetwave.v1.Notification
-	(*MissingHost)(nil),  // 31: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),   // 32: fleetwave.v1.Withdrawal
-	(*Commit)(nil),       // 33: fleetwave.v1.Commit
-	nil,                  // 34: fleetwave.v1.Node.LabelsEntry
-	nil,                  // 35: fleetwave.v1.Run.EnvEntry
-	nil,                  // 36: fleetwave.v1.Selector.LabelsEntry
-	nil,                  // 37: fleetwave.v1.Goal.UnchangedSinceEntry
+	(Role)(0),             // 0: fleetwave.v1.Role
+	(Outcome)(0),          // 1: fleetwave.v1.Outcome
+	(Cause)(0),            // 2: fleetwave.v1.Cause
+	(Source_OnCulprit)(0), // 3: fleetwave.v1.Source.OnCulprit
+	(Run_Front)(0),        // 4: fleetwave.v1.Run.Front
+	(Run_Replace)(0),      // 5: fleetwave.v1.Run.Replace
+	(*Signed)(nil),        // 6: fleetwave.v1.Signed
+	(*Stamp)(nil),         // 7: fleetwave.v1.Stamp
+	(*Node)(nil),          // 8: fleetwave.v1.Node
+	(*MemberList)(nil),    // 9: fleetwave.v1.MemberList
+	(*Keys)(nil),          // 10: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 11: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 12: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 13: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 14: fleetwave.v1.Service
+	(*Source)(nil),        // 15: fleetwave.v1.Source
+	(*Run)(nil),           // 16: fleetwave.v1.Run
+	(*Health)(nil),        // 17: fleetwave.v1.Health
+	(*Selector)(nil),      // 18: fleetwave.v1.Selector
+	(*Values)(nil),        // 19: fleetwave.v1.Values
+	(*Policy)(nil),        // 20: fleetwave.v1.Policy
+	(*Comparison)(nil),    // 21: fleetwave.v1.Comparison
+	(*Build)(nil),         // 22: fleetwave.v1.Build
+	(*Release)(nil),       // 23: fleetwave.v1.Release
+	(*Stage)(nil),         // 24: fleetwave.v1.Stage
+	(*Goal)(nil),          // 25: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 26: fleetwave.v1.Assignment
+	(*PermitScope)(nil),   // 27: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 28: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 29: fleetwave.v1.Wave
+	(*Ending)(nil),        // 30: fleetwave.v1.Ending
+	(*Notification)(nil),  // 31: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 32: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 33: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 34: fleetwave.v1.Revert
+	(*Commit)(nil),        // 35: fleetwave.v1.Commit
+	nil,                   // 36: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 37: fleetwave.v1.Run.EnvEntry
+	nil,                   // 38: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 39: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	34, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	7,  // 2: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	11, // 3: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	9,  // 4: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	6,  // 5: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	10, // 6: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	12, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	14, // 8: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	15, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	17, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	19, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	35, // 12: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	3,  // 13: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	16, // 14: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	4,  // 15: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	36, // 16: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	20, // 17: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	6,  // 18: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	6,  // 19: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	15, // 20: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	17, // 21: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	25, // 22: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	22, // 23: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	22, // 24: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	37, // 25: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	23, // 26: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	22, // 27: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	22, // 28: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	23, // 29: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	22, // 30: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	22, // 31: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	19, // 32: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	6,  // 33: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	28, // 34: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	29, // 35: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	32, // 36: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	6,  // 37: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	6,  // 38: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 39: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 40: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	6,  // 41: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	6,  // 42: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	31, // 43: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	27, // 44: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	6,  // 45: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	6,  // 46: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	6,  // 47: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	6,  // 48: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	6,  // 49: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	6,  // 50: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	18, // 51: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	36, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	8,  // 2: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	12, // 3: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	10, // 4: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	7,  // 5: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	11, // 6: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	13, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	15, // 8: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	16, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	18, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	20, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	3,  // 12: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	37, // 13: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	4,  // 14: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	17, // 15: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	5,  // 16: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	38, // 17: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	21, // 18: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	7,  // 19: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	7,  // 20: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	16, // 21: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	18, // 22: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	26, // 23: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	23, // 24: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	23, // 25: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	39, // 26: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	24, // 27: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	23, // 28: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	23, // 29: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	24, // 30: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	23, // 31: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	23, // 32: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	20, // 33: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	7,  // 34: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	29, // 35: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	30, // 36: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	33, // 37: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	7,  // 38: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	7,  // 39: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 40: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 41: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	7,  // 42: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	7,  // 43: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	32, // 44: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	28, // 45: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	35, // 46: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	35, // 47: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	7,  // 48: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	7,  // 49: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	7,  // 50: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	7,  // 51: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	7,  // 52: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	7,  // 53: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	34, // 54: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	7,  // 55: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	19, // 56: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -3296,8 +3585,8 @@ func file_fleet_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   33,
+			NumEnums:      6,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

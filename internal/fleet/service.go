@@ -20,6 +20,9 @@ const (
 	maxNotified    = 8
 )
 
+// defaultRevertsPerHour is about three times what a branch needs that gets 600 commits an hour, 1.5% of them bad.
+const defaultRevertsPerHour = 30
+
 // TimeAllowed is how long a rollout may run before the leader gives up. The rest of the deadline is slack, for permits
 // to run out and for an election or two.
 func TimeAllowed(p *api.Policy) time.Duration {
@@ -33,6 +36,9 @@ func FillDefaults(s *api.Service) {
 		orDefault(&src.Branch, "main")
 		orDefault(&src.BuildTimeoutMs, (20 * time.Minute).Milliseconds())
 		orDefault(&src.PollMs, 1000)
+		if src.OnCulprit == api.Source_ON_CULPRIT_REVERT {
+			orDefault(&src.MaxRevertsPerHour, defaultRevertsPerHour)
+		}
 	}
 
 	orDefault(&s.Run, &api.Run{})
@@ -88,6 +94,12 @@ func CheckService(s *api.Service) error {
 		need(src.BuildCommand != "", "source.build is missing: give the command that builds the program")
 		need(filepath.IsLocal(src.Output), "source.output %q must be a path inside the checkout", src.Output)
 		need(src.BuildTimeoutMs > 0 && src.PollMs > 0, "source.timeout and source.poll must be positive")
+		need(api.Source_OnCulprit_name[int32(src.OnCulprit)] != "", "source.on_culprit must be wait or revert")
+		need(src.PushCredential == "" || filepath.IsAbs(src.PushCredential),
+			"source.push_credential must be the absolute path of a file on the builders, and not the secret itself")
+		for _, path := range src.Paths {
+			need(filepath.IsLocal(strings.TrimPrefix(path, "!")), "source.paths has %q, and must have paths inside the repository", path)
+		}
 	}
 
 	run, health := s.GetRun(), s.GetRun().GetHealth()

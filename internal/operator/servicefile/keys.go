@@ -30,6 +30,14 @@ func sourceFields(s *api.Source) fields {
 		"verify":     text(&s.VerifyCommand),
 		"timeout":    positiveMillis(&s.BuildTimeoutMs),
 		"poll":       positiveMillis(&s.PollMs),
+		"paths":      func(v value) { s.Paths = v.texts() },
+		"on_culprit": func(v value) {
+			if v.oneOf("wait", "revert") == "revert" {
+				s.OnCulprit = api.Source_ON_CULPRIT_REVERT
+			}
+		},
+		"max_reverts_per_hour": func(v value) { s.MaxRevertsPerHour = v.count() },
+		"push_credential":      text(&s.PushCredential),
 	}
 }
 
