@@ -1564,7 +1564,7 @@ type GetCommitResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Commit  *Commit                `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	// waiting, building, failed, built, staged, rolling_out, held, live or dropped.
+	// waiting, building, failed, built, canary, staged, rolling_out, held, live or dropped.
 	Stage       string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	Explanation string `protobuf:"bytes,4,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	Rollout     string `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
@@ -3269,7 +3269,11 @@ type ServiceStatus struct {
 	LacksHosts      string           `protobuf:"bytes,30,opt,name=lacks_hosts,json=lacksHosts,proto3" json:"lacks_hosts,omitempty"`
 	PendingSettings *PendingSettings `protobuf:"bytes,40,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
 	// Absent if no host has missed a rollback deadline.
-	Overdue       *OverdueHosts `protobuf:"bytes,41,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue *OverdueHosts `protobuf:"bytes,41,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// Absent for a service that has no canaries.
+	Canaries *CanaryStatus `protobuf:"bytes,100,opt,name=canaries,proto3" json:"canaries,omitempty"`
+	// The culprits that have yet to ship with their fixes, oldest first. There are 10 at most.
+	Culprits      []*Commit `protobuf:"bytes,101,rep,name=culprits,proto3" json:"culprits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3437,6 +3441,89 @@ func (x *ServiceStatus) GetOverdue() *OverdueHosts {
 	return nil
 }
 
+func (x *ServiceStatus) GetCanaries() *CanaryStatus {
+	if x != nil {
+		return x.Canaries
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetCulprits() []*Commit {
+	if x != nil {
+		return x.Culprits
+	}
+	return nil
+}
+
+type CanaryStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hosts  uint32                 `protobuf:"varint,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Groups uint32                 `protobuf:"varint,2,opt,name=groups,proto3" json:"groups,omitempty"`
+	// The groups that have enough hosts reporting to run a build. With none, the train goes on by its waves alone.
+	LiveGroups    uint32       `protobuf:"varint,3,opt,name=live_groups,json=liveGroups,proto3" json:"live_groups,omitempty"`
+	Running       []*CanaryRun `protobuf:"bytes,4,rep,name=running,proto3" json:"running,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CanaryStatus) Reset() {
+	*x = CanaryStatus{}
+	mi := &file_control_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CanaryStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CanaryStatus) ProtoMessage() {}
+
+func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
+func (*CanaryStatus) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *CanaryStatus) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *CanaryStatus) GetGroups() uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
+}
+
+func (x *CanaryStatus) GetLiveGroups() uint32 {
+	if x != nil {
+		return x.LiveGroups
+	}
+	return 0
+}
+
+func (x *CanaryStatus) GetRunning() []*CanaryRun {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
 // The hosts that are not back from a rollback, although its deadline has passed. ListHosts has them all.
 type OverdueHosts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3452,7 +3539,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3551,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3564,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -3524,7 +3611,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3623,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3636,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -3613,7 +3700,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3712,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3725,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -3679,7 +3766,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3691,7 +3778,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3791,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -3739,7 +3826,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3838,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3851,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Flow) GetBuild() string {
@@ -3829,7 +3916,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +3928,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +3941,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -3888,7 +3975,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3900,7 +3987,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3913,7 +4000,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -3936,7 +4023,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4035,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4048,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -3993,7 +4080,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4092,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4105,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 type ObserveCommitsRequest struct {
@@ -4036,7 +4123,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4048,7 +4135,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4061,7 +4148,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -4109,7 +4196,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4208,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4221,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -4157,7 +4244,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4256,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4269,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -4216,7 +4303,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4315,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4328,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -4268,7 +4355,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4280,7 +4367,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4293,7 +4380,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -4320,7 +4407,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4332,7 +4419,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4345,7 +4432,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -4634,7 +4721,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x85\x06\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xef\x06\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -4657,7 +4744,15 @@ const file_control_proto_rawDesc = "" +
 	"\vlacks_hosts\x18\x1e \x01(\tR\n" +
 	"lacksHosts\x12H\n" +
 	"\x10pending_settings\x18( \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x124\n" +
-	"\aoverdue\x18) \x01(\v2\x1a.fleetwave.v1.OverdueHostsR\aoverdue\"\x88\x01\n" +
+	"\aoverdue\x18) \x01(\v2\x1a.fleetwave.v1.OverdueHostsR\aoverdue\x126\n" +
+	"\bcanaries\x18d \x01(\v2\x1a.fleetwave.v1.CanaryStatusR\bcanaries\x120\n" +
+	"\bculprits\x18e \x03(\v2\x14.fleetwave.v1.CommitR\bculprits\"\x90\x01\n" +
+	"\fCanaryStatus\x12\x14\n" +
+	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x16\n" +
+	"\x06groups\x18\x02 \x01(\rR\x06groups\x12\x1f\n" +
+	"\vlive_groups\x18\x03 \x01(\rR\n" +
+	"liveGroups\x121\n" +
+	"\arunning\x18\x04 \x03(\v2\x17.fleetwave.v1.CanaryRunR\arunning\"\x88\x01\n" +
 	"\fOverdueHosts\x12\x18\n" +
 	"\apresent\x18\x01 \x01(\rR\apresent\x12#\n" +
 	"\rpresent_names\x18\x02 \x03(\tR\fpresentNames\x12\x16\n" +
@@ -4795,7 +4890,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -4850,168 +4945,173 @@ var file_control_proto_goTypes = []any{
 	(*StatusRequest)(nil),               // 50: fleetwave.v1.StatusRequest
 	(*StatusResponse)(nil),              // 51: fleetwave.v1.StatusResponse
 	(*ServiceStatus)(nil),               // 52: fleetwave.v1.ServiceStatus
-	(*OverdueHosts)(nil),                // 53: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 54: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 55: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 56: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 57: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 58: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 59: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 60: fleetwave.v1.Credentials
-	(*GetRosterRequest)(nil),            // 61: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 62: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 63: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 64: fleetwave.v1.ClaimCommitResponse
-	(*ExtendClaimRequest)(nil),          // 65: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 66: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 67: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 68: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	(*Service)(nil),                     // 69: fleetwave.v1.Service
-	(*Selector)(nil),                    // 70: fleetwave.v1.Selector
-	(*Release)(nil),                     // 71: fleetwave.v1.Release
-	(*Stage)(nil),                       // 72: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 73: fleetwave.v1.Signed
-	(*Node)(nil),                        // 74: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 75: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 76: fleetwave.v1.Commit
-	(Role)(0),                           // 77: fleetwave.v1.Role
-	(*Limits)(nil),                      // 78: fleetwave.v1.Limits
-	(*Stamp)(nil),                       // 79: fleetwave.v1.Stamp
-	(*Build)(nil),                       // 80: fleetwave.v1.Build
+	(*CanaryStatus)(nil),                // 53: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 54: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 55: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 56: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 57: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 58: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 59: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 60: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 61: fleetwave.v1.Credentials
+	(*GetRosterRequest)(nil),            // 62: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 63: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 64: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 65: fleetwave.v1.ClaimCommitResponse
+	(*ExtendClaimRequest)(nil),          // 66: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 67: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 68: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 69: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	(*Service)(nil),                     // 70: fleetwave.v1.Service
+	(*Selector)(nil),                    // 71: fleetwave.v1.Selector
+	(*Release)(nil),                     // 72: fleetwave.v1.Release
+	(*Stage)(nil),                       // 73: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 74: fleetwave.v1.Signed
+	(*Node)(nil),                        // 75: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 76: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 77: fleetwave.v1.Commit
+	(Role)(0),                           // 78: fleetwave.v1.Role
+	(*Limits)(nil),                      // 79: fleetwave.v1.Limits
+	(*Stamp)(nil),                       // 80: fleetwave.v1.Stamp
+	(*CanaryRun)(nil),                   // 81: fleetwave.v1.CanaryRun
+	(*Build)(nil),                       // 82: fleetwave.v1.Build
 }
 var file_control_proto_depIdxs = []int32{
-	69, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	69, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	70, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	70, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	9,  // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	10, // 3: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	70, // 4: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	71, // 5: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	71, // 6: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	71, // 7: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	72, // 8: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	71, // 4: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	72, // 5: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	72, // 6: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	72, // 7: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	73, // 8: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	8,  // 9: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	73, // 10: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	74, // 11: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	75, // 12: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	74, // 10: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	75, // 11: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	76, // 12: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,  // 13: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	76, // 14: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	77, // 14: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	25, // 15: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	76, // 16: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	70, // 17: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	77, // 16: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	71, // 17: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	31, // 18: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	74, // 19: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	75, // 19: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	32, // 20: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,  // 21: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	77, // 22: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	78, // 23: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	78, // 22: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	79, // 23: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	40, // 24: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	79, // 25: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	74, // 26: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	80, // 25: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	75, // 26: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
 	2,  // 27: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	74, // 28: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	75, // 28: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
 	52, // 29: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	79, // 30: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	75, // 31: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	54, // 32: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	55, // 33: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	57, // 34: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	80, // 30: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	76, // 31: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	55, // 32: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	56, // 33: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	58, // 34: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	10, // 35: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	53, // 36: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	54, // 37: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	57, // 38: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	56, // 39: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	54, // 40: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	74, // 41: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	73, // 42: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	76, // 43: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	68, // 44: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	69, // 45: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	76, // 46: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	4,  // 47: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	6,  // 48: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	7,  // 49: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	11, // 50: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	6,  // 51: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	6,  // 52: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	13, // 53: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	16, // 54: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	17, // 55: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	18, // 56: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	19, // 57: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	21, // 58: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	22, // 59: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	23, // 60: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	24, // 61: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	27, // 62: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	26, // 63: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	29, // 64: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	33, // 65: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	35, // 66: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	34, // 67: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	37, // 68: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	38, // 69: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	44, // 70: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	46, // 71: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	45, // 72: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	45, // 73: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	41, // 74: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	43, // 75: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	47, // 76: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	49, // 77: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	50, // 78: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	50, // 79: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	58, // 80: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	59, // 81: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	61, // 82: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	62, // 83: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	63, // 84: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	65, // 85: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	67, // 86: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	5,  // 87: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,  // 88: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	8,  // 89: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	12, // 90: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,  // 91: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,  // 92: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	14, // 93: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	80, // 94: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	75, // 95: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	75, // 96: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	20, // 97: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	75, // 98: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,  // 99: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	75, // 100: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	25, // 101: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	28, // 102: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,  // 103: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	30, // 104: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	74, // 105: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	36, // 106: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,  // 107: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,  // 108: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	39, // 109: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,  // 110: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	47, // 111: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,  // 112: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,  // 113: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	42, // 114: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,  // 115: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	48, // 116: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,  // 117: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	51, // 118: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	51, // 119: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	60, // 120: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	60, // 121: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	73, // 122: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	3,  // 123: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	64, // 124: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	66, // 125: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,  // 126: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	87, // [87:127] is the sub-list for method output_type
-	47, // [47:87] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	54, // 36: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	53, // 37: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	77, // 38: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	81, // 39: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	55, // 40: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	58, // 41: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	57, // 42: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	55, // 43: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	75, // 44: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	74, // 45: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	77, // 46: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	69, // 47: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	70, // 48: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	77, // 49: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	4,  // 50: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	6,  // 51: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	7,  // 52: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	11, // 53: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	6,  // 54: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	6,  // 55: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	13, // 56: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	16, // 57: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	17, // 58: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	18, // 59: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	19, // 60: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	21, // 61: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	22, // 62: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	23, // 63: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	24, // 64: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	27, // 65: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	26, // 66: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	29, // 67: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	33, // 68: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	35, // 69: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	34, // 70: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	37, // 71: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	38, // 72: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	44, // 73: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	46, // 74: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	45, // 75: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	45, // 76: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	41, // 77: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	43, // 78: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	47, // 79: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	49, // 80: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	50, // 81: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	50, // 82: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	59, // 83: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	60, // 84: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	62, // 85: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	63, // 86: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	64, // 87: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	66, // 88: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	68, // 89: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	5,  // 90: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,  // 91: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	8,  // 92: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	12, // 93: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,  // 94: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,  // 95: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	14, // 96: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	82, // 97: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	76, // 98: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	76, // 99: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	20, // 100: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	76, // 101: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,  // 102: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	76, // 103: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	25, // 104: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	28, // 105: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,  // 106: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	30, // 107: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	75, // 108: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	36, // 109: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,  // 110: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,  // 111: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	39, // 112: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,  // 113: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	47, // 114: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,  // 115: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,  // 116: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	42, // 117: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,  // 118: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	48, // 119: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,  // 120: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	51, // 121: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	51, // 122: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	61, // 123: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	61, // 124: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	74, // 125: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	3,  // 126: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	65, // 127: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	67, // 128: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,  // 129: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	90, // [90:130] is the sub-list for method output_type
+	50, // [50:90] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -5026,7 +5126,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   66,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -359,6 +359,61 @@ func (Run_Replace) EnumDescriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{10, 1}
 }
 
+type CanaryRun_Result int32
+
+const (
+	// The run has not ended.
+	CanaryRun_RESULT_UNSPECIFIED CanaryRun_Result = 0
+	CanaryRun_RESULT_PASSED      CanaryRun_Result = 1
+	// Two hosts proved that the build failed on them. The build is barred.
+	CanaryRun_RESULT_FAILED CanaryRun_Result = 2
+	// The run showed nothing either way, and bars nothing.
+	CanaryRun_RESULT_CANCELLED CanaryRun_Result = 3
+)
+
+// Enum value maps for CanaryRun_Result.
+var (
+	CanaryRun_Result_name = map[int32]string{
+		0: "RESULT_UNSPECIFIED",
+		1: "RESULT_PASSED",
+		2: "RESULT_FAILED",
+		3: "RESULT_CANCELLED",
+	}
+	CanaryRun_Result_value = map[string]int32{
+		"RESULT_UNSPECIFIED": 0,
+		"RESULT_PASSED":      1,
+		"RESULT_FAILED":      2,
+		"RESULT_CANCELLED":   3,
+	}
+)
+
+func (x CanaryRun_Result) Enum() *CanaryRun_Result {
+	p := new(CanaryRun_Result)
+	*p = x
+	return p
+}
+
+func (x CanaryRun_Result) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CanaryRun_Result) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[6].Descriptor()
+}
+
+func (CanaryRun_Result) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[6]
+}
+
+func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CanaryRun_Result.Descriptor instead.
+func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{16, 0}
+}
+
 // A message under the fleet's signature. The signature covers the message's type too.
 type Signed struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1485,7 +1540,11 @@ type Policy struct {
 	DeadlineMs         int64     `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	RollbackDeadlineMs int64     `protobuf:"varint,4,opt,name=rollback_deadline_ms,json=rollbackDeadlineMs,proto3" json:"rollback_deadline_ms,omitempty"`
 	// These are evaluated during each bake, and once more at its end.
-	Comparisons   []*Comparison `protobuf:"bytes,5,rep,name=comparisons,proto3" json:"comparisons,omitempty"`
+	Comparisons []*Comparison `protobuf:"bytes,5,rep,name=comparisons,proto3" json:"comparisons,omitempty"`
+	// Absent for a service that has no canaries.
+	Canary *Canaries `protobuf:"bytes,100,opt,name=canary,proto3" json:"canary,omitempty"`
+	// The least time from the start of one rollout to the start of the train's next.
+	EveryMs       int64 `protobuf:"varint,101,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1555,6 +1614,214 @@ func (x *Policy) GetComparisons() []*Comparison {
 	return nil
 }
 
+func (x *Policy) GetCanary() *Canaries {
+	if x != nil {
+		return x.Canary
+	}
+	return nil
+}
+
+func (x *Policy) GetEveryMs() int64 {
+	if x != nil {
+		return x.EveryMs
+	}
+	return 0
+}
+
+// The members of a service that try each commit's build before the train may take it. They are out of the count.
+type Canaries struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hosts *Selector              `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// How many of them run one build together.
+	GroupSize     uint32 `protobuf:"varint,2,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Canaries) Reset() {
+	*x = Canaries{}
+	mi := &file_fleet_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Canaries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Canaries) ProtoMessage() {}
+
+func (x *Canaries) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Canaries.ProtoReflect.Descriptor instead.
+func (*Canaries) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Canaries) GetHosts() *Selector {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Canaries) GetGroupSize() uint32 {
+	if x != nil {
+		return x.GroupSize
+	}
+	return 0
+}
+
+// One build's bake on one group of canaries. It is not a rollout, and never makes a good release. It ends once.
+type CanaryRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The commit for which the run was started. Its result holds for every commit that has the same build.
+	Commit string `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	Build  string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	// A digest of the settings that the build ran under. The result says nothing about other settings.
+	Settings string `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The group's number, from 1.
+	Group uint32 `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
+	// When the group began to fetch the build, when it was told to run it, and when the run ended.
+	Started *Stamp           `protobuf:"bytes,6,opt,name=started,proto3" json:"started,omitempty"`
+	Opened  *Stamp           `protobuf:"bytes,7,opt,name=opened,proto3" json:"opened,omitempty"`
+	Ended   *Stamp           `protobuf:"bytes,8,opt,name=ended,proto3" json:"ended,omitempty"`
+	Result  CanaryRun_Result `protobuf:"varint,9,opt,name=result,proto3,enum=fleetwave.v1.CanaryRun_Result" json:"result,omitempty"`
+	// The evidence for the result. After a failure it quotes the end of the program's output on one host.
+	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The regions in which hosts proved that the build passed or, for any other result, that it failed.
+	Regions []string `protobuf:"bytes,11,rep,name=regions,proto3" json:"regions,omitempty"`
+	// The hosts that proved, in this run or an earlier one of the same release, that the build failed on them.
+	FailedOn      []string `protobuf:"bytes,12,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CanaryRun) Reset() {
+	*x = CanaryRun{}
+	mi := &file_fleet_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CanaryRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CanaryRun) ProtoMessage() {}
+
+func (x *CanaryRun) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CanaryRun.ProtoReflect.Descriptor instead.
+func (*CanaryRun) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CanaryRun) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CanaryRun) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *CanaryRun) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *CanaryRun) GetSettings() string {
+	if x != nil {
+		return x.Settings
+	}
+	return ""
+}
+
+func (x *CanaryRun) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *CanaryRun) GetStarted() *Stamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
+func (x *CanaryRun) GetOpened() *Stamp {
+	if x != nil {
+		return x.Opened
+	}
+	return nil
+}
+
+func (x *CanaryRun) GetEnded() *Stamp {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *CanaryRun) GetResult() CanaryRun_Result {
+	if x != nil {
+		return x.Result
+	}
+	return CanaryRun_RESULT_UNSPECIFIED
+}
+
+func (x *CanaryRun) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *CanaryRun) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *CanaryRun) GetFailedOn() []string {
+	if x != nil {
+		return x.FailedOn
+	}
+	return nil
+}
+
 // A test of the hosts on the new build against those on the old: a Prometheus query, or a command.
 type Comparison struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1577,7 +1844,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1856,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1869,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15}
+	return file_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Comparison) GetName() string {
@@ -1684,7 +1951,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1963,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1976,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16}
+	return file_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Build) GetId() string {
@@ -1778,7 +2045,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +2057,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2070,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Release) GetId() string {
@@ -1857,14 +2124,16 @@ type Stage struct {
 	Base string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
 	// A host sets this on a good build that it should already be running, as after a rollback. The build is then fetched
 	// before those of other services.
-	Urgent        bool `protobuf:"varint,4,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,4,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// So few hosts fetch this build that their neighbours will not have it, and they should go to the stores at once.
+	FromStores    bool `protobuf:"varint,100,opt,name=from_stores,json=fromStores,proto3" json:"from_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2145,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2158,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stage) GetBuild() string {
@@ -1920,6 +2189,13 @@ func (x *Stage) GetUrgent() bool {
 	return false
 }
 
+func (x *Stage) GetFromStores() bool {
+	if x != nil {
+		return x.FromStores
+	}
+	return false
+}
+
 // What the hosts of one service are to run. It travels signed, and a host keeps the one with the highest epoch on disk.
 type Goal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1943,14 +2219,16 @@ type Goal struct {
 	// The builds most recently withdrawn after a success.
 	Withdrawn []string `protobuf:"bytes,10,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The service has been deleted, and no host is to run it.
-	Deleted       bool `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted bool `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The epoch at which the goal was last issued anew to every host, as it is when the fleet's keys are rotated.
+	Reissued      uint64 `protobuf:"varint,100,opt,name=reissued,proto3" json:"reissued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2240,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2253,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Goal) GetService() string {
@@ -2048,6 +2326,13 @@ func (x *Goal) GetDeleted() bool {
 	return false
 }
 
+func (x *Goal) GetReissued() uint64 {
+	if x != nil {
+		return x.Reissued
+	}
+	return 0
+}
+
 // Tells a set of hosts which release to run. Policies such as waves produce assignments; hosts and relays only follow them.
 type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2062,14 +2347,17 @@ type Assignment struct {
 	Stage []*Stage `protobuf:"bytes,5,rep,name=stage,proto3" json:"stage,omitempty"`
 	// Permits are granted, held back and voided for each group separately. Hosts whose assignments change on a schedule
 	// of their own should keep to a group of their own, also while they run the stable release.
-	Group         string `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	Group string `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	// A release that did nothing wrong here, although it is not a good one. A host that still serves it may go straight to
+	// the assigned release, without first returning to the fallback.
+	Follows       string `protobuf:"bytes,100,opt,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2369,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2382,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -2139,6 +2427,13 @@ func (x *Assignment) GetGroup() string {
 	return ""
 }
 
+func (x *Assignment) GetFollows() string {
+	if x != nil {
+		return x.Follows
+	}
+	return ""
+}
+
 // What a permit covers: one release, on the hosts of one group that have it as their release or their fallback.
 type PermitScope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2150,7 +2445,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2457,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2470,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -2221,13 +2516,15 @@ type Rollout struct {
 	// release has the settings of the stable one instead.
 	SettingsRevision uint32 `protobuf:"varint,50,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	SettingsWithheld bool   `protobuf:"varint,51,opt,name=settings_withheld,json=settingsWithheld,proto3" json:"settings_withheld,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Until the rollout ends: the members that are out of the count because they are canaries.
+	CanaryHosts   []byte `protobuf:"bytes,100,opt,name=canary_hosts,json=canaryHosts,proto3" json:"canary_hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2536,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2549,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Rollout) GetId() string {
@@ -2388,6 +2685,13 @@ func (x *Rollout) GetSettingsWithheld() bool {
 	return false
 }
 
+func (x *Rollout) GetCanaryHosts() []byte {
+	if x != nil {
+		return x.CanaryHosts
+	}
+	return nil
+}
+
 type Wave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many hosts the wave should have, counting those of earlier waves.
@@ -2408,7 +2712,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2724,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2737,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -2489,14 +2793,16 @@ type Ending struct {
 	Ended        *Stamp `protobuf:"bytes,5,opt,name=ended,proto3" json:"ended,omitempty"`
 	HealthyCount uint32 `protobuf:"varint,6,opt,name=healthy_count,json=healthyCount,proto3" json:"healthy_count,omitempty"`
 	// A success lists every counted host that did not prove its health.
-	Missing       []*MissingHost `protobuf:"bytes,7,rep,name=missing,proto3" json:"missing,omitempty"`
+	Missing []*MissingHost `protobuf:"bytes,7,rep,name=missing,proto3" json:"missing,omitempty"`
+	// A success also names the members that were out of the count because they are canaries.
+	Canaries      []string `protobuf:"bytes,100,rep,name=canaries,proto3" json:"canaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2814,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2827,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -2573,12 +2879,21 @@ func (x *Ending) GetMissing() []*MissingHost {
 	return nil
 }
 
+func (x *Ending) GetCanaries() []string {
+	if x != nil {
+		return x.Canaries
+	}
+	return nil
+}
+
 // The body of a webhook.
 type Notification struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// rollout.succeeded, rollout.rolled_back or rollout.withdrawn.
+	// What has happened, such as rollout.succeeded, canary.failed or commit.blamed.
 	Type    string   `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
 	Rollout *Rollout `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// For canary.passed, canary.failed and canary.cancelled, which also set service.
+	Canary *CanaryRun `protobuf:"bytes,102,opt,name=canary,proto3" json:"canary,omitempty"`
 	// For commit.reverted and commit.revert_refused: the service, and the culprit.
 	Service string  `protobuf:"bytes,20,opt,name=service,proto3" json:"service,omitempty"`
 	Culprit *Commit `protobuf:"bytes,21,opt,name=culprit,proto3" json:"culprit,omitempty"`
@@ -2590,7 +2905,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2917,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2930,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{25}
+	return file_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Notification) GetType() string {
@@ -2628,6 +2943,13 @@ func (x *Notification) GetType() string {
 func (x *Notification) GetRollout() *Rollout {
 	if x != nil {
 		return x.Rollout
+	}
+	return nil
+}
+
+func (x *Notification) GetCanary() *CanaryRun {
+	if x != nil {
+		return x.Canary
 	}
 	return nil
 }
@@ -2663,7 +2985,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2997,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +3010,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MissingHost) GetName() string {
@@ -2717,7 +3039,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +3051,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +3064,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -2791,7 +3113,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +3125,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +3138,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -2902,14 +3224,18 @@ type Commit struct {
 	FirstFailure string `protobuf:"bytes,18,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
 	FirstFailed  *Stamp `protobuf:"bytes,20,opt,name=first_failed,json=firstFailed,proto3" json:"first_failed,omitempty"`
 	// How many times it has been sent back to the builders: by a first failure, a change of source, or an operator.
-	Rebuilds      uint32 `protobuf:"varint,19,opt,name=rebuilds,proto3" json:"rebuilds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rebuilds uint32 `protobuf:"varint,19,opt,name=rebuilds,proto3" json:"rebuilds,omitempty"`
+	// The latest canary run of its build.
+	Canary *CanaryRun `protobuf:"bytes,100,opt,name=canary,proto3" json:"canary,omitempty"`
+	// For a culprit: the hosts that proved its failure in a way that no relay can forge, or the builders on which it failed.
+	CulpritProvedBy []string `protobuf:"bytes,101,rep,name=culprit_proved_by,json=culpritProvedBy,proto3" json:"culprit_proved_by,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3247,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3260,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29}
+	return file_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Commit) GetId() string {
@@ -3126,6 +3452,20 @@ func (x *Commit) GetRebuilds() uint32 {
 	return 0
 }
 
+func (x *Commit) GetCanary() *CanaryRun {
+	if x != nil {
+		return x.Canary
+	}
+	return nil
+}
+
+func (x *Commit) GetCulpritProvedBy() []string {
+	if x != nil {
+		return x.CulpritProvedBy
+	}
+	return nil
+}
+
 var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
@@ -3255,14 +3595,39 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.fleetwave.v1.ValuesR\x05value:\x028\x01\"\x1f\n" +
 	"\x06Values\x12\x15\n" +
-	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xd5\x01\n" +
+	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xa0\x02\n" +
 	"\x06Policy\x12#\n" +
 	"\rwaves_percent\x18\x01 \x03(\x01R\fwavesPercent\x12\x17\n" +
 	"\abake_ms\x18\x02 \x01(\x03R\x06bakeMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x03 \x01(\x03R\n" +
 	"deadlineMs\x120\n" +
 	"\x14rollback_deadline_ms\x18\x04 \x01(\x03R\x12rollbackDeadlineMs\x12:\n" +
-	"\vcomparisons\x18\x05 \x03(\v2\x18.fleetwave.v1.ComparisonR\vcomparisons\"\xa6\x02\n" +
+	"\vcomparisons\x18\x05 \x03(\v2\x18.fleetwave.v1.ComparisonR\vcomparisons\x12.\n" +
+	"\x06canary\x18d \x01(\v2\x16.fleetwave.v1.CanariesR\x06canary\x12\x19\n" +
+	"\bevery_ms\x18e \x01(\x03R\aeveryMs\"W\n" +
+	"\bCanaries\x12,\n" +
+	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
+	"\n" +
+	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xe7\x03\n" +
+	"\tCanaryRun\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
+	"\x05build\x18\x03 \x01(\tR\x05build\x12\x1a\n" +
+	"\bsettings\x18\x04 \x01(\tR\bsettings\x12\x14\n" +
+	"\x05group\x18\x05 \x01(\rR\x05group\x12-\n" +
+	"\astarted\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\astarted\x12+\n" +
+	"\x06opened\x18\a \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12)\n" +
+	"\x05ended\x18\b \x01(\v2\x13.fleetwave.v1.StampR\x05ended\x126\n" +
+	"\x06result\x18\t \x01(\x0e2\x1e.fleetwave.v1.CanaryRun.ResultR\x06result\x12\x16\n" +
+	"\x06reason\x18\n" +
+	" \x01(\tR\x06reason\x12\x18\n" +
+	"\aregions\x18\v \x03(\tR\aregions\x12\x1b\n" +
+	"\tfailed_on\x18\f \x03(\tR\bfailedOn\"\\\n" +
+	"\x06Result\x12\x16\n" +
+	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rRESULT_PASSED\x10\x01\x12\x11\n" +
+	"\rRESULT_FAILED\x10\x02\x12\x14\n" +
+	"\x10RESULT_CANCELLED\x10\x03\"\xa6\x02\n" +
 	"\n" +
 	"Comparison\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
@@ -3298,13 +3663,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12\x18\n" +
 	"\arollout\x18\x05 \x01(\tR\arollout\x12\x16\n" +
-	"\x06commit\x18\x06 \x01(\tR\x06commit\"h\n" +
+	"\x06commit\x18\x06 \x01(\tR\x06commit\"\x89\x01\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
-	"\x06urgent\x18\x04 \x01(\bR\x06urgent\"\xf9\x03\n" +
+	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1f\n" +
+	"\vfrom_stores\x18d \x01(\bR\n" +
+	"fromStores\"\x95\x04\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -3316,10 +3683,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\x1aA\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\x12\x1a\n" +
+	"\breissued\x18d \x01(\x04R\breissued\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe4\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfe\x01\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x1b\n" +
@@ -3327,10 +3695,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\arelease\x18\x03 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
 	"\bfallback\x18\x04 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\x12)\n" +
 	"\x05stage\x18\x05 \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x14\n" +
-	"\x05group\x18\x06 \x01(\tR\x05group\"=\n" +
+	"\x05group\x18\x06 \x01(\tR\x05group\x12\x18\n" +
+	"\afollows\x18d \x01(\tR\afollows\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\xd4\x05\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\xf7\x05\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -3355,7 +3724,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0echosen_because\x18\x10 \x01(\tR\rchosenBecause\x12\x17\n" +
 	"\alost_ms\x18\x1e \x01(\x03R\x06lostMs\x12+\n" +
 	"\x11settings_revision\x182 \x01(\rR\x10settingsRevision\x12+\n" +
-	"\x11settings_withheld\x183 \x01(\bR\x10settingsWithheld\"\xdc\x01\n" +
+	"\x11settings_withheld\x183 \x01(\bR\x10settingsWithheld\x12!\n" +
+	"\fcanary_hosts\x18d \x01(\fR\vcanaryHosts\"\xdc\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +
@@ -3363,7 +3733,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\vpromoted_by\x18\x04 \x01(\tR\n" +
 	"promotedBy\x12\x1a\n" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12'\n" +
-	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\"\xb0\x02\n" +
+	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\"\xcc\x02\n" +
 	"\x06Ending\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.fleetwave.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -3371,10 +3741,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\adecided\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x12)\n" +
 	"\x05ended\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\x05ended\x12#\n" +
 	"\rhealthy_count\x18\x06 \x01(\rR\fhealthyCount\x123\n" +
-	"\amissing\x18\a \x03(\v2\x19.fleetwave.v1.MissingHostR\amissing\"\xd2\x01\n" +
+	"\amissing\x18\a \x03(\v2\x19.fleetwave.v1.MissingHostR\amissing\x12\x1a\n" +
+	"\bcanaries\x18d \x03(\tR\bcanaries\"\x83\x02\n" +
 	"\fNotification\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12/\n" +
-	"\arollout\x18\x02 \x01(\v2\x15.fleetwave.v1.RolloutR\arollout\x12\x18\n" +
+	"\arollout\x18\x02 \x01(\v2\x15.fleetwave.v1.RolloutR\arollout\x12/\n" +
+	"\x06canary\x18f \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\x12\x18\n" +
 	"\aservice\x18\x14 \x01(\tR\aservice\x12.\n" +
 	"\aculprit\x18\x15 \x01(\v2\x14.fleetwave.v1.CommitR\aculprit\x123\n" +
 	"\n" +
@@ -3395,7 +3767,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1d\n" +
 	"\n" +
-	"refused_on\x18\x05 \x03(\tR\trefusedOn\"\xf4\x06\n" +
+	"refused_on\x18\x05 \x03(\tR\trefusedOn\"\xd1\a\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -3426,7 +3798,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\tfailed_on\x18\x11 \x03(\tR\bfailedOn\x12#\n" +
 	"\rfirst_failure\x18\x12 \x01(\tR\ffirstFailure\x126\n" +
 	"\ffirst_failed\x18\x14 \x01(\v2\x13.fleetwave.v1.StampR\vfirstFailed\x12\x1a\n" +
-	"\brebuilds\x18\x13 \x01(\rR\brebuilds*\xa2\x01\n" +
+	"\brebuilds\x18\x13 \x01(\rR\brebuilds\x12/\n" +
+	"\x06canary\x18d \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\x12*\n" +
+	"\x11culprit_proved_by\x18e \x03(\tR\x0fculpritProvedBy*\xa2\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROLE_CONTROLLER\x10\x01\x12\x0e\n" +
@@ -3465,8 +3839,8 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -3474,104 +3848,115 @@ var file_fleet_proto_goTypes = []any{
 	(Source_OnCulprit)(0), // 3: fleetwave.v1.Source.OnCulprit
 	(Run_Front)(0),        // 4: fleetwave.v1.Run.Front
 	(Run_Replace)(0),      // 5: fleetwave.v1.Run.Replace
-	(*Signed)(nil),        // 6: fleetwave.v1.Signed
-	(*Stamp)(nil),         // 7: fleetwave.v1.Stamp
-	(*Node)(nil),          // 8: fleetwave.v1.Node
-	(*MemberList)(nil),    // 9: fleetwave.v1.MemberList
-	(*Keys)(nil),          // 10: fleetwave.v1.Keys
-	(*Envelope)(nil),      // 11: fleetwave.v1.Envelope
-	(*Limits)(nil),        // 12: fleetwave.v1.Limits
-	(*WanLimit)(nil),      // 13: fleetwave.v1.WanLimit
-	(*Service)(nil),       // 14: fleetwave.v1.Service
-	(*Source)(nil),        // 15: fleetwave.v1.Source
-	(*Run)(nil),           // 16: fleetwave.v1.Run
-	(*Health)(nil),        // 17: fleetwave.v1.Health
-	(*Selector)(nil),      // 18: fleetwave.v1.Selector
-	(*Values)(nil),        // 19: fleetwave.v1.Values
-	(*Policy)(nil),        // 20: fleetwave.v1.Policy
-	(*Comparison)(nil),    // 21: fleetwave.v1.Comparison
-	(*Build)(nil),         // 22: fleetwave.v1.Build
-	(*Release)(nil),       // 23: fleetwave.v1.Release
-	(*Stage)(nil),         // 24: fleetwave.v1.Stage
-	(*Goal)(nil),          // 25: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 26: fleetwave.v1.Assignment
-	(*PermitScope)(nil),   // 27: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 28: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 29: fleetwave.v1.Wave
-	(*Ending)(nil),        // 30: fleetwave.v1.Ending
-	(*Notification)(nil),  // 31: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 32: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 33: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 34: fleetwave.v1.Revert
-	(*Commit)(nil),        // 35: fleetwave.v1.Commit
-	nil,                   // 36: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 37: fleetwave.v1.Run.EnvEntry
-	nil,                   // 38: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 39: fleetwave.v1.Goal.UnchangedSinceEntry
+	(CanaryRun_Result)(0), // 6: fleetwave.v1.CanaryRun.Result
+	(*Signed)(nil),        // 7: fleetwave.v1.Signed
+	(*Stamp)(nil),         // 8: fleetwave.v1.Stamp
+	(*Node)(nil),          // 9: fleetwave.v1.Node
+	(*MemberList)(nil),    // 10: fleetwave.v1.MemberList
+	(*Keys)(nil),          // 11: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 12: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 13: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 14: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 15: fleetwave.v1.Service
+	(*Source)(nil),        // 16: fleetwave.v1.Source
+	(*Run)(nil),           // 17: fleetwave.v1.Run
+	(*Health)(nil),        // 18: fleetwave.v1.Health
+	(*Selector)(nil),      // 19: fleetwave.v1.Selector
+	(*Values)(nil),        // 20: fleetwave.v1.Values
+	(*Policy)(nil),        // 21: fleetwave.v1.Policy
+	(*Canaries)(nil),      // 22: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 23: fleetwave.v1.CanaryRun
+	(*Comparison)(nil),    // 24: fleetwave.v1.Comparison
+	(*Build)(nil),         // 25: fleetwave.v1.Build
+	(*Release)(nil),       // 26: fleetwave.v1.Release
+	(*Stage)(nil),         // 27: fleetwave.v1.Stage
+	(*Goal)(nil),          // 28: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 29: fleetwave.v1.Assignment
+	(*PermitScope)(nil),   // 30: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 31: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 32: fleetwave.v1.Wave
+	(*Ending)(nil),        // 33: fleetwave.v1.Ending
+	(*Notification)(nil),  // 34: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 35: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 36: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 37: fleetwave.v1.Revert
+	(*Commit)(nil),        // 38: fleetwave.v1.Commit
+	nil,                   // 39: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 40: fleetwave.v1.Run.EnvEntry
+	nil,                   // 41: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 42: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	36, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	8,  // 2: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	12, // 3: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	10, // 4: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	7,  // 5: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	11, // 6: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	13, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	15, // 8: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	16, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	18, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	20, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	39, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	9,  // 2: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	13, // 3: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	11, // 4: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	8,  // 5: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	12, // 6: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	14, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	16, // 8: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	17, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	19, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	21, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
 	3,  // 12: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	37, // 13: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	40, // 13: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
 	4,  // 14: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	17, // 15: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	18, // 15: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	5,  // 16: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	38, // 17: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	21, // 18: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	7,  // 19: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	7,  // 20: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	16, // 21: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	18, // 22: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	26, // 23: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	23, // 24: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	23, // 25: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	39, // 26: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	24, // 27: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	23, // 28: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	23, // 29: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	24, // 30: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	23, // 31: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	23, // 32: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	20, // 33: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	7,  // 34: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	29, // 35: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	30, // 36: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	33, // 37: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	7,  // 38: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	7,  // 39: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 40: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 41: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	7,  // 42: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	7,  // 43: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	32, // 44: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	28, // 45: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	35, // 46: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	35, // 47: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	7,  // 48: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	7,  // 49: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	7,  // 50: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	7,  // 51: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	7,  // 52: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	7,  // 53: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	34, // 54: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	7,  // 55: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	19, // 56: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	41, // 17: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	24, // 18: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	22, // 19: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	19, // 20: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	8,  // 21: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	8,  // 22: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	8,  // 23: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	6,  // 24: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	8,  // 25: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	8,  // 26: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	17, // 27: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	19, // 28: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	29, // 29: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	26, // 30: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	26, // 31: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	42, // 32: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	27, // 33: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	26, // 34: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	26, // 35: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	27, // 36: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	26, // 37: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	26, // 38: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	21, // 39: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	8,  // 40: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	32, // 41: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	33, // 42: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	36, // 43: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	8,  // 44: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	8,  // 45: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 46: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 47: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	8,  // 48: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	8,  // 49: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	35, // 50: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	31, // 51: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	23, // 52: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	38, // 53: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	38, // 54: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	8,  // 55: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	8,  // 56: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	8,  // 57: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	8,  // 58: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	8,  // 59: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	8,  // 60: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	37, // 61: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	8,  // 62: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	23, // 63: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	20, // 64: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -3579,14 +3964,14 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
-	file_fleet_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   34,
+			NumEnums:      7,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -721,11 +721,15 @@ func (x *Permit) GetPath() [][]byte {
 
 // The leader's request that hosts attest their health, which it makes before it commits a success.
 type Challenge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Release       string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
-	Nonce         []byte                 `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	HealthyForMs  int64                  `protobuf:"varint,4,opt,name=healthy_for_ms,json=healthyForMs,proto3" json:"healthy_for_ms,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Service      string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Release      string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	Nonce        []byte                 `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	HealthyForMs int64                  `protobuf:"varint,4,opt,name=healthy_for_ms,json=healthyForMs,proto3" json:"healthy_for_ms,omitempty"`
+	// If set, hosts are to attest instead that the release has failed on them in this rollout or canary run.
+	FailedIn string `protobuf:"bytes,100,opt,name=failed_in,json=failedIn,proto3" json:"failed_in,omitempty"`
+	// The hosts that are asked. If it is empty, all of the service's are.
+	Hosts         []byte `protobuf:"bytes,101,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +790,20 @@ func (x *Challenge) GetHealthyForMs() int64 {
 		return x.HealthyForMs
 	}
 	return 0
+}
+
+func (x *Challenge) GetFailedIn() string {
+	if x != nil {
+		return x.FailedIn
+	}
+	return ""
+}
+
+func (x *Challenge) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
 }
 
 // A host's attestation that it has been healthy on the release for as long as the challenge asked. No relay can forge
@@ -1645,12 +1663,14 @@ const file_link_proto_rawDesc = "" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"{\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\xae\x01\n" +
 	"\tChallenge\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12$\n" +
-	"\x0ehealthy_for_ms\x18\x04 \x01(\x03R\fhealthyForMs\"/\n" +
+	"\x0ehealthy_for_ms\x18\x04 \x01(\x03R\fhealthyForMs\x12\x1b\n" +
+	"\tfailed_in\x18d \x01(\tR\bfailedIn\x12\x14\n" +
+	"\x05hosts\x18e \x01(\fR\x05hosts\"/\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\x84\x02\n" +

@@ -76,6 +76,10 @@ type Command struct {
 	//	*Command_Steer
 	//	*Command_Notified
 	//	*Command_LiftBar
+	//	*Command_GroupCanaries
+	//	*Command_StartCanaryRun
+	//	*Command_OpenCanaryRun
+	//	*Command_EndCanaryRun
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -462,6 +466,42 @@ func (x *Command) GetLiftBar() *LiftBarRequest {
 	return nil
 }
 
+func (x *Command) GetGroupCanaries() *GroupCanaries {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_GroupCanaries); ok {
+			return x.GroupCanaries
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetStartCanaryRun() *StartCanaryRun {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_StartCanaryRun); ok {
+			return x.StartCanaryRun
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetOpenCanaryRun() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_OpenCanaryRun); ok {
+			return x.OpenCanaryRun
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetEndCanaryRun() *EndCanaryRun {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_EndCanaryRun); ok {
+			return x.EndCanaryRun
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -597,6 +637,23 @@ type Command_LiftBar struct {
 	LiftBar *LiftBarRequest `protobuf:"bytes,83,opt,name=lift_bar,json=liftBar,proto3,oneof"`
 }
 
+type Command_GroupCanaries struct {
+	GroupCanaries *GroupCanaries `protobuf:"bytes,100,opt,name=group_canaries,json=groupCanaries,proto3,oneof"`
+}
+
+type Command_StartCanaryRun struct {
+	StartCanaryRun *StartCanaryRun `protobuf:"bytes,101,opt,name=start_canary_run,json=startCanaryRun,proto3,oneof"`
+}
+
+type Command_OpenCanaryRun struct {
+	// The id of a canary run whose build has become ready, and which its group is now to run.
+	OpenCanaryRun string `protobuf:"bytes,102,opt,name=open_canary_run,json=openCanaryRun,proto3,oneof"`
+}
+
+type Command_EndCanaryRun struct {
+	EndCanaryRun *EndCanaryRun `protobuf:"bytes,103,opt,name=end_canary_run,json=endCanaryRun,proto3,oneof"`
+}
+
 func (*Command_BeginTerm) isCommand_Kind() {}
 
 func (*Command_Enrol) isCommand_Kind() {}
@@ -660,6 +717,14 @@ func (*Command_Steer) isCommand_Kind() {}
 func (*Command_Notified) isCommand_Kind() {}
 
 func (*Command_LiftBar) isCommand_Kind() {}
+
+func (*Command_GroupCanaries) isCommand_Kind() {}
+
+func (*Command_StartCanaryRun) isCommand_Kind() {}
+
+func (*Command_OpenCanaryRun) isCommand_Kind() {}
+
+func (*Command_EndCanaryRun) isCommand_Kind() {}
 
 // A leader's first command.
 type BeginTerm struct {
@@ -1239,10 +1304,12 @@ func (x *Succeed) GetFindings() []string {
 }
 
 type Fail struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rollout       string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	Cause         Cause                  `protobuf:"varint,2,opt,name=cause,proto3,enum=fleetwave.v1.Cause" json:"cause,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Cause   Cause                  `protobuf:"varint,2,opt,name=cause,proto3,enum=fleetwave.v1.Cause" json:"cause,omitempty"`
+	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// With a verdict: the hosts whose proofs of failure the leader verified.
+	FailedHosts   []byte `protobuf:"bytes,100,opt,name=failed_hosts,json=failedHosts,proto3" json:"failed_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1365,294 @@ func (x *Fail) GetReason() string {
 	return ""
 }
 
+func (x *Fail) GetFailedHosts() []byte {
+	if x != nil {
+		return x.FailedHosts
+	}
+	return nil
+}
+
+// Divides a service's canaries into groups. A run is cancelled if the hosts of its group change.
+type GroupCanaries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        [][]byte               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupCanaries) Reset() {
+	*x = GroupCanaries{}
+	mi := &file_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupCanaries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupCanaries) ProtoMessage() {}
+
+func (x *GroupCanaries) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupCanaries.ProtoReflect.Descriptor instead.
+func (*GroupCanaries) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GroupCanaries) GetGroups() [][]byte {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// Has a free group fetch a build, and run it at once if it is ready.
+type StartCanaryRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Commit        string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	Build         string                 `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartCanaryRun) Reset() {
+	*x = StartCanaryRun{}
+	mi := &file_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartCanaryRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartCanaryRun) ProtoMessage() {}
+
+func (x *StartCanaryRun) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartCanaryRun.ProtoReflect.Descriptor instead.
+func (*StartCanaryRun) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StartCanaryRun) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *StartCanaryRun) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *StartCanaryRun) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+type EndCanaryRun struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Run    string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Result CanaryRun_Result       `protobuf:"varint,2,opt,name=result,proto3,enum=fleetwave.v1.CanaryRun_Result" json:"result,omitempty"`
+	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The hosts whose proofs the leader verified: of their health through a whole bake, and of a failure.
+	HealthyHosts []byte `protobuf:"bytes,4,opt,name=healthy_hosts,json=healthyHosts,proto3" json:"healthy_hosts,omitempty"`
+	FailedHosts  []byte `protobuf:"bytes,5,opt,name=failed_hosts,json=failedHosts,proto3" json:"failed_hosts,omitempty"`
+	// The same group's next run, if one is waiting. It spares the group a return to the stable release in between.
+	Next          *StartCanaryRun `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndCanaryRun) Reset() {
+	*x = EndCanaryRun{}
+	mi := &file_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndCanaryRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndCanaryRun) ProtoMessage() {}
+
+func (x *EndCanaryRun) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndCanaryRun.ProtoReflect.Descriptor instead.
+func (*EndCanaryRun) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *EndCanaryRun) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *EndCanaryRun) GetResult() CanaryRun_Result {
+	if x != nil {
+		return x.Result
+	}
+	return CanaryRun_RESULT_UNSPECIFIED
+}
+
+func (x *EndCanaryRun) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *EndCanaryRun) GetHealthyHosts() []byte {
+	if x != nil {
+		return x.HealthyHosts
+	}
+	return nil
+}
+
+func (x *EndCanaryRun) GetFailedHosts() []byte {
+	if x != nil {
+		return x.FailedHosts
+	}
+	return nil
+}
+
+func (x *EndCanaryRun) GetNext() *StartCanaryRun {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// Canaries that run the same build.
+type CanaryGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hosts []byte                 `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// The run that has not ended, with its release and the build against which the group fetches it. Absent while the
+	// group is free.
+	Run     *CanaryRun `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	Release *Release   `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
+	Base    string     `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
+	// The release of the group's previous run, if that passed.
+	PassedRelease string `protobuf:"bytes,5,opt,name=passed_release,json=passedRelease,proto3" json:"passed_release,omitempty"`
+	// When the previous run ended.
+	Freed         *Stamp `protobuf:"bytes,6,opt,name=freed,proto3" json:"freed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CanaryGroup) Reset() {
+	*x = CanaryGroup{}
+	mi := &file_log_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CanaryGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CanaryGroup) ProtoMessage() {}
+
+func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CanaryGroup.ProtoReflect.Descriptor instead.
+func (*CanaryGroup) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CanaryGroup) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *CanaryGroup) GetRun() *CanaryRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *CanaryGroup) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *CanaryGroup) GetBase() string {
+	if x != nil {
+		return x.Base
+	}
+	return ""
+}
+
+func (x *CanaryGroup) GetPassedRelease() string {
+	if x != nil {
+		return x.PassedRelease
+	}
+	return ""
+}
+
+func (x *CanaryGroup) GetFreed() *Stamp {
+	if x != nil {
+		return x.Freed
+	}
+	return nil
+}
+
 // The whole replicated state, as a snapshot stores it.
 type Snapshot struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1325,7 +1680,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1692,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1705,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Snapshot) GetFormat() uint32 {
@@ -1480,14 +1835,17 @@ type ServiceRecord struct {
 	// Set if this revision has been withdrawn: the rollout whose rollback withdrew it.
 	SettingsWithdrawnWith string `protobuf:"bytes,41,opt,name=settings_withdrawn_with,json=settingsWithdrawnWith,proto3" json:"settings_withdrawn_with,omitempty"`
 	// The most recent rollbacks that hosts had to follow, oldest first.
-	Recalls       []*Recall `protobuf:"bytes,42,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	Recalls      []*Recall      `protobuf:"bytes,42,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	CanaryGroups []*CanaryGroup `protobuf:"bytes,100,rep,name=canary_groups,json=canaryGroups,proto3" json:"canary_groups,omitempty"`
+	// The most recent canary runs that have ended, oldest first.
+	CanaryRuns    []*CanaryRun `protobuf:"bytes,101,rep,name=canary_runs,json=canaryRuns,proto3" json:"canary_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1857,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1870,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ServiceRecord) GetSpec() *Service {
@@ -1662,6 +2020,20 @@ func (x *ServiceRecord) GetRecalls() []*Recall {
 	return nil
 }
 
+func (x *ServiceRecord) GetCanaryGroups() []*CanaryGroup {
+	if x != nil {
+		return x.CanaryGroups
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetCanaryRuns() []*CanaryRun {
+	if x != nil {
+		return x.CanaryRuns
+	}
+	return nil
+}
+
 // A release that has been taken away from hosts, by a rollback or a withdrawal.
 type Recall struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1679,7 +2051,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +2063,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +2076,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Recall) GetRollout() string {
@@ -1743,18 +2115,21 @@ func (x *Recall) GetSuperseded() bool {
 }
 
 type Notice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
-	Type          string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
-	Rollout       string                 `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Url     string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	Type    string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
+	Rollout string                 `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// The commit that the event is about, and the canary run.
+	Commit        string     `protobuf:"bytes,100,opt,name=commit,proto3" json:"commit,omitempty"`
+	Canary        *CanaryRun `protobuf:"bytes,101,opt,name=canary,proto3" json:"canary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +2141,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +2154,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Notice) GetId() string {
@@ -1810,6 +2185,20 @@ func (x *Notice) GetRollout() string {
 	return ""
 }
 
+func (x *Notice) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *Notice) GetCanary() *CanaryRun {
+	if x != nil {
+		return x.Canary
+	}
+	return nil
+}
+
 // Forbids rolling out a build. If the stable release has the same build, only_release limits the bar to the settings
 // that failed.
 type Bar struct {
@@ -1820,13 +2209,17 @@ type Bar struct {
 	Reason      string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The settings revision of the rollout in which the build was rejected.
 	SettingsRevision uint32 `protobuf:"varint,10,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The build was rejected by a canary run, and not by a rollout.
+	ByCanaries bool `protobuf:"varint,100,opt,name=by_canaries,json=byCanaries,proto3" json:"by_canaries,omitempty"`
+	// The hosts that proved that it failed on them.
+	ProvedBy      []string `protobuf:"bytes,101,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2231,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2244,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Bar) GetBuild() string {
@@ -1889,6 +2282,20 @@ func (x *Bar) GetSettingsRevision() uint32 {
 	return 0
 }
 
+func (x *Bar) GetByCanaries() bool {
+	if x != nil {
+		return x.ByCanaries
+	}
+	return false
+}
+
+func (x *Bar) GetProvedBy() []string {
+	if x != nil {
+		return x.ProvedBy
+	}
+	return nil
+}
+
 type OrderReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
@@ -1902,7 +2309,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2321,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2334,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -1969,7 +2376,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xd7\x10\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xd5\x12\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -2018,7 +2425,11 @@ const file_log_proto_rawDesc = "" +
 	"\brollback\x18- \x01(\v2\x1d.fleetwave.v1.RollbackRequestH\x00R\brollback\x122\n" +
 	"\x05steer\x18. \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steer\x12\x1c\n" +
 	"\bnotified\x18/ \x01(\tH\x00R\bnotified\x129\n" +
-	"\blift_bar\x18S \x01(\v2\x1c.fleetwave.v1.LiftBarRequestH\x00R\aliftBarB\x06\n" +
+	"\blift_bar\x18S \x01(\v2\x1c.fleetwave.v1.LiftBarRequestH\x00R\aliftBar\x12D\n" +
+	"\x0egroup_canaries\x18d \x01(\v2\x1b.fleetwave.v1.GroupCanariesH\x00R\rgroupCanaries\x12H\n" +
+	"\x10start_canary_run\x18e \x01(\v2\x1c.fleetwave.v1.StartCanaryRunH\x00R\x0estartCanaryRun\x12(\n" +
+	"\x0fopen_canary_run\x18f \x01(\tH\x00R\ropenCanaryRun\x12B\n" +
+	"\x0eend_canary_run\x18g \x01(\v2\x1a.fleetwave.v1.EndCanaryRunH\x00R\fendCanaryRunB\x06\n" +
 	"\x04kind\"\xb8\x01\n" +
 	"\tBeginTerm\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
@@ -2067,11 +2478,32 @@ const file_log_proto_rawDesc = "" +
 	"\bfindings\x18\x04 \x03(\tR\bfindings\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"c\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x86\x01\n" +
 	"\x04Fail\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x9b\x04\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12!\n" +
+	"\ffailed_hosts\x18d \x01(\fR\vfailedHosts\"'\n" +
+	"\rGroupCanaries\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\fR\x06groups\"T\n" +
+	"\x0eStartCanaryRun\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
+	"\x05build\x18\x03 \x01(\tR\x05build\"\xea\x01\n" +
+	"\fEndCanaryRun\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x126\n" +
+	"\x06result\x18\x02 \x01(\x0e2\x1e.fleetwave.v1.CanaryRun.ResultR\x06result\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12#\n" +
+	"\rhealthy_hosts\x18\x04 \x01(\fR\fhealthyHosts\x12!\n" +
+	"\ffailed_hosts\x18\x05 \x01(\fR\vfailedHosts\x120\n" +
+	"\x04next\x18\x06 \x01(\v2\x1c.fleetwave.v1.StartCanaryRunR\x04next\"\xe5\x01\n" +
+	"\vCanaryGroup\x12\x14\n" +
+	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
+	"\x03run\x18\x02 \x01(\v2\x17.fleetwave.v1.CanaryRunR\x03run\x12/\n" +
+	"\arelease\x18\x03 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x12\n" +
+	"\x04base\x18\x04 \x01(\tR\x04base\x12%\n" +
+	"\x0epassed_release\x18\x05 \x01(\tR\rpassedRelease\x12)\n" +
+	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\"\x9b\x04\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
@@ -2087,7 +2519,7 @@ const file_log_proto_rawDesc = "" +
 	" \x03(\v2\x1b.fleetwave.v1.ServiceRecordR\bservices\x126\n" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
 	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12,\n" +
-	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xc7\x06\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xc1\a\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -2114,7 +2546,10 @@ const file_log_proto_rawDesc = "" +
 	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x12+\n" +
 	"\x11settings_revision\x18( \x01(\rR\x10settingsRevision\x126\n" +
 	"\x17settings_withdrawn_with\x18) \x01(\tR\x15settingsWithdrawnWith\x12.\n" +
-	"\arecalls\x18* \x03(\v2\x14.fleetwave.v1.RecallR\arecalls\"\x94\x01\n" +
+	"\arecalls\x18* \x03(\v2\x14.fleetwave.v1.RecallR\arecalls\x12>\n" +
+	"\rcanary_groups\x18d \x03(\v2\x19.fleetwave.v1.CanaryGroupR\fcanaryGroups\x128\n" +
+	"\vcanary_runs\x18e \x03(\v2\x17.fleetwave.v1.CanaryRunR\n" +
+	"canaryRuns\"\x94\x01\n" +
 	"\x06Recall\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -2123,19 +2558,24 @@ const file_log_proto_rawDesc = "" +
 	"dueFleetMs\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x05 \x01(\bR\n" +
-	"superseded\"X\n" +
+	"superseded\"\xa1\x01\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x18\n" +
-	"\arollout\x18\x04 \x01(\tR\arollout\"\xae\x01\n" +
+	"\arollout\x18\x04 \x01(\tR\arollout\x12\x16\n" +
+	"\x06commit\x18d \x01(\tR\x06commit\x12/\n" +
+	"\x06canary\x18e \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\"\xec\x01\n" +
 	"\x03Bar\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
 	"\fonly_release\x18\x02 \x01(\tR\vonlyRelease\x12)\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12+\n" +
 	"\x11settings_revision\x18\n" +
-	" \x01(\rR\x10settingsRevision\"\x8f\x01\n" +
+	" \x01(\rR\x10settingsRevision\x12\x1f\n" +
+	"\vby_canaries\x18d \x01(\bR\n" +
+	"byCanaries\x12\x1b\n" +
+	"\tproved_by\x18e \x03(\tR\bprovedBy\"\x8f\x01\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -2155,7 +2595,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: fleetwave.v1.Command
 	(*BeginTerm)(nil),               // 1: fleetwave.v1.BeginTerm
@@ -2168,107 +2608,124 @@ var file_log_proto_goTypes = []any{
 	(*ReachWave)(nil),               // 8: fleetwave.v1.ReachWave
 	(*Succeed)(nil),                 // 9: fleetwave.v1.Succeed
 	(*Fail)(nil),                    // 10: fleetwave.v1.Fail
-	(*Snapshot)(nil),                // 11: fleetwave.v1.Snapshot
-	(*ServiceRecord)(nil),           // 12: fleetwave.v1.ServiceRecord
-	(*Recall)(nil),                  // 13: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 14: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 15: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 16: fleetwave.v1.OrderReceipt
-	nil,                             // 17: fleetwave.v1.Succeed.ReasonsEntry
-	(*Stamp)(nil),                   // 18: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 19: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 20: fleetwave.v1.Node
-	(*ChangeNodeRequest)(nil),       // 21: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 22: fleetwave.v1.Limits
-	(*ChangeControllerRequest)(nil), // 23: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 24: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 25: fleetwave.v1.Keys
-	(*Service)(nil),                 // 26: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 27: fleetwave.v1.ServiceOrder
-	(*RegisterBuildRequest)(nil),    // 28: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 29: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 30: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 31: fleetwave.v1.RebuildRequest
-	(*StartRolloutRequest)(nil),     // 32: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 33: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 34: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 35: fleetwave.v1.LiftBarRequest
-	(*MemberList)(nil),              // 36: fleetwave.v1.MemberList
-	(Role)(0),                       // 37: fleetwave.v1.Role
-	(Cause)(0),                      // 38: fleetwave.v1.Cause
-	(*AuditRecord)(nil),             // 39: fleetwave.v1.AuditRecord
-	(*Goal)(nil),                    // 40: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 41: fleetwave.v1.Rollout
-	(*Release)(nil),                 // 42: fleetwave.v1.Release
-	(*Build)(nil),                   // 43: fleetwave.v1.Build
-	(*Commit)(nil),                  // 44: fleetwave.v1.Commit
+	(*GroupCanaries)(nil),           // 11: fleetwave.v1.GroupCanaries
+	(*StartCanaryRun)(nil),          // 12: fleetwave.v1.StartCanaryRun
+	(*EndCanaryRun)(nil),            // 13: fleetwave.v1.EndCanaryRun
+	(*CanaryGroup)(nil),             // 14: fleetwave.v1.CanaryGroup
+	(*Snapshot)(nil),                // 15: fleetwave.v1.Snapshot
+	(*ServiceRecord)(nil),           // 16: fleetwave.v1.ServiceRecord
+	(*Recall)(nil),                  // 17: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 18: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 19: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 20: fleetwave.v1.OrderReceipt
+	nil,                             // 21: fleetwave.v1.Succeed.ReasonsEntry
+	(*Stamp)(nil),                   // 22: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 23: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 24: fleetwave.v1.Node
+	(*ChangeNodeRequest)(nil),       // 25: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 26: fleetwave.v1.Limits
+	(*ChangeControllerRequest)(nil), // 27: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 28: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 29: fleetwave.v1.Keys
+	(*Service)(nil),                 // 30: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 31: fleetwave.v1.ServiceOrder
+	(*RegisterBuildRequest)(nil),    // 32: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 33: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 34: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 35: fleetwave.v1.RebuildRequest
+	(*StartRolloutRequest)(nil),     // 36: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 37: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 38: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 39: fleetwave.v1.LiftBarRequest
+	(*MemberList)(nil),              // 40: fleetwave.v1.MemberList
+	(Role)(0),                       // 41: fleetwave.v1.Role
+	(Cause)(0),                      // 42: fleetwave.v1.Cause
+	(CanaryRun_Result)(0),           // 43: fleetwave.v1.CanaryRun.Result
+	(*CanaryRun)(nil),               // 44: fleetwave.v1.CanaryRun
+	(*Release)(nil),                 // 45: fleetwave.v1.Release
+	(*AuditRecord)(nil),             // 46: fleetwave.v1.AuditRecord
+	(*Goal)(nil),                    // 47: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 48: fleetwave.v1.Rollout
+	(*Build)(nil),                   // 49: fleetwave.v1.Build
+	(*Commit)(nil),                  // 50: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
-	18, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	18, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	19, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	20, // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	22, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	22, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	23, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	24, // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	1,  // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
 	2,  // 5: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	20, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	20, // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	21, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	24, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	24, // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	25, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	4,  // 9: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	22, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	23, // 11: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	24, // 12: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	25, // 13: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	26, // 14: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	27, // 15: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	27, // 16: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	27, // 17: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	28, // 18: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	26, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	27, // 11: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	28, // 12: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	29, // 13: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	30, // 14: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	31, // 15: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	31, // 16: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	31, // 17: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	32, // 18: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	5,  // 19: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	29, // 20: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	30, // 21: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	33, // 20: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	34, // 21: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	6,  // 22: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
 	6,  // 23: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	31, // 24: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	32, // 25: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	35, // 24: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	36, // 25: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	7,  // 26: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	8,  // 27: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	9,  // 28: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	10, // 29: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	33, // 30: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	34, // 31: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	35, // 32: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	20, // 33: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	36, // 34: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	3,  // 35: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	20, // 36: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	37, // 37: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	18, // 38: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	18, // 39: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	17, // 40: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	38, // 41: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	18, // 42: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	20, // 43: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	4,  // 44: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	36, // 45: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	12, // 46: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	16, // 47: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	39, // 48: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	26, // 49: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	40, // 50: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	41, // 51: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	42, // 52: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	43, // 53: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	15, // 54: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	44, // 55: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 56: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	14, // 57: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	13, // 58: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	38, // 59: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	37, // 30: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	38, // 31: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	39, // 32: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	11, // 33: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	12, // 34: fleetwave.v1.Command.start_canary_run:type_name -> fleetwave.v1.StartCanaryRun
+	13, // 35: fleetwave.v1.Command.end_canary_run:type_name -> fleetwave.v1.EndCanaryRun
+	24, // 36: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	40, // 37: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	3,  // 38: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	24, // 39: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	41, // 40: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	22, // 41: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	22, // 42: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	21, // 43: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	42, // 44: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	43, // 45: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	12, // 46: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
+	44, // 47: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
+	45, // 48: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
+	22, // 49: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	22, // 50: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	24, // 51: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	4,  // 52: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	40, // 53: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	16, // 54: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	20, // 55: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	46, // 56: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	30, // 57: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	47, // 58: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	48, // 59: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	45, // 60: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	49, // 61: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	19, // 62: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	50, // 63: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 64: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	18, // 65: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	17, // 66: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	14, // 67: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	44, // 68: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	44, // 69: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	42, // 70: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2311,6 +2768,10 @@ func file_log_proto_init() {
 		(*Command_Steer)(nil),
 		(*Command_Notified)(nil),
 		(*Command_LiftBar)(nil),
+		(*Command_GroupCanaries)(nil),
+		(*Command_StartCanaryRun)(nil),
+		(*Command_OpenCanaryRun)(nil),
+		(*Command_EndCanaryRun)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2318,7 +2779,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,6 +18,9 @@ const (
 	maxWaves       = 20
 	maxComparisons = 16
 	maxNotified    = 8
+
+	maxEvery           = 30 * 24 * time.Hour
+	maxCanaryGroupSize = 100
 )
 
 // defaultRevertsPerHour is about three times what a branch needs that gets 600 commits an hour, 1.5% of them bad.
@@ -65,6 +68,9 @@ func FillDefaults(s *api.Service) {
 	}
 	for _, c := range s.Policy.Comparisons {
 		orDefault(&c.IntervalMs, min(max(s.Policy.BakeMs/4, 1000), 30_000))
+	}
+	if canary := s.Policy.Canary; canary != nil {
+		orDefault(&canary.GroupSize, 2)
 	}
 	orDefault(&s.Policy.DeadlineMs, MaxDeadline.Milliseconds())
 	orDefault(&s.Policy.RollbackDeadlineMs, MaxRollbackDeadline.Milliseconds())
@@ -137,6 +143,14 @@ func CheckService(s *api.Service) error {
 	bakes := Millis(p.GetBakeMs()) * time.Duration(len(p.GetWavesPercent()))
 	need(bakes < TimeAllowed(p), "the bakes take %v, but a rollout is given up after %v: "+
 		"shorten rollout.bake or raise rollout.deadline", bakes, TimeAllowed(p))
+
+	need(p.GetEveryMs() >= 0 && p.GetEveryMs() <= maxEvery.Milliseconds(), "rollout.every must be between 0 and %v", maxEvery)
+	need(p.GetEveryMs() == 0 || s.GetSource() != nil, "rollout.every spaces the rollouts of merged commits, so it needs a source")
+	if canary := p.GetCanary(); canary != nil {
+		need(s.GetSource() != nil, "rollout.canary tries merged commits, so it needs a source")
+		need(len(canary.GetHosts().GetLabels()) > 0, "rollout.canary.hosts is missing: give a label that only the canaries have")
+		need(canary.GroupSize <= maxCanaryGroupSize, "rollout.canary.group_size may be %d at most", maxCanaryGroupSize)
+	}
 
 	need(len(p.GetComparisons()) <= maxComparisons, "rollout.compare may have %d entries at most", maxComparisons)
 	for i, c := range p.GetComparisons() {

@@ -87,6 +87,15 @@ func rolloutFields(p *api.Policy) fields {
 		"deadline":          positiveMillis(&p.DeadlineMs),
 		"rollback_deadline": positiveMillis(&p.RollbackDeadlineMs),
 		"compare":           sections(&p.Comparisons, comparisonFields),
+		"canary":            section(&p.Canary, canaryFields),
+		"every":             func(v value) { p.EveryMs = v.millis(0) },
+	}
+}
+
+func canaryFields(c *api.Canaries) fields {
+	return fields{
+		"hosts":      func(v value) { c.Hosts = selector(v) },
+		"group_size": func(v value) { c.GroupSize = v.count() },
 	}
 }
 
