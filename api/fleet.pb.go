@@ -264,6 +264,8 @@ const (
 	Run_FRONT_INHERIT Run_Front = 3
 	// The program serves no clients.
 	Run_FRONT_NONE Run_Front = 4
+	// The program listens on $PORT, and the kernel steers each new connection to that socket.
+	Run_FRONT_KERNEL Run_Front = 5
 )
 
 // Enum value maps for Run_Front.
@@ -274,6 +276,7 @@ var (
 		2: "FRONT_HTTP",
 		3: "FRONT_INHERIT",
 		4: "FRONT_NONE",
+		5: "FRONT_KERNEL",
 	}
 	Run_Front_value = map[string]int32{
 		"FRONT_UNSPECIFIED": 0,
@@ -281,6 +284,7 @@ var (
 		"FRONT_HTTP":        2,
 		"FRONT_INHERIT":     3,
 		"FRONT_NONE":        4,
+		"FRONT_KERNEL":      5,
 	}
 )
 
@@ -1541,6 +1545,8 @@ type Policy struct {
 	RollbackDeadlineMs int64     `protobuf:"varint,4,opt,name=rollback_deadline_ms,json=rollbackDeadlineMs,proto3" json:"rollback_deadline_ms,omitempty"`
 	// These are evaluated during each bake, and once more at its end.
 	Comparisons []*Comparison `protobuf:"bytes,5,rep,name=comparisons,proto3" json:"comparisons,omitempty"`
+	// Absent unless builds are compared by the requests that the http front sees.
+	Traffic *TrafficPolicy `protobuf:"bytes,70,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Absent for a service that has no canaries.
 	Canary *Canaries `protobuf:"bytes,100,opt,name=canary,proto3" json:"canary,omitempty"`
 	// The least time from the start of one rollout to the start of the train's next.
@@ -1610,6 +1616,13 @@ func (x *Policy) GetRollbackDeadlineMs() int64 {
 func (x *Policy) GetComparisons() []*Comparison {
 	if x != nil {
 		return x.Comparisons
+	}
+	return nil
+}
+
+func (x *Policy) GetTraffic() *TrafficPolicy {
+	if x != nil {
+		return x.Traffic
 	}
 	return nil
 }
@@ -1822,6 +1835,114 @@ func (x *CanaryRun) GetFailedOn() []string {
 	return nil
 }
 
+type TrafficPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Verdicts are shown and recorded, but they neither roll a build back nor hold a wave.
+	ObserveOnly bool `protobuf:"varint,1,opt,name=observe_only,json=observeOnly,proto3" json:"observe_only,omitempty"`
+	// For this long after its switch, a host's requests are not held against the new build.
+	WarmUpMs      int64 `protobuf:"varint,2,opt,name=warm_up_ms,json=warmUpMs,proto3" json:"warm_up_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficPolicy) Reset() {
+	*x = TrafficPolicy{}
+	mi := &file_fleet_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficPolicy) ProtoMessage() {}
+
+func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficPolicy.ProtoReflect.Descriptor instead.
+func (*TrafficPolicy) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TrafficPolicy) GetObserveOnly() bool {
+	if x != nil {
+		return x.ObserveOnly
+	}
+	return false
+}
+
+func (x *TrafficPolicy) GetWarmUpMs() int64 {
+	if x != nil {
+		return x.WarmUpMs
+	}
+	return 0
+}
+
+// What the http front of one host has seen of some requests.
+type RequestCounts struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Failed uint64                 `protobuf:"varint,1,opt,name=failed,proto3" json:"failed,omitempty"`
+	// All of the requests, by how long the program took to begin its answer. Package traffic defines the buckets.
+	ByLatency     []uint64 `protobuf:"varint,2,rep,packed,name=by_latency,json=byLatency,proto3" json:"by_latency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestCounts) Reset() {
+	*x = RequestCounts{}
+	mi := &file_fleet_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestCounts) ProtoMessage() {}
+
+func (x *RequestCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
+func (*RequestCounts) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RequestCounts) GetFailed() uint64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *RequestCounts) GetByLatency() []uint64 {
+	if x != nil {
+		return x.ByLatency
+	}
+	return nil
+}
+
 // A test of the hosts on the new build against those on the old: a Prometheus query, or a command.
 type Comparison struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1844,7 +1965,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1977,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1990,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Comparison) GetName() string {
@@ -1951,7 +2072,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2084,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2097,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Build) GetId() string {
@@ -2045,7 +2166,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2178,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2191,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Release) GetId() string {
@@ -2133,7 +2254,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2266,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2279,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stage) GetBuild() string {
@@ -2220,6 +2341,8 @@ type Goal struct {
 	Withdrawn []string `protobuf:"bytes,10,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The service has been deleted, and no host is to run it.
 	Deleted bool `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// If this is set, hosts report their requests, and relays compare those of each candidate with the stable release's.
+	Traffic *TrafficPolicy `protobuf:"bytes,70,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// The epoch at which the goal was last issued anew to every host, as it is when the fleet's keys are rotated.
 	Reissued      uint64 `protobuf:"varint,100,opt,name=reissued,proto3" json:"reissued,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2228,7 +2351,7 @@ type Goal struct {
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2363,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2376,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Goal) GetService() string {
@@ -2326,6 +2449,13 @@ func (x *Goal) GetDeleted() bool {
 	return false
 }
 
+func (x *Goal) GetTraffic() *TrafficPolicy {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
 func (x *Goal) GetReissued() uint64 {
 	if x != nil {
 		return x.Reissued
@@ -2357,7 +2487,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2499,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2512,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -2445,7 +2575,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2587,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2600,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -2524,7 +2654,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2666,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2679,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rollout) GetId() string {
@@ -2712,7 +2842,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2854,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2867,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{25}
+	return file_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -2802,7 +2932,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2944,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2957,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -2905,7 +3035,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +3047,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3060,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Notification) GetType() string {
@@ -2985,7 +3115,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3127,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3140,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MissingHost) GetName() string {
@@ -3039,7 +3169,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3181,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3194,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29}
+	return file_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -3113,7 +3243,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3255,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3268,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{30}
+	return file_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -3235,7 +3365,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3377,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3390,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{31}
+	return file_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Commit) GetId() string {
@@ -3552,7 +3682,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05paths\x18\x17 \x03(\tR\x05paths\"7\n" +
 	"\tOnCulprit\x12\x13\n" +
 	"\x0fON_CULPRIT_WAIT\x10\x00\x12\x15\n" +
-	"\x11ON_CULPRIT_REVERT\x10\x01\"\xc4\x04\n" +
+	"\x11ON_CULPRIT_REVERT\x10\x01\"\xd6\x04\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x12-\n" +
@@ -3568,7 +3698,7 @@ const file_fleet_proto_rawDesc = "" +
 	" \x01(\rR\rproxyProtocol\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"r\n" +
 	"\x05Front\x12\x15\n" +
 	"\x11FRONT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tFRONT_TCP\x10\x01\x12\x0e\n" +
@@ -3576,7 +3706,8 @@ const file_fleet_proto_rawDesc = "" +
 	"FRONT_HTTP\x10\x02\x12\x11\n" +
 	"\rFRONT_INHERIT\x10\x03\x12\x0e\n" +
 	"\n" +
-	"FRONT_NONE\x10\x04\":\n" +
+	"FRONT_NONE\x10\x04\x12\x10\n" +
+	"\fFRONT_KERNEL\x10\x05\":\n" +
 	"\aReplace\x12\x17\n" +
 	"\x13REPLACE_START_FIRST\x10\x00\x12\x16\n" +
 	"\x12REPLACE_STOP_FIRST\x10\x01\"\xc5\x01\n" +
@@ -3595,14 +3726,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.fleetwave.v1.ValuesR\x05value:\x028\x01\"\x1f\n" +
 	"\x06Values\x12\x15\n" +
-	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xa0\x02\n" +
+	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xd7\x02\n" +
 	"\x06Policy\x12#\n" +
 	"\rwaves_percent\x18\x01 \x03(\x01R\fwavesPercent\x12\x17\n" +
 	"\abake_ms\x18\x02 \x01(\x03R\x06bakeMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x03 \x01(\x03R\n" +
 	"deadlineMs\x120\n" +
 	"\x14rollback_deadline_ms\x18\x04 \x01(\x03R\x12rollbackDeadlineMs\x12:\n" +
-	"\vcomparisons\x18\x05 \x03(\v2\x18.fleetwave.v1.ComparisonR\vcomparisons\x12.\n" +
+	"\vcomparisons\x18\x05 \x03(\v2\x18.fleetwave.v1.ComparisonR\vcomparisons\x125\n" +
+	"\atraffic\x18F \x01(\v2\x1b.fleetwave.v1.TrafficPolicyR\atraffic\x12.\n" +
 	"\x06canary\x18d \x01(\v2\x16.fleetwave.v1.CanariesR\x06canary\x12\x19\n" +
 	"\bevery_ms\x18e \x01(\x03R\aeveryMs\"W\n" +
 	"\bCanaries\x12,\n" +
@@ -3627,7 +3759,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x11\n" +
 	"\rRESULT_FAILED\x10\x02\x12\x14\n" +
-	"\x10RESULT_CANCELLED\x10\x03\"\xa6\x02\n" +
+	"\x10RESULT_CANCELLED\x10\x03\"P\n" +
+	"\rTrafficPolicy\x12!\n" +
+	"\fobserve_only\x18\x01 \x01(\bR\vobserveOnly\x12\x1c\n" +
+	"\n" +
+	"warm_up_ms\x18\x02 \x01(\x03R\bwarmUpMs\"F\n" +
+	"\rRequestCounts\x12\x16\n" +
+	"\x06failed\x18\x01 \x01(\x04R\x06failed\x12\x1d\n" +
+	"\n" +
+	"by_latency\x18\x02 \x03(\x04R\tbyLatency\"\xa6\x02\n" +
 	"\n" +
 	"Comparison\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
@@ -3671,7 +3811,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vfrom_stores\x18d \x01(\bR\n" +
-	"fromStores\"\x95\x04\n" +
+	"fromStores\"\xcc\x04\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -3683,7 +3823,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\x12\x1a\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\x125\n" +
+	"\atraffic\x18F \x01(\v2\x1b.fleetwave.v1.TrafficPolicyR\atraffic\x12\x1a\n" +
 	"\breissued\x18d \x01(\x04R\breissued\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -3840,7 +3981,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -3866,29 +4007,31 @@ var file_fleet_proto_goTypes = []any{
 	(*Policy)(nil),        // 21: fleetwave.v1.Policy
 	(*Canaries)(nil),      // 22: fleetwave.v1.Canaries
 	(*CanaryRun)(nil),     // 23: fleetwave.v1.CanaryRun
-	(*Comparison)(nil),    // 24: fleetwave.v1.Comparison
-	(*Build)(nil),         // 25: fleetwave.v1.Build
-	(*Release)(nil),       // 26: fleetwave.v1.Release
-	(*Stage)(nil),         // 27: fleetwave.v1.Stage
-	(*Goal)(nil),          // 28: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 29: fleetwave.v1.Assignment
-	(*PermitScope)(nil),   // 30: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 31: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 32: fleetwave.v1.Wave
-	(*Ending)(nil),        // 33: fleetwave.v1.Ending
-	(*Notification)(nil),  // 34: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 35: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 36: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 37: fleetwave.v1.Revert
-	(*Commit)(nil),        // 38: fleetwave.v1.Commit
-	nil,                   // 39: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 40: fleetwave.v1.Run.EnvEntry
-	nil,                   // 41: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 42: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*TrafficPolicy)(nil), // 24: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 25: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 26: fleetwave.v1.Comparison
+	(*Build)(nil),         // 27: fleetwave.v1.Build
+	(*Release)(nil),       // 28: fleetwave.v1.Release
+	(*Stage)(nil),         // 29: fleetwave.v1.Stage
+	(*Goal)(nil),          // 30: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 31: fleetwave.v1.Assignment
+	(*PermitScope)(nil),   // 32: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 33: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 34: fleetwave.v1.Wave
+	(*Ending)(nil),        // 35: fleetwave.v1.Ending
+	(*Notification)(nil),  // 36: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 37: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 38: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 39: fleetwave.v1.Revert
+	(*Commit)(nil),        // 40: fleetwave.v1.Commit
+	nil,                   // 41: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 42: fleetwave.v1.Run.EnvEntry
+	nil,                   // 43: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 44: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	39, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	41, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	9,  // 2: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
 	13, // 3: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
 	11, // 4: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
@@ -3900,63 +4043,65 @@ var file_fleet_proto_depIdxs = []int32{
 	19, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
 	21, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
 	3,  // 12: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	40, // 13: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	42, // 13: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
 	4,  // 14: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
 	18, // 15: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	5,  // 16: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	41, // 17: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	24, // 18: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	22, // 19: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	19, // 20: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	8,  // 21: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	8,  // 22: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	8,  // 23: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	6,  // 24: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	8,  // 25: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	8,  // 26: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	17, // 27: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	19, // 28: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	29, // 29: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	26, // 30: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	26, // 31: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	42, // 32: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	27, // 33: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	26, // 34: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	26, // 35: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	27, // 36: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	26, // 37: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	26, // 38: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	21, // 39: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	8,  // 40: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	32, // 41: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	33, // 42: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	36, // 43: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	8,  // 44: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	8,  // 45: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 46: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 47: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	8,  // 48: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	8,  // 49: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	35, // 50: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	31, // 51: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	23, // 52: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	38, // 53: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	38, // 54: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	8,  // 55: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	8,  // 56: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	8,  // 57: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	8,  // 58: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	8,  // 59: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	8,  // 60: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	37, // 61: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	8,  // 62: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	23, // 63: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	20, // 64: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	43, // 17: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	26, // 18: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	24, // 19: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	22, // 20: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	19, // 21: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	8,  // 22: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	8,  // 23: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	8,  // 24: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	6,  // 25: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	8,  // 26: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	8,  // 27: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	17, // 28: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	19, // 29: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	31, // 30: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	28, // 31: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	28, // 32: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	44, // 33: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	29, // 34: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	24, // 35: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	28, // 36: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	28, // 37: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	29, // 38: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	28, // 39: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	28, // 40: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	21, // 41: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	8,  // 42: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	34, // 43: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	35, // 44: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	38, // 45: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	8,  // 46: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	8,  // 47: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 48: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 49: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	8,  // 50: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	8,  // 51: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	37, // 52: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	33, // 53: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	23, // 54: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	40, // 55: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	40, // 56: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	8,  // 57: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	8,  // 58: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	8,  // 59: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	8,  // 60: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	8,  // 61: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	8,  // 62: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	39, // 63: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	8,  // 64: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	23, // 65: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	20, // 66: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -3964,14 +4109,14 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
-	file_fleet_proto_msgTypes[17].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,7 +81,7 @@ func (x Program_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Phase.Descriptor instead.
 func (Program_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{9, 0}
+	return file_host_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Program_Fault int32
@@ -137,7 +137,7 @@ func (x Program_Fault) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Fault.Descriptor instead.
 func (Program_Fault) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{9, 1}
+	return file_host_proto_rawDescGZIP(), []int{10, 1}
 }
 
 type ContainmentRequest struct {
@@ -668,7 +668,9 @@ type SupervisorState struct {
 	// Oldest first.
 	Programs []*Program `protobuf:"bytes,4,rep,name=programs,proto3" json:"programs,omitempty"`
 	// Set by the agent when the supervisor has stopped answering. The rest is what it last said, with no program healthy.
-	Unresponsive  bool `protobuf:"varint,10,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	Unresponsive bool `protobuf:"varint,10,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	// The requests of the releases that have served behind the http front, with the one that served last at the end.
+	Traffic       []*ReleaseTraffic `protobuf:"bytes,70,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +740,82 @@ func (x *SupervisorState) GetUnresponsive() bool {
 	return false
 }
 
+func (x *SupervisorState) GetTraffic() []*ReleaseTraffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+type ReleaseTraffic struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Release string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	Rollout string                 `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Total   *RequestCounts         `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
+	// The last few thousand requests, roughly.
+	Recent        *RequestCounts `protobuf:"bytes,4,opt,name=recent,proto3" json:"recent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseTraffic) Reset() {
+	*x = ReleaseTraffic{}
+	mi := &file_host_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseTraffic) ProtoMessage() {}
+
+func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseTraffic.ProtoReflect.Descriptor instead.
+func (*ReleaseTraffic) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReleaseTraffic) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *ReleaseTraffic) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *ReleaseTraffic) GetTotal() *RequestCounts {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *ReleaseTraffic) GetRecent() *RequestCounts {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
 type Program struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -761,7 +839,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +851,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +864,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{9}
+	return file_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Program) GetId() uint64 {
@@ -891,7 +969,7 @@ type HostMemory struct {
 
 func (x *HostMemory) Reset() {
 	*x = HostMemory{}
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +981,7 @@ func (x *HostMemory) String() string {
 func (*HostMemory) ProtoMessage() {}
 
 func (x *HostMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +994,7 @@ func (x *HostMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostMemory.ProtoReflect.Descriptor instead.
 func (*HostMemory) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{10}
+	return file_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostMemory) GetGoal() *Signed {
@@ -977,7 +1055,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1067,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1080,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{11}
+	return file_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetRollout() string {
@@ -1114,14 +1192,20 @@ const file_host_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xab\x01\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xe3\x01\n" +
 	"\x0fSupervisorState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
 	"\x05at_ns\x18\x03 \x01(\x03R\x04atNs\x121\n" +
 	"\bprograms\x18\x04 \x03(\v2\x15.fleetwave.v1.ProgramR\bprograms\x12\"\n" +
 	"\funresponsive\x18\n" +
-	" \x01(\bR\funresponsive\"\xeb\x04\n" +
+	" \x01(\bR\funresponsive\x126\n" +
+	"\atraffic\x18F \x03(\v2\x1c.fleetwave.v1.ReleaseTrafficR\atraffic\"\xac\x01\n" +
+	"\x0eReleaseTraffic\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
+	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
+	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
+	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\"\xeb\x04\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -1189,7 +1273,7 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
@@ -1202,35 +1286,40 @@ var file_host_proto_goTypes = []any{
 	(*StartProgram)(nil),       // 8: fleetwave.v1.StartProgram
 	(*SwitchProgram)(nil),      // 9: fleetwave.v1.SwitchProgram
 	(*SupervisorState)(nil),    // 10: fleetwave.v1.SupervisorState
-	(*Program)(nil),            // 11: fleetwave.v1.Program
-	(*HostMemory)(nil),         // 12: fleetwave.v1.HostMemory
-	(*Record)(nil),             // 13: fleetwave.v1.Record
-	nil,                        // 14: fleetwave.v1.StartProgram.EnvEntry
-	(*Release)(nil),            // 15: fleetwave.v1.Release
-	(*Signed)(nil),             // 16: fleetwave.v1.Signed
+	(*ReleaseTraffic)(nil),     // 11: fleetwave.v1.ReleaseTraffic
+	(*Program)(nil),            // 12: fleetwave.v1.Program
+	(*HostMemory)(nil),         // 13: fleetwave.v1.HostMemory
+	(*Record)(nil),             // 14: fleetwave.v1.Record
+	nil,                        // 15: fleetwave.v1.StartProgram.EnvEntry
+	(*Release)(nil),            // 16: fleetwave.v1.Release
+	(*RequestCounts)(nil),      // 17: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 18: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
 	8,  // 0: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
 	9,  // 1: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
 	7,  // 2: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
-	15, // 3: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	14, // 4: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
-	11, // 5: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
-	15, // 6: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
-	0,  // 7: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
-	1,  // 8: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	16, // 9: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	15, // 10: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	13, // 11: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	4,  // 12: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	2,  // 13: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	5,  // 14: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	3,  // 15: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 3: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	15, // 4: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	12, // 5: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
+	11, // 6: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
+	17, // 7: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	17, // 8: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	16, // 9: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	0,  // 10: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
+	1,  // 11: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
+	18, // 12: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	16, // 13: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	14, // 14: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	4,  // 15: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	2,  // 16: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	5,  // 17: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	3,  // 18: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	17, // [17:19] is the sub-list for method output_type
+	15, // [15:17] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -1251,7 +1340,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -96,7 +96,7 @@ func (x Fact_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fact_Kind.Descriptor instead.
 func (Fact_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{4, 0}
+	return file_link_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type HostToRelay struct {
@@ -105,7 +105,9 @@ type HostToRelay struct {
 	Ask    *Ask                   `protobuf:"bytes,2,opt,name=ask,proto3" json:"ask,omitempty"`
 	Proof  *Proof                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The last report on this connection is still true.
-	Repeat        bool `protobuf:"varint,4,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	Repeat bool `protobuf:"varint,4,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// Sent only together with a report or a repeat, for the services whose goals ask for it.
+	Traffic       []*HostTraffic `protobuf:"bytes,70,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,92 @@ func (x *HostToRelay) GetRepeat() bool {
 	return false
 }
 
+func (x *HostToRelay) GetTraffic() []*HostTraffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+// The requests that one service has had on a host.
+type HostTraffic struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The release that is serving, the rollout or canary run that brought it, and all of its requests so far.
+	Release string         `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	Rollout string         `protobuf:"bytes,3,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Total   *RequestCounts `protobuf:"bytes,4,opt,name=total,proto3" json:"total,omitempty"`
+	// The latest requests that a good release served on this host.
+	Past          *RequestCounts `protobuf:"bytes,5,opt,name=past,proto3" json:"past,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostTraffic) Reset() {
+	*x = HostTraffic{}
+	mi := &file_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostTraffic) ProtoMessage() {}
+
+func (x *HostTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostTraffic.ProtoReflect.Descriptor instead.
+func (*HostTraffic) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HostTraffic) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *HostTraffic) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *HostTraffic) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *HostTraffic) GetTotal() *RequestCounts {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *HostTraffic) GetPast() *RequestCounts {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
 type RelayToHost struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	MemberList     *Signed                `protobuf:"bytes,1,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
@@ -186,7 +274,7 @@ type RelayToHost struct {
 
 func (x *RelayToHost) Reset() {
 	*x = RelayToHost{}
-	mi := &file_link_proto_msgTypes[1]
+	mi := &file_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +286,7 @@ func (x *RelayToHost) String() string {
 func (*RelayToHost) ProtoMessage() {}
 
 func (x *RelayToHost) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[1]
+	mi := &file_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +299,7 @@ func (x *RelayToHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayToHost.ProtoReflect.Descriptor instead.
 func (*RelayToHost) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{1}
+	return file_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RelayToHost) GetMemberList() *Signed {
@@ -274,7 +362,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_link_proto_msgTypes[2]
+	mi := &file_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +374,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[2]
+	mi := &file_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +387,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{2}
+	return file_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Report) GetNumber() uint64 {
@@ -330,7 +418,7 @@ type ServiceReport struct {
 
 func (x *ServiceReport) Reset() {
 	*x = ServiceReport{}
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +430,7 @@ func (x *ServiceReport) String() string {
 func (*ServiceReport) ProtoMessage() {}
 
 func (x *ServiceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +443,7 @@ func (x *ServiceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceReport.ProtoReflect.Descriptor instead.
 func (*ServiceReport) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{3}
+	return file_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ServiceReport) GetService() string {
@@ -405,7 +493,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +505,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +518,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{4}
+	return file_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fact) GetKind() Fact_Kind {
@@ -467,7 +555,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +567,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +580,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{5}
+	return file_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ask) GetNonce() []byte {
@@ -532,7 +620,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +632,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +645,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{6}
+	return file_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Activation) GetService() string {
@@ -610,7 +698,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +710,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +723,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{7}
+	return file_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Grant) GetRoot() []byte {
@@ -670,7 +758,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +770,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +783,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{8}
+	return file_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Permit) GetGrant() *Signed {
@@ -736,7 +824,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +836,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +849,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Challenge) GetService() string {
@@ -819,7 +907,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +919,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +932,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Proof) GetNonce() []byte {
@@ -876,7 +964,7 @@ type ToLeader struct {
 
 func (x *ToLeader) Reset() {
 	*x = ToLeader{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +976,7 @@ func (x *ToLeader) String() string {
 func (*ToLeader) ProtoMessage() {}
 
 func (x *ToLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +989,7 @@ func (x *ToLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToLeader.ProtoReflect.Descriptor instead.
 func (*ToLeader) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ToLeader) GetGreeting() *Greeting {
@@ -949,7 +1037,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1049,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1062,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{12}
+	return file_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Greeting) GetDirectoryVersion() uint64 {
@@ -1007,7 +1095,7 @@ type FromLeader struct {
 
 func (x *FromLeader) Reset() {
 	*x = FromLeader{}
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1107,7 @@ func (x *FromLeader) String() string {
 func (*FromLeader) ProtoMessage() {}
 
 func (x *FromLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1120,7 @@ func (x *FromLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromLeader.ProtoReflect.Descriptor instead.
 func (*FromLeader) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{13}
+	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FromLeader) GetTerm() uint64 {
@@ -1103,14 +1191,16 @@ type Summary struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	PresentHosts []byte                 `protobuf:"bytes,1,opt,name=present_hosts,json=presentHosts,proto3,oneof" json:"present_hosts,omitempty"`
 	// Each replaces the relay's last aggregate of that service.
-	Aggregates    []*Aggregate `protobuf:"bytes,2,rep,name=aggregates,proto3" json:"aggregates,omitempty"`
+	Aggregates []*Aggregate `protobuf:"bytes,2,rep,name=aggregates,proto3" json:"aggregates,omitempty"`
+	// Replaces all of the relay's earlier sums. It never causes a message: it joins one that is sent anyway.
+	Traffic       *TrafficSums `protobuf:"bytes,70,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1212,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1225,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{14}
+	return file_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Summary) GetPresentHosts() []byte {
@@ -1148,6 +1238,206 @@ func (x *Summary) GetPresentHosts() []byte {
 func (x *Summary) GetAggregates() []*Aggregate {
 	if x != nil {
 		return x.Aggregates
+	}
+	return nil
+}
+
+func (x *Summary) GetTraffic() *TrafficSums {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+type TrafficSums struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sums          []*TrafficSum          `protobuf:"bytes,1,rep,name=sums,proto3" json:"sums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficSums) Reset() {
+	*x = TrafficSums{}
+	mi := &file_link_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficSums) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficSums) ProtoMessage() {}
+
+func (x *TrafficSums) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficSums.ProtoReflect.Descriptor instead.
+func (*TrafficSums) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *TrafficSums) GetSums() []*TrafficSum {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+// The requests of one region's hosts during a rollout or a canary run.
+type TrafficSum struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Region  string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	// The hosts that serve the candidate, and those that serve the stable release meanwhile.
+	Candidate     *TrafficArm `protobuf:"bytes,3,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	Control       *TrafficArm `protobuf:"bytes,4,opt,name=control,proto3" json:"control,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficSum) Reset() {
+	*x = TrafficSum{}
+	mi := &file_link_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficSum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficSum) ProtoMessage() {}
+
+func (x *TrafficSum) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficSum.ProtoReflect.Descriptor instead.
+func (*TrafficSum) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TrafficSum) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *TrafficSum) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *TrafficSum) GetCandidate() *TrafficArm {
+	if x != nil {
+		return x.Candidate
+	}
+	return nil
+}
+
+func (x *TrafficSum) GetControl() *TrafficArm {
+	if x != nil {
+		return x.Control
+	}
+	return nil
+}
+
+type TrafficArm struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests uint64                 `protobuf:"varint,1,opt,name=requests,proto3" json:"requests,omitempty"`
+	Failed   uint64                 `protobuf:"varint,2,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The requests that were slow by the standard of their own host's past.
+	Slow uint64 `protobuf:"varint,3,opt,name=slow,proto3" json:"slow,omitempty"`
+	// How many hosts have each score, from the lowest up. A host's score says how much its requests suggest that it does
+	// worse than in its own past.
+	HostsByFailureScore []uint32 `protobuf:"varint,4,rep,packed,name=hosts_by_failure_score,json=hostsByFailureScore,proto3" json:"hosts_by_failure_score,omitempty"`
+	HostsByLatencyScore []uint32 `protobuf:"varint,5,rep,packed,name=hosts_by_latency_score,json=hostsByLatencyScore,proto3" json:"hosts_by_latency_score,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *TrafficArm) Reset() {
+	*x = TrafficArm{}
+	mi := &file_link_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficArm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficArm) ProtoMessage() {}
+
+func (x *TrafficArm) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficArm.ProtoReflect.Descriptor instead.
+func (*TrafficArm) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TrafficArm) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *TrafficArm) GetFailed() uint64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *TrafficArm) GetSlow() uint64 {
+	if x != nil {
+		return x.Slow
+	}
+	return 0
+}
+
+func (x *TrafficArm) GetHostsByFailureScore() []uint32 {
+	if x != nil {
+		return x.HostsByFailureScore
+	}
+	return nil
+}
+
+func (x *TrafficArm) GetHostsByLatencyScore() []uint32 {
+	if x != nil {
+		return x.HostsByLatencyScore
 	}
 	return nil
 }
@@ -1165,7 +1455,7 @@ type Aggregate struct {
 
 func (x *Aggregate) Reset() {
 	*x = Aggregate{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1467,7 @@ func (x *Aggregate) String() string {
 func (*Aggregate) ProtoMessage() {}
 
 func (x *Aggregate) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1480,7 @@ func (x *Aggregate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aggregate.ProtoReflect.Descriptor instead.
 func (*Aggregate) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Aggregate) GetService() string {
@@ -1231,7 +1521,7 @@ type FactSet struct {
 
 func (x *FactSet) Reset() {
 	*x = FactSet{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1533,7 @@ func (x *FactSet) String() string {
 func (*FactSet) ProtoMessage() {}
 
 func (x *FactSet) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1546,7 @@ func (x *FactSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FactSet.ProtoReflect.Descriptor instead.
 func (*FactSet) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FactSet) GetFact() *Fact {
@@ -1283,7 +1573,7 @@ type AskBatch struct {
 
 func (x *AskBatch) Reset() {
 	*x = AskBatch{}
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1585,7 @@ func (x *AskBatch) String() string {
 func (*AskBatch) ProtoMessage() {}
 
 func (x *AskBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1598,7 @@ func (x *AskBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskBatch.ProtoReflect.Descriptor instead.
 func (*AskBatch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{17}
+	return file_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AskBatch) GetRoot() []byte {
@@ -1335,7 +1625,7 @@ type GrantReply struct {
 
 func (x *GrantReply) Reset() {
 	*x = GrantReply{}
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1637,7 @@ func (x *GrantReply) String() string {
 func (*GrantReply) ProtoMessage() {}
 
 func (x *GrantReply) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1650,7 @@ func (x *GrantReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantReply.ProtoReflect.Descriptor instead.
 func (*GrantReply) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{18}
+	return file_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GrantReply) GetRoot() []byte {
@@ -1389,7 +1679,7 @@ type ProofBatch struct {
 
 func (x *ProofBatch) Reset() {
 	*x = ProofBatch{}
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1691,7 @@ func (x *ProofBatch) String() string {
 func (*ProofBatch) ProtoMessage() {}
 
 func (x *ProofBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1704,7 @@ func (x *ProofBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofBatch.ProtoReflect.Descriptor instead.
 func (*ProofBatch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{19}
+	return file_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProofBatch) GetNonce() []byte {
@@ -1449,7 +1739,7 @@ type Catalogue struct {
 
 func (x *Catalogue) Reset() {
 	*x = Catalogue{}
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1751,7 @@ func (x *Catalogue) String() string {
 func (*Catalogue) ProtoMessage() {}
 
 func (x *Catalogue) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1764,7 @@ func (x *Catalogue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalogue.ProtoReflect.Descriptor instead.
 func (*Catalogue) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{20}
+	return file_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Catalogue) GetVersion() uint64 {
@@ -1503,7 +1793,7 @@ type CatalogueEntry struct {
 
 func (x *CatalogueEntry) Reset() {
 	*x = CatalogueEntry{}
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1805,7 @@ func (x *CatalogueEntry) String() string {
 func (*CatalogueEntry) ProtoMessage() {}
 
 func (x *CatalogueEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1818,7 @@ func (x *CatalogueEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogueEntry.ProtoReflect.Descriptor instead.
 func (*CatalogueEntry) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{21}
+	return file_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CatalogueEntry) GetService() string {
@@ -1562,7 +1852,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1864,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1877,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{22}
+	return file_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Inventory) GetBuilds() []string {
@@ -1602,12 +1892,19 @@ var File_link_proto protoreflect.FileDescriptor
 const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"link.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\x1a\vswarm.proto\"\xa3\x01\n" +
+	"link.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\x1a\vswarm.proto\"\xd8\x01\n" +
 	"\vHostToRelay\x12,\n" +
 	"\x06report\x18\x01 \x01(\v2\x14.fleetwave.v1.ReportR\x06report\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x11.fleetwave.v1.AskR\x03ask\x12)\n" +
 	"\x05proof\x18\x03 \x01(\v2\x13.fleetwave.v1.ProofR\x05proof\x12\x16\n" +
-	"\x06repeat\x18\x04 \x01(\bR\x06repeat\"\xd1\x02\n" +
+	"\x06repeat\x18\x04 \x01(\bR\x06repeat\x123\n" +
+	"\atraffic\x18F \x03(\v2\x19.fleetwave.v1.HostTrafficR\atraffic\"\xbf\x01\n" +
+	"\vHostTraffic\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
+	"\arollout\x18\x03 \x01(\tR\arollout\x121\n" +
+	"\x05total\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x12/\n" +
+	"\x04past\x18\x05 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x04past\"\xd1\x02\n" +
 	"\vRelayToHost\x125\n" +
 	"\vmember_list\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12*\n" +
@@ -1696,13 +1993,29 @@ const file_link_proto_rawDesc = "" +
 	"challenges\x127\n" +
 	"\bstatuses\x18\b \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bstatuses\x125\n" +
 	"\tcatalogue\x18\t \x01(\v2\x17.fleetwave.v1.CatalogueR\tcatalogueB\x0f\n" +
-	"\r_absent_hosts\"~\n" +
+	"\r_absent_hosts\"\xb3\x01\n" +
 	"\aSummary\x12(\n" +
 	"\rpresent_hosts\x18\x01 \x01(\fH\x00R\fpresentHosts\x88\x01\x01\x127\n" +
 	"\n" +
 	"aggregates\x18\x02 \x03(\v2\x17.fleetwave.v1.AggregateR\n" +
-	"aggregatesB\x10\n" +
-	"\x0e_present_hosts\"\xfc\x01\n" +
+	"aggregates\x123\n" +
+	"\atraffic\x18F \x01(\v2\x19.fleetwave.v1.TrafficSumsR\atrafficB\x10\n" +
+	"\x0e_present_hosts\";\n" +
+	"\vTrafficSums\x12,\n" +
+	"\x04sums\x18\x01 \x03(\v2\x18.fleetwave.v1.TrafficSumR\x04sums\"\xaa\x01\n" +
+	"\n" +
+	"TrafficSum\x12\x18\n" +
+	"\arollout\x18\x01 \x01(\tR\arollout\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x126\n" +
+	"\tcandidate\x18\x03 \x01(\v2\x18.fleetwave.v1.TrafficArmR\tcandidate\x122\n" +
+	"\acontrol\x18\x04 \x01(\v2\x18.fleetwave.v1.TrafficArmR\acontrol\"\xbe\x01\n" +
+	"\n" +
+	"TrafficArm\x12\x1a\n" +
+	"\brequests\x18\x01 \x01(\x04R\brequests\x12\x16\n" +
+	"\x06failed\x18\x02 \x01(\x04R\x06failed\x12\x12\n" +
+	"\x04slow\x18\x03 \x01(\x04R\x04slow\x123\n" +
+	"\x16hosts_by_failure_score\x18\x04 \x03(\rR\x13hostsByFailureScore\x123\n" +
+	"\x16hosts_by_latency_score\x18\x05 \x03(\rR\x13hostsByLatencyScore\"\xfc\x01\n" +
 	"\tAggregate\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12+\n" +
 	"\x05facts\x18\x02 \x03(\v2\x15.fleetwave.v1.FactSetR\x05facts\x12A\n" +
@@ -1749,83 +2062,95 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_link_proto_goTypes = []any{
 	(Fact_Kind)(0),         // 0: fleetwave.v1.Fact.Kind
 	(*HostToRelay)(nil),    // 1: fleetwave.v1.HostToRelay
-	(*RelayToHost)(nil),    // 2: fleetwave.v1.RelayToHost
-	(*Report)(nil),         // 3: fleetwave.v1.Report
-	(*ServiceReport)(nil),  // 4: fleetwave.v1.ServiceReport
-	(*Fact)(nil),           // 5: fleetwave.v1.Fact
-	(*Ask)(nil),            // 6: fleetwave.v1.Ask
-	(*Activation)(nil),     // 7: fleetwave.v1.Activation
-	(*Grant)(nil),          // 8: fleetwave.v1.Grant
-	(*Permit)(nil),         // 9: fleetwave.v1.Permit
-	(*Challenge)(nil),      // 10: fleetwave.v1.Challenge
-	(*Proof)(nil),          // 11: fleetwave.v1.Proof
-	(*ToLeader)(nil),       // 12: fleetwave.v1.ToLeader
-	(*Greeting)(nil),       // 13: fleetwave.v1.Greeting
-	(*FromLeader)(nil),     // 14: fleetwave.v1.FromLeader
-	(*Summary)(nil),        // 15: fleetwave.v1.Summary
-	(*Aggregate)(nil),      // 16: fleetwave.v1.Aggregate
-	(*FactSet)(nil),        // 17: fleetwave.v1.FactSet
-	(*AskBatch)(nil),       // 18: fleetwave.v1.AskBatch
-	(*GrantReply)(nil),     // 19: fleetwave.v1.GrantReply
-	(*ProofBatch)(nil),     // 20: fleetwave.v1.ProofBatch
-	(*Catalogue)(nil),      // 21: fleetwave.v1.Catalogue
-	(*CatalogueEntry)(nil), // 22: fleetwave.v1.CatalogueEntry
-	(*Inventory)(nil),      // 23: fleetwave.v1.Inventory
-	nil,                    // 24: fleetwave.v1.Aggregate.TroublesEntry
-	(*Signed)(nil),         // 25: fleetwave.v1.Signed
-	(*Neighbourhood)(nil),  // 26: fleetwave.v1.Neighbourhood
-	(*Flow)(nil),           // 27: fleetwave.v1.Flow
-	(*Node)(nil),           // 28: fleetwave.v1.Node
-	(*ServiceStatus)(nil),  // 29: fleetwave.v1.ServiceStatus
-	(*Stage)(nil),          // 30: fleetwave.v1.Stage
+	(*HostTraffic)(nil),    // 2: fleetwave.v1.HostTraffic
+	(*RelayToHost)(nil),    // 3: fleetwave.v1.RelayToHost
+	(*Report)(nil),         // 4: fleetwave.v1.Report
+	(*ServiceReport)(nil),  // 5: fleetwave.v1.ServiceReport
+	(*Fact)(nil),           // 6: fleetwave.v1.Fact
+	(*Ask)(nil),            // 7: fleetwave.v1.Ask
+	(*Activation)(nil),     // 8: fleetwave.v1.Activation
+	(*Grant)(nil),          // 9: fleetwave.v1.Grant
+	(*Permit)(nil),         // 10: fleetwave.v1.Permit
+	(*Challenge)(nil),      // 11: fleetwave.v1.Challenge
+	(*Proof)(nil),          // 12: fleetwave.v1.Proof
+	(*ToLeader)(nil),       // 13: fleetwave.v1.ToLeader
+	(*Greeting)(nil),       // 14: fleetwave.v1.Greeting
+	(*FromLeader)(nil),     // 15: fleetwave.v1.FromLeader
+	(*Summary)(nil),        // 16: fleetwave.v1.Summary
+	(*TrafficSums)(nil),    // 17: fleetwave.v1.TrafficSums
+	(*TrafficSum)(nil),     // 18: fleetwave.v1.TrafficSum
+	(*TrafficArm)(nil),     // 19: fleetwave.v1.TrafficArm
+	(*Aggregate)(nil),      // 20: fleetwave.v1.Aggregate
+	(*FactSet)(nil),        // 21: fleetwave.v1.FactSet
+	(*AskBatch)(nil),       // 22: fleetwave.v1.AskBatch
+	(*GrantReply)(nil),     // 23: fleetwave.v1.GrantReply
+	(*ProofBatch)(nil),     // 24: fleetwave.v1.ProofBatch
+	(*Catalogue)(nil),      // 25: fleetwave.v1.Catalogue
+	(*CatalogueEntry)(nil), // 26: fleetwave.v1.CatalogueEntry
+	(*Inventory)(nil),      // 27: fleetwave.v1.Inventory
+	nil,                    // 28: fleetwave.v1.Aggregate.TroublesEntry
+	(*RequestCounts)(nil),  // 29: fleetwave.v1.RequestCounts
+	(*Signed)(nil),         // 30: fleetwave.v1.Signed
+	(*Neighbourhood)(nil),  // 31: fleetwave.v1.Neighbourhood
+	(*Flow)(nil),           // 32: fleetwave.v1.Flow
+	(*Node)(nil),           // 33: fleetwave.v1.Node
+	(*ServiceStatus)(nil),  // 34: fleetwave.v1.ServiceStatus
+	(*Stage)(nil),          // 35: fleetwave.v1.Stage
 }
 var file_link_proto_depIdxs = []int32{
-	3,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
-	6,  // 1: fleetwave.v1.HostToRelay.ask:type_name -> fleetwave.v1.Ask
-	11, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
-	25, // 3: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
-	25, // 4: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
-	26, // 5: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
-	9,  // 6: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
-	10, // 7: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
-	4,  // 8: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
-	5,  // 9: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
-	27, // 10: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
-	0,  // 11: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
-	7,  // 12: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
-	7,  // 13: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
-	7,  // 14: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
-	25, // 15: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
-	13, // 16: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
-	15, // 17: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
-	18, // 18: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
-	20, // 19: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
-	23, // 20: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	25, // 21: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	28, // 22: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	25, // 23: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	19, // 24: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	10, // 25: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	29, // 26: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	21, // 27: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	16, // 28: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	17, // 29: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	24, // 30: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	27, // 31: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	5,  // 32: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	7,  // 33: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	25, // 34: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	22, // 35: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	30, // 36: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	4,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
+	7,  // 1: fleetwave.v1.HostToRelay.ask:type_name -> fleetwave.v1.Ask
+	12, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
+	2,  // 3: fleetwave.v1.HostToRelay.traffic:type_name -> fleetwave.v1.HostTraffic
+	29, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	29, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
+	30, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
+	30, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
+	31, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
+	10, // 9: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
+	11, // 10: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
+	5,  // 11: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
+	6,  // 12: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
+	32, // 13: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
+	0,  // 14: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
+	8,  // 15: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
+	8,  // 16: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
+	8,  // 17: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
+	30, // 18: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	14, // 19: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
+	16, // 20: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
+	22, // 21: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
+	24, // 22: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
+	27, // 23: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
+	30, // 24: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	33, // 25: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	30, // 26: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	23, // 27: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	11, // 28: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	34, // 29: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	25, // 30: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	20, // 31: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	17, // 32: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	18, // 33: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	19, // 34: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	19, // 35: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	21, // 36: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	28, // 37: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	32, // 38: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 39: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 40: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	30, // 41: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	26, // 42: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	35, // 43: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -1836,15 +2161,15 @@ func file_link_proto_init() {
 	file_fleet_proto_init()
 	file_control_proto_init()
 	file_swarm_proto_init()
-	file_link_proto_msgTypes[13].OneofWrappers = []any{}
 	file_link_proto_msgTypes[14].OneofWrappers = []any{}
+	file_link_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
