@@ -847,7 +847,9 @@ type RegisterBuildRequest struct {
 	Build     string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
 	SizeBytes int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Set by a builder: the commit that was built.
-	Commit        string `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	Commit string `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The earlier builds that the publisher can make deltas against, best first.
+	Bases         []string `protobuf:"bytes,6,rep,name=bases,proto3" json:"bases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,12 +912,20 @@ func (x *RegisterBuildRequest) GetCommit() string {
 	return ""
 }
 
+func (x *RegisterBuildRequest) GetBases() []string {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
 type RegisterBuildResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A signed BuildSignature.
 	Signature *Signed `protobuf:"bytes,1,opt,name=signature,json=seal,proto3" json:"signature,omitempty"`
 	Stores    []*Node `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
-	// The build that the fleet holds.
+	// The build to upload against: one of the request's bases if the stores have one, and otherwise the build that the
+	// fleet holds.
 	Base          string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4529,13 +4539,14 @@ const file_control_proto_rawDesc = "" +
 	"\x0ewithdrawn_with\x18\x03 \x01(\tR\rwithdrawnWith\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
-	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"}\n" +
+	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\x93\x01\n" +
 	"\x14RegisterBuildRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x16\n" +
-	"\x06commit\x18\x05 \x01(\tR\x06commit\"\x86\x01\n" +
+	"\x06commit\x18\x05 \x01(\tR\x06commit\x12\x14\n" +
+	"\x05bases\x18\x06 \x03(\tR\x05bases\"\x86\x01\n" +
 	"\x15RegisterBuildResponse\x12-\n" +
 	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
 	"\x06stores\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\x06stores\x12\x12\n" +

@@ -2063,9 +2063,11 @@ type Build struct {
 	Registered   *Stamp                 `protobuf:"bytes,3,opt,name=registered,proto3" json:"registered,omitempty"`
 	RegisteredBy string                 `protobuf:"bytes,4,opt,name=registered_by,json=registeredBy,proto3" json:"registered_by,omitempty"`
 	// Absent until the build is whole, verified and synced in stores of two regions.
-	Ready         *Stamp   `protobuf:"bytes,5,opt,name=ready,proto3" json:"ready,omitempty"`
-	Stores        []string `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
-	Service       string   `protobuf:"bytes,7,opt,name=service,proto3" json:"service,omitempty"`
+	Ready   *Stamp   `protobuf:"bytes,5,opt,name=ready,proto3" json:"ready,omitempty"`
+	Stores  []string `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
+	Service string   `protobuf:"bytes,7,opt,name=service,proto3" json:"service,omitempty"`
+	// The build against which the publisher made its deltas, if any. The other stores fetch the same deltas.
+	UploadBase    string `protobuf:"bytes,15,opt,name=upload_base,json=uploadBase,proto3" json:"upload_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2145,6 +2147,13 @@ func (x *Build) GetStores() []string {
 func (x *Build) GetService() string {
 	if x != nil {
 		return x.Service
+	}
+	return ""
+}
+
+func (x *Build) GetUploadBase() string {
+	if x != nil {
+		return x.UploadBase
 	}
 	return ""
 }
@@ -3784,7 +3793,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fpass_if_missing\x18\t \x01(\bR\rpassIfMissingB\x06\n" +
 	"\x04_maxB\f\n" +
 	"\n" +
-	"_max_ratio\"\xed\x01\n" +
+	"_max_ratio\"\x8e\x02\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -3795,7 +3804,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\rregistered_by\x18\x04 \x01(\tR\fregisteredBy\x12)\n" +
 	"\x05ready\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\x05ready\x12\x16\n" +
 	"\x06stores\x18\x06 \x03(\tR\x06stores\x12\x18\n" +
-	"\aservice\x18\a \x01(\tR\aservice\"\xa5\x01\n" +
+	"\aservice\x18\a \x01(\tR\aservice\x12\x1f\n" +
+	"\vupload_base\x18\x0f \x01(\tR\n" +
+	"uploadBase\"\xa5\x01\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +

@@ -31,7 +31,7 @@ type Offer struct {
 	// A signed BuildSignature, from RegisterBuild.
 	Signature *Signed `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
 	Manifest  []byte  `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// The build that the fleet holds. Chunks that it shares with this one are not sent.
+	// An earlier build. Chunks that it shares with this one are not sent, and others may be sent as deltas against it.
 	Base          string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -152,7 +152,9 @@ type Receipt struct {
 	// Why the store gives up.
 	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The failure is the publisher's, so no other store would do better.
-	Rejected      bool `protobuf:"varint,5,opt,name=rejected,proto3" json:"rejected,omitempty"`
+	Rejected bool `protobuf:"varint,5,opt,name=rejected,proto3" json:"rejected,omitempty"`
+	// The chunks in lacks may be sent as deltas against the offer's base.
+	TakesDeltas   bool `protobuf:"varint,6,opt,name=takes_deltas,json=takesDeltas,proto3" json:"takes_deltas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +220,13 @@ func (x *Receipt) GetFailure() string {
 func (x *Receipt) GetRejected() bool {
 	if x != nil {
 		return x.Rejected
+	}
+	return false
+}
+
+func (x *Receipt) GetTakesDeltas() bool {
+	if x != nil {
+		return x.TakesDeltas
 	}
 	return false
 }
@@ -409,14 +418,15 @@ const file_store_proto_rawDesc = "" +
 	"\bDelivery\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\rR\x05chunk\x12\x1f\n" +
 	"\vpiece_bytes\x18\x02 \x01(\rR\n" +
-	"pieceBytes\"\x8c\x01\n" +
+	"pieceBytes\"\xaf\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05lacks\x18\x01 \x03(\rR\x05lacks\x12\x1d\n" +
 	"\n" +
 	"done_bytes\x18\x02 \x01(\x03R\tdoneBytes\x12\x16\n" +
 	"\x06stored\x18\x03 \x01(\bR\x06stored\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x1a\n" +
-	"\brejected\x18\x05 \x01(\bR\brejected\"W\n" +
+	"\brejected\x18\x05 \x01(\bR\brejected\x12!\n" +
+	"\ftakes_deltas\x18\x06 \x01(\bR\vtakesDeltas\"W\n" +
 	"\x0fWriteLogRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x12\n" +

@@ -152,18 +152,26 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, log i
 		return "", err
 	}
 
+	bases, releaseBases := space.outputs.bases()
+	defer releaseBases()
+	if kept, release := space.outputs.keep(tree, service.Source.Output, output); kept != nil {
+		free()
+		output, free = kept, release
+	}
+
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	awaitReady, err := b.stores.publish(ctx, service.Name, commit, output)
+	awaitReady, err := b.stores.publish(ctx, service.Name, commit, output, bases)
 	if err != nil {
 		free()
 		return "", err
 	}
-	// Until a second region has the build, this checkout has its only spare copy, so the checkout stays reserved. The
-	// job does not wait for that, and only the latest build is reserved, so a store that stays down neither stops
-	// builds nor fills the disk.
+	// Until a second region has the build, this builder has its only spare copy, so the files stay reserved. The job
+	// does not wait for that, and only the latest build is reserved, so a store that stays down neither stops builds nor
+	// fills the disk.
 	space.setBackgroundTask(func(ctx context.Context) {
 		defer free()
+		defer output.Index() // Made now, the index does not delay the next build's upload.
 		if err := awaitReady(ctx); err != nil && ctx.Err() == nil {
 			b.log.Warn("a build did not reach two regions", "build", fleet.Short(output.Manifest.ID()), "err", err)
 		}

@@ -64,7 +64,8 @@ type controllers interface {
 // stores is where builds and their logs go.
 type stores interface {
 	// publish returns once one store has the build. Until awaitReady returns, the build's files may be needed again.
-	publish(ctx context.Context, service, commit string, build *artifact.Source) (
+	// Bases are the earlier builds that are still on this disk, newest first.
+	publish(ctx context.Context, service, commit string, build *artifact.Source, bases []*artifact.Source) (
 		awaitReady func(context.Context) error, err error)
 	openLog(service, commit string) io.WriteCloser
 }
@@ -183,9 +184,9 @@ func (o commitRegistry) RegisterBuild(ctx context.Context, req *api.RegisterBuil
 }
 
 func (f fleetStores) publish(
-	ctx context.Context, service, commit string, build *artifact.Source,
+	ctx context.Context, service, commit string, build *artifact.Source, bases []*artifact.Source,
 ) (func(context.Context) error, error) {
-	p, err := publish.Register(ctx, commitRegistry{f.client, commit}, f.id, service, build)
+	p, err := publish.Register(ctx, commitRegistry{f.client, commit}, f.id, service, build, bases...)
 	if err != nil {
 		return nil, err
 	}

@@ -41,6 +41,7 @@ type world struct {
 	lost     bool
 	finished map[string]*api.FinishCommitRequest
 	builds   map[string]string // the bytes of each
+	bases    []string          // the bytes of the bases that came with the latest build
 	logs     strings.Builder
 }
 
@@ -169,12 +170,17 @@ func (w *world) FinishCommit(_ context.Context, req *api.FinishCommitRequest) (*
 	return &api.Done{}, nil
 }
 
-func (w *world) publish(_ context.Context, _, _ string, build *artifact.Source) (func(context.Context) error, error) {
+func (w *world) publish(_ context.Context, _, _ string, build *artifact.Source, bases []*artifact.Source) (func(context.Context) error, error) {
 	data := make([]byte, build.Manifest.Size())
 	_, err := build.ReadAt(data, 0)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.builds[build.Manifest.ID()] = strings.TrimSpace(string(data))
+	w.bases = nil
+	for _, base := range bases {
+		data, _ := base.ReadChunk(0, nil)
+		w.bases = append(w.bases, strings.TrimSpace(string(data)))
+	}
 	return func(context.Context) error { return nil }, err
 }
 
@@ -479,4 +485,19 @@ func TestNoLinkThatIsMadeLaterLeadsOutOfTheCheckout(t *testing.T) {
 	if _, err := source.ReadChunk(0, nil); err == nil {
 		t.Error("the builder read its own key for the build")
 	}
+}
+
+func TestTheLatestOutputsAreKeptAsBases(t *testing.T) {
+	w := newWorld(t)
+	b := w.builder(Config{})
+	for _, script := range []string{"echo 1 > out", "echo 2 > out", "mkdir out; echo 3 > out/file", "echo 4 > out"} {
+		w.outcome(b, w.script(script))
+	}
+	if got := strings.Join(w.bases, " "); got != "3 2" {
+		t.Errorf("the fourth build came with the bases %q", got)
+	}
+	w.until("the older outputs to be removed", func() bool {
+		kept, _ := os.ReadDir(filepath.Join(b.dir, "web", "outputs"))
+		return len(kept) == keptOutputs
+	})
 }

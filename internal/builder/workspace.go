@@ -17,13 +17,14 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/tail"
 )
 
-// A workspace is one service's folder. It holds the mirror, the home folder of the service's builds, and one checkout
-// for each concurrent build. Only the builder can add or replace these entries, so their paths can be trusted. The
-// contents of the home folder and the checkouts cannot.
+// A workspace is one service's folder. It holds the mirror, the home folder of the service's builds, the latest
+// outputs, and one checkout for each concurrent build. Only the builder can add or replace these entries,
+// so their paths can be trusted. The contents of the home folder and the checkouts cannot.
 type workspace struct {
-	dir    string
-	mirror *mirror
-	refs   int // how many watchers and builds are using it; guarded by builder.mu
+	dir     string
+	mirror  *mirror
+	outputs outputs
+	refs    int // how many watchers and builds are using it; guarded by builder.mu
 
 	mu              sync.Mutex
 	busy            map[int]bool // the numbers of the checkouts in use
@@ -39,6 +40,7 @@ func (b *builder) workspace(service string) (space *workspace, release func()) {
 	if space == nil {
 		dir := filepath.Join(b.dir, service)
 		space = &workspace{dir: dir, mirror: &mirror{dir: filepath.Join(dir, "mirror.git")}, busy: map[int]bool{}}
+		space.outputs.dir = filepath.Join(dir, "outputs")
 		b.workspaces[service] = space
 	}
 	space.refs++

@@ -105,7 +105,7 @@ func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildReques
 		}
 		return &api.RegisterBuildResponse{
 			Signature: c.Identity.Authority().Sign(&api.BuildSignature{Build: req.Build}),
-			Stores:    c.Identity.Servers(api.Role_ROLE_STORE), Base: svc.Base(),
+			Stores:    c.Identity.Servers(api.Role_ROLE_STORE), Base: svc.StoreBase(req.Build),
 		}, 0, nil
 	})
 }

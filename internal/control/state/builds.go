@@ -51,11 +51,22 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: svc.Name()}
 	}
 	b.Registered, b.RegisteredBy = s.data.Now, by
+	b.UploadBase = svc.firstReady(req.Bases, b.Id)
 	if c := svc.CommitByID(req.Commit); c != nil && c.Built == nil {
 		c.Storing = b.Id
 	}
 	svc.Builds = append(slices.DeleteFunc(svc.Builds, func(old *api.Build) bool { return old == b }), b)
 	return nil
+}
+
+// firstReady returns the first of the builds that is ready, apart from except, or "".
+func (svc *Service) firstReady(builds []string, except string) string {
+	for _, id := range builds {
+		if id != except && svc.Build(id).GetReady() != nil {
+			return id
+		}
+	}
+	return ""
 }
 
 func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
@@ -107,6 +118,15 @@ func (svc *Service) Base() string {
 	return svc.Stable().GetBuild()
 }
 
+// StoreBase returns the build against which stores should receive this one. They use the same base as its publisher,
+// whose deltas they then only have to forward.
+func (svc *Service) StoreBase(build string) string {
+	if base := svc.Build(build).GetUploadBase(); base != "" && svc.Build(base) != nil {
+		return base
+	}
+	return svc.Base()
+}
+
 // Catalogue lists the builds that stores must keep: first those that hosts need, and then the rest, newest first.
 func (s *State) Catalogue() *api.Catalogue {
 	var needed, rest []*api.CatalogueEntry
@@ -114,13 +134,16 @@ func (s *State) Catalogue() *api.Catalogue {
 		staged := map[string]bool{}
 		for _, stage := range fleet.Stages(svc.Goal) {
 			staged[stage.Build] = true
+			if svc.Build(stage.Build).GetUploadBase() != "" {
+				stage = newStage(stage.Build, stage.SizeBytes, svc.StoreBase(stage.Build))
+			}
 			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: stage})
 		}
 		contender := true
 		for _, b := range slices.Backward(svc.Builds) {
 			contender = contender && b.Ready == nil
 			if !staged[b.Id] {
-				stage := newStage(b.Id, b.SizeBytes, svc.Base())
+				stage := newStage(b.Id, b.SizeBytes, svc.StoreBase(b.Id))
 				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: stage, Contender: contender})
 			}
 		}

@@ -21,9 +21,10 @@ var differs freeList[differ]
 const minPackBytes = 16
 
 // Delta returns, in buf, a piece that gives plain in terms of the indexed base, or nil if that is no better than
-// Encode. Offset is where plain lies in its own build. The base's stream must fail rather than give damaged bytes.
+// Encode, or the index is nil. Offset is where plain lies in its own build. If the base's stream gives damaged bytes, the
+// piece will not decode.
 func (x *Index) Delta(plain []byte, offset int64, buf []byte) []byte {
-	if looksRandom(plain) && !x.related(plain) {
+	if x == nil || looksRandom(plain) && !x.related(plain) {
 		return nil
 	}
 	d := differs.get()

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,11 @@ type Source struct {
 	root     string
 	open     func(path string) (*os.File, error)
 	sums     []Checksum // of each chunk, to notice a file that changes after it was hashed
+	// singleFile means that the build was made from one file in root, and not from root itself.
+	singleFile bool
+
+	indexed sync.Once
+	index   *Index
 }
 
 // Cut makes a build of the file or the folder at path: it cuts the contents into chunks and hashes them, on all cores.
@@ -32,7 +38,11 @@ func Cut(path string) (*Source, error) { return cutWithOpener(path, os.Open) }
 // the folder, even if a file is replaced by a symlink later. The folder's path must be absolute and contain no
 // symlinks.
 func CutInside(folder, path string) (*Source, error) {
-	return cutWithOpener(path, func(file string) (*os.File, error) {
+	return cutWithOpener(path, openInside(folder))
+}
+
+func openInside(folder string) func(string) (*os.File, error) {
+	return func(file string) (*os.File, error) {
 		root, err := os.OpenRoot(folder)
 		if err != nil {
 			return nil, err
@@ -40,7 +50,24 @@ func CutInside(folder, path string) (*Source, error) {
 		defer root.Close()
 		// Without O_NONBLOCK, a file that was swapped for a named pipe would keep the caller waiting for ever.
 		return root.OpenFile("."+strings.TrimPrefix(file, folder), os.O_RDONLY|unix.O_NONBLOCK, 0)
-	})
+	}
+}
+
+// MovedTo returns the same build after its file or folder has been moved into the folder dir, under the same name. As with
+// CutInside, nothing is ever read from outside dir.
+func (s *Source) MovedTo(dir string) *Source {
+	root := dir
+	if !s.singleFile {
+		root = filepath.Join(dir, filepath.Base(s.root))
+	}
+	return &Source{Manifest: s.Manifest, root: root, open: openInside(dir), sums: s.sums, singleFile: s.singleFile}
+}
+
+// Index returns the index with which deltas are made against this build, or nil if its files cannot be read. The first
+// call reads the whole build. The files are not checked: if they have changed, the deltas will not decode.
+func (s *Source) Index() *Index {
+	s.indexed.Do(func() { s.index, _ = NewIndex(Base{Manifest: s.Manifest, Stream: s}, runtime.GOMAXPROCS(0)) })
+	return s.index
 }
 
 func cutWithOpener(path string, open func(string) (*os.File, error)) (*Source, error) {
@@ -68,6 +95,9 @@ func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(si
 		return nil, fmt.Errorf("its manifest would be over the limit of %d bytes", MaxManifestBytes)
 	}
 	s := &Source{Manifest: &Manifest{Files: files, layout: l}, root: root, open: open, sums: make([]Checksum, l.NumChunks())}
+	if whole, err := filepath.Abs(path); err == nil {
+		s.singleFile = whole != root
+	}
 	hashes := make([]byte, l.NumChunks()*sha256.Size)
 	err = l.EachChunk(runtime.GOMAXPROCS(0), func(i int, buf []byte) error {
 		if _, err := s.ReadAt(buf, l.ChunkOffset(i)); err != nil {

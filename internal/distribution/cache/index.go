@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// maxIndexBytes bounds the memory of a store's indexes: 8 bases of 10 GB, or 64 of 200 MB.
-	maxIndexBytes = 512 << 20
+	// maxIndexBytes bounds the memory of a store's indexes: 32 bases of 10 GB. At ten builds a minute, the base that
+	// the fleet holds must outlast those that arrive between two rollouts.
+	maxIndexBytes = 2 << 30
 	// maxIndexWait is how long requests wait for an index to be built. After that, leaving the link idle costs more
 	// than sending whole chunks.
 	maxIndexWait = 2 * time.Second

@@ -12,7 +12,7 @@ const (
 	// pieceCacheLife is how long after its last use a build's pieces are discarded. By then its rollout has passed.
 	pieceCacheLife = 5 * time.Minute
 	// maxPiecesPerChunk bounds the average number of entries for a chunk: one without a base, and a few deltas.
-	maxPiecesPerChunk = 4
+	maxPiecesPerChunk = 8
 )
 
 // A pieceCache keeps the encoded pieces of one build, so that each is encoded once and then only forwarded. They are

@@ -2,6 +2,7 @@
 // commands, which the stores keep.
 //
 // A publisher uploads to one store only. That store seeds each chunk as it arrives, and the other stores fetch from it.
+// A publisher that still has an earlier build, of which the stores have a copy, sends only deltas against it.
 package publish
 
 import (
@@ -44,6 +45,7 @@ type Publication struct {
 	registry Registry
 	id       *identity.Identity
 	source   *artifact.Source
+	base     *artifact.Source // the earlier build that deltas are made against, or nil
 	offer    *api.Offer
 	stores   []*api.Node
 }
@@ -57,22 +59,34 @@ type Progress struct {
 	Sent int64
 }
 
-// Register makes a build known to the controllers. From here on it can be rolled out, and uploaded.
+// Register makes a build known to the controllers. From here on it can be rolled out, and uploaded. Bases are the
+// earlier builds that the caller still has, with the most similar first.
 func Register(ctx context.Context, registry Registry, id *identity.Identity, service string,
-	source *artifact.Source) (*Publication, error) {
+	source *artifact.Source, bases ...*artifact.Source) (*Publication, error) {
 	m := source.Manifest
-	answer, err := registry.RegisterBuild(ctx, &api.RegisterBuildRequest{Service: service, Build: m.ID(), SizeBytes: m.Size()})
+	request := &api.RegisterBuildRequest{Service: service, Build: m.ID(), SizeBytes: m.Size()}
+	for _, base := range bases {
+		request.Bases = append(request.Bases, base.Manifest.ID())
+	}
+	answer, err := registry.RegisterBuild(ctx, request)
 	if err != nil {
 		return nil, fmt.Errorf("registering build %s: %w", fleet.Short(m.ID()), err)
 	}
 	if len(answer.Stores) == 0 {
 		return nil, errors.New("the fleet has no store to publish to: start `fleetwave store` in two regions")
 	}
-	return &Publication{
+	p := &Publication{
 		Build: m.ID(), registry: registry, id: id, source: source, stores: nearestFirst(ctx, id, answer.Stores),
 		offer: &api.Offer{Signature: answer.Signature, Manifest: m.Bytes(), Base: answer.Base},
-	}, nil
+	}
+	if i := slices.Index(request.Bases, answer.Base); i >= 0 {
+		p.base = bases[i]
+	}
+	return p, nil
 }
+
+// SendsDeltas reports whether the stores have one of the bases that were given to Register.
+func (p *Publication) SendsDeltas() bool { return p.base != nil }
 
 // Upload returns nil once the build is whole, verified and synced in one store. If a store fails it goes to the next,
 // and sends only what that one lacks. It calls progress, if that is not nil, several times a second.
@@ -83,7 +97,7 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 	failures := map[string]error{}
 	for {
 		for _, store := range p.stores {
-			u := &upload{source: p.source}
+			u := &upload{source: p.source, base: p.base}
 			err := u.run(ctx, p.id, store, p.offer, func(done int64) {
 				if done > furthest[store.Name] {
 					furthest[store.Name], lastProgress = done, time.Now()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ import (
 const (
 	// maxReaders bounds the chunks being read, compressed or sent at once.
 	maxReaders = 8
+	// maxEncoders takes its place when deltas are made, which takes more processor time than network.
+	maxEncoders = 16
 	// maxRounds bounds how often a store may ask for chunks, since each request starts maxReaders goroutines. A healthy
 	// store asks less often.
 	maxRounds = 8
@@ -37,6 +40,7 @@ func (e permanentError) Unwrap() error { return e.error }
 // An upload is one attempt to give the build to one store.
 type upload struct {
 	source *artifact.Source
+	base   *artifact.Source // may be nil
 	conn   *wire.Conn
 	sent   atomic.Int64
 }
@@ -84,7 +88,7 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 				return fmt.Errorf("it asked for chunks more than %d times", maxRounds)
 			}
 			sending.Go(func() {
-				if err := u.sendChunks(ctx, receipt.Lacks); err != nil {
+				if err := u.sendChunks(ctx, receipt.Lacks, receipt.TakesDeltas); err != nil {
 					abort(err)
 				}
 			})
@@ -95,18 +99,24 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 
 // sendChunks sends these chunks. It does not report network errors, which run sees when it reads the next receipt.
 //
-// A chunk is compressed only while other chunks are queued for the network. So a slow link gets compression and a fast
-// one is not limited by the compressor, with nothing to configure.
-func (u *upload) sendChunks(ctx context.Context, chunks []uint32) error {
+// A chunk is sent as a delta if possible. Otherwise it is compressed only while other chunks are queued for the network.
+// So a slow link gets compression and a fast one is not limited by the compressor, with nothing to configure.
+func (u *upload) sendChunks(ctx context.Context, chunks []uint32, asDeltas bool) error {
 	m := u.source.Manifest
 	for _, i := range chunks {
 		if int(i) >= m.NumChunks() {
 			return fmt.Errorf("it asked for chunk %d of %d", i, m.NumChunks())
 		}
 	}
+	var index *artifact.Index
+	workers := maxReaders
+	if asDeltas && u.base != nil {
+		index = u.base.Index()
+		workers = max(workers, min(runtime.GOMAXPROCS(0), maxEncoders))
+	}
 	readers, ctx := errgroup.WithContext(ctx)
 	var next, waiting atomic.Int64
-	for range maxReaders {
+	for range workers {
 		readers.Go(func() error {
 			plain, packed := make([]byte, m.ChunkBytes()), make([]byte, m.ChunkBytes())
 			for n := int(next.Add(1)); n <= len(chunks) && ctx.Err() == nil; n = int(next.Add(1)) {
@@ -114,7 +124,9 @@ func (u *upload) sendChunks(ctx context.Context, chunks []uint32) error {
 				if err != nil {
 					return permanentError{err}
 				}
-				if waiting.Load() >= maxReaders/2 {
+				if delta := index.Delta(piece, m.ChunkOffset(int(chunks[n-1])), packed); delta != nil {
+					piece = delta
+				} else if waiting.Load() >= maxReaders/2 {
 					piece = artifact.Encode(piece, packed)
 				}
 				header, err := wire.Frame(&api.Delivery{Chunk: chunks[n-1], PieceBytes: uint32(len(piece))})

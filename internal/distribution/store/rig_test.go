@@ -136,7 +136,11 @@ func (r *rig) RegisterBuild(_ context.Context, req *api.RegisterBuildRequest) (*
 	r.mu.Unlock()
 	r.list(builds...)
 	signature := r.fleet.Sign(&api.BuildSignature{Build: req.Build})
-	return &api.RegisterBuildResponse{Signature: signature, Stores: r.builder.Servers(api.Role_ROLE_STORE)}, nil
+	answer := &api.RegisterBuildResponse{Signature: signature, Stores: r.builder.Servers(api.Role_ROLE_STORE)}
+	if len(req.Bases) > 0 {
+		answer.Base = req.Bases[0]
+	}
+	return answer, nil
 }
 
 func (r *rig) GetBuild(_ context.Context, req *api.GetBuildRequest) (*api.Build, error) {

@@ -24,8 +24,9 @@ const (
 	maxUploads = 64
 	// maxCheckers bounds the chunks of one upload that are being hashed and written at once.
 	maxCheckers = 8
-	// maxRounds bounds how often one upload is asked for chunks. A second round means that the disk lost some.
-	maxRounds = 3
+	// maxRounds bounds how often one upload is asked for chunks. A second round means that the disk lost some, or
+	// that a delta could not be decoded.
+	maxRounds = 4
 	// envelopeBytes bounds the other fields of a message that carries a manifest or announces a piece.
 	envelopeBytes = 4 << 10
 	receiptEvery  = 200 * time.Millisecond
@@ -140,7 +141,9 @@ func (s *store) receiveBuild(ctx context.Context, u *upload) error {
 			if rounds > maxRounds {
 				return fmt.Errorf("%d chunks are still missing after asking %d times", len(missing), maxRounds)
 			}
-			if err := u.receiveChunks(c, missing); err != nil {
+			// A delta that cannot be decoded is not the publisher's last word: the next round asks for whole chunks.
+			takesDeltas := rounds == 1 && s.holds(offer.Base)
+			if err := u.receiveChunks(c, missing, takesDeltas); err != nil {
 				return err
 			}
 			continue
@@ -154,6 +157,11 @@ func (s *store) receiveBuild(ctx context.Context, u *upload) error {
 			return errors.New("it is shutting down")
 		}
 	}
+}
+
+func (s *store) holds(build string) bool {
+	stored, _ := s.inventory.has(build)
+	return stored
 }
 
 // openManifest returns the manifest of an offer, if the fleet has signed it.
@@ -202,8 +210,8 @@ func missingChunks(c *cache.Copy) (chunks []uint32) {
 }
 
 // receiveChunks asks the publisher for the missing chunks, and stores that many deliveries.
-func (u *upload) receiveChunks(c *cache.Copy, missing []uint32) error {
-	if err := sendReceipt(u.conn, &api.Receipt{Lacks: missing, DoneBytes: c.HeldBytes()}); err != nil {
+func (u *upload) receiveChunks(c *cache.Copy, missing []uint32, takesDeltas bool) error {
+	if err := sendReceipt(u.conn, &api.Receipt{Lacks: missing, DoneBytes: c.HeldBytes(), TakesDeltas: takesDeltas}); err != nil {
 		return err
 	}
 	checkers, failed := errgroup.WithContext(context.Background())
@@ -219,7 +227,11 @@ func (u *upload) receiveChunks(c *cache.Copy, missing []uint32) error {
 		checkers.Go(func() error {
 			defer func() { buffers <- piece[:cap(piece)] }()
 			err := c.PutPiece(chunk, piece)
-			if errors.Is(err, cache.ErrBadPiece) {
+			undecodable := errors.Is(err, cache.ErrBadPiece) || errors.Is(err, cache.ErrNoBase)
+			switch {
+			case undecodable && takesDeltas:
+				return nil // Either side's copy of the base may be damaged.
+			case undecodable:
 				return rejection{err}
 			}
 			return err

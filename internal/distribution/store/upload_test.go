@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -187,4 +189,44 @@ func (l listing) RegisterBuild(ctx context.Context, req *api.RegisterBuildReques
 	answer, err := l.rig.RegisterBuild(ctx, req)
 	answer.Stores = l.stores
 	return answer, err
+}
+
+// relink returns the content with one byte in every 256 changed, so that no chunk stays the same.
+func relink(content []byte) []byte {
+	next := slices.Clone(content)
+	for i := 0; i < len(next); i += 256 {
+		next[i]++
+	}
+	return next
+}
+
+func TestAPublisherWithABaseSendsOnlyDeltas(t *testing.T) {
+	for name, test := range map[string]struct {
+		harm        func(t *testing.T, old *build, east *rigStore)
+		least, most float64
+	}{
+		"both bases are sound":            {func(*testing.T, *build, *rigStore) {}, 0, 0.02},
+		"the publisher's base is damaged": {func(t *testing.T, old *build, _ *rigStore) { flip(t, old.path, 5000) }, 0.001, 0.1},
+		"the store's base is damaged": {
+			func(t *testing.T, old *build, east *rigStore) { flip(t, east.path(old), 5000) }, 0.001, 0.1,
+		},
+		"the publisher's base is gone": {func(t *testing.T, old *build, _ *rigStore) { must(t, os.Remove(old.path)) }, 1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			east, old := r.store("east"), newBuild(t, random(2<<20))
+			r.publish(old)
+			next := newBuild(t, relink(old.content))
+			test.harm(t, old, east)
+
+			p, err := publish.Register(t.Context(), r, r.builder, "search", next.source, old.source)
+			must(t, err)
+			var sent int64
+			must(t, p.Upload(t.Context(), func(p publish.Progress) { sent = p.Sent }))
+			east.awaitStored(next)
+			if share := float64(sent) / float64(len(next.content)); share < test.least || share > test.most {
+				t.Errorf("sent %.3f of the build, want %v to %v", share, test.least, test.most)
+			}
+		})
+	}
 }

@@ -23,6 +23,7 @@ func (a *app) shipCommand() *cobra.Command {
 	var (
 		request api.StartRolloutRequest
 		detach  bool
+		base    string
 	)
 	c := a.order("ship [PATH]", "Roll out a program built elsewhere, and follow it to its end",
 		func(ctx context.Context, key string, args []string) error {
@@ -39,7 +40,7 @@ func (a *app) shipCommand() *cobra.Command {
 				err     error
 			)
 			if len(args) > 0 {
-				if request.Build, upload, err = a.register(ctx, request.Service, args[0], view); err != nil {
+				if request.Build, upload, err = a.register(ctx, request.Service, args[0], base, view); err != nil {
 					return err
 				}
 			}
@@ -66,6 +67,7 @@ func (a *app) shipCommand() *cobra.Command {
 	a.serviceFlag(c, &request.Service, "the `service` to roll out")
 	c.Flags().StringVar(&request.Build, "build", "", "instead of PATH, a `build` that the stores have")
 	c.Flags().StringVar(&request.Commit, "commit", "", "instead of PATH, a built `commit` to send ahead of the queue")
+	c.Flags().StringVar(&base, "base", "", "the `path` of a program that was shipped earlier; only the differences from it are uploaded")
 	c.Flags().BoolVar(&request.IfIdle, "if-idle", false, "refuse, rather than overtake a rollout that is running")
 	c.Flags().BoolVar(&request.DespiteFreeze, "despite-freeze", false, "go ahead although the service is frozen")
 	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once the stores have the build, without waiting for the rollout to end")
@@ -85,7 +87,7 @@ func (a *app) missingServers() string {
 }
 
 // register makes the program at path known to the fleet, and returns its hash and a function that uploads it.
-func (a *app) register(ctx context.Context, service, path string, view *progress) (build string,
+func (a *app) register(ctx context.Context, service, path, basePath string, view *progress) (build string,
 	upload func(context.Context) error, err error) {
 	source, err := cut(path)
 	if err != nil {
@@ -94,10 +96,21 @@ func (a *app) register(ctx context.Context, service, path string, view *progress
 	for _, warning := range source.Warnings() {
 		view.line("Warning: %s.", warning)
 	}
-	publication, err := publish.Register(ctx, a.client, a.id, service, source)
+	var bases []*artifact.Source
+	if basePath != "" {
+		base, err := artifact.Cut(basePath)
+		if err != nil {
+			return "", nil, err
+		}
+		bases = append(bases, base)
+	}
+	publication, err := publish.Register(ctx, a.client, a.id, service, source, bases...)
 	if err != nil {
 		// Even if the build was registered, no rollout has been requested.
 		return "", nil, refusedError(err)
+	}
+	if basePath != "" && !publication.SendsDeltas() {
+		view.line("Warning: the stores do not have the program at %s, so the upload cannot be a delta against it.", basePath)
 	}
 	return publication.Build, func(ctx context.Context) error {
 		if err := publication.Upload(ctx, view.uploading); err != nil {

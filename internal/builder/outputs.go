@@ -1,0 +1,120 @@
+package builder
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+)
+
+// keptOutputs is two because the newest output may not have reached a second region when the next one needs a base.
+const keptOutputs = 2
+
+// outputs keeps a service's latest builds, so that the next one can be uploaded as a delta against one of them. They are
+// moved out of their checkouts, which costs nothing, and are forgotten when the builder restarts.
+type outputs struct {
+	dir     string
+	created sync.Once
+
+	mu     sync.Mutex
+	latest []*keptOutput // newest first
+}
+
+type keptOutput struct {
+	source *artifact.Source
+	dir    string
+	refs   int // one for its place in outputs.latest, and one for each user; guarded by outputs.mu
+}
+
+// bases returns the kept builds, newest first. Their files stay until release is called.
+func (o *outputs) bases() (sources []*artifact.Source, release func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	taken := slices.Clone(o.latest)
+	for _, kept := range taken {
+		kept.refs++
+		sources = append(sources, kept.source)
+	}
+	return sources, func() { o.release(taken...) }
+}
+
+// keep moves a build out of its checkout, in which it has the path output, and returns it in its new place. Its files stay
+// at least until release is called. The result is nil if the build cannot be moved.
+func (o *outputs) keep(from checkout, output string, source *artifact.Source) (moved *artifact.Source, release func()) {
+	o.created.Do(func() {
+		removeTree(o.dir)
+		_ = os.Mkdir(o.dir, 0o700)
+	})
+	dir, err := os.MkdirTemp(o.dir, "")
+	if err != nil {
+		return nil, nil
+	}
+	if err := moveOut(from.dir, filepath.Clean(output), dir); err != nil {
+		_ = os.Remove(dir)
+		return nil, nil
+	}
+	kept := &keptOutput{source: source.MovedTo(dir), dir: dir, refs: 2}
+
+	o.mu.Lock()
+	all := append([]*keptOutput{kept}, o.latest...)
+	n := min(len(all), keptOutputs)
+	o.latest = all[:n]
+	o.mu.Unlock()
+	o.release(all[n:]...)
+	return kept.source, func() { o.release(kept) }
+}
+
+func (o *outputs) release(released ...*keptOutput) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, kept := range released {
+		kept.refs--
+		if kept.refs == 0 {
+			go removeTree(kept.dir) // Deleting a large build takes seconds.
+		}
+	}
+}
+
+// removeTree removes a folder even if a build has made parts of it read-only. What it cannot remove only takes space.
+func removeTree(dir string) {
+	if os.RemoveAll(dir) == nil {
+		return
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return
+	}
+	defer root.Close()
+	_ = fs.WalkDir(root.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			_ = root.Chmod(path, 0o700)
+		}
+		return nil
+	})
+	_ = os.RemoveAll(dir)
+}
+
+// moveOut moves an entry of a checkout into the folder to. It follows no symlink out of the checkout. It refuses an entry
+// that is itself a symlink, since the files then belong to the build tool's own cache.
+func moveOut(checkout, path, to string) error {
+	root, err := os.OpenRoot(checkout)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if _, err := root.Readlink(path); err == nil {
+		return unix.ELOOP
+	}
+	parent, err := root.OpenFile(filepath.Dir(path), os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	name := filepath.Base(path)
+	return unix.Renameat(int(parent.Fd()), name, unix.AT_FDCWD, filepath.Join(to, name))
+}
