@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -91,8 +92,9 @@ func (d *durability) tickEvery() time.Duration {
 		if (svc.Running() != nil || len(svc.Queue()) > 0) && !d.stores.anyConnected() && !d.stuck() {
 			return storelessTick
 		}
-		// Keep the last entry recent enough for Inevitable.
-		if svc.EndedIndex > d.durableIndex && d.stuckPastDeadline(svc.Latest()) {
+		// Keep the last entry recent enough for Inevitable. The ending may be that of a rollout which the newest overtook.
+		newestTwo := svc.Rollouts[max(0, len(svc.Rollouts)-2):]
+		if svc.EndedIndex > d.durableIndex && slices.ContainsFunc(newestTwo, d.stuckPastDeadline) {
 			every = min(every, fleet.PermitLife/4)
 		}
 	}

@@ -232,6 +232,21 @@ func TestWithNothingDurableOnlyTheDeadlineIsDecided(t *testing.T) {
 	}
 }
 
+func TestAnOvertakenRolloutsEndingIsShownByItsDeadlineThoughNothingIsDurable(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{BakeMs: 280_000, DeadlineMs: 300_000})
+	r.Publish("v2")
+	v1 := r.ship("v1")
+	r.runFor(240 * time.Second)
+	r.cannotMakeDurable = true
+	r.order(statetest.Start("v2"))
+	r.runFor(40 * time.Second)
+	for range 100 {
+		if r.runFor(100 * time.Millisecond); !r.leader.Inevitable(v1) {
+			t.Fatalf("after %v the ending %v cannot be shown", r.Time, v1.Ending)
+		}
+	}
+}
+
 func TestReadinessFollowsTheStores(t *testing.T) {
 	r := newRig(t, 3, nil)
 	id := r.Register("v1")

@@ -175,7 +175,16 @@ func (m *Machine) noteServing(r *api.Release, p *api.Program) {
 		m.edit(r).GaveUp = false
 	}
 	record := m.record(r)
-	if record.GetStrikes()+record.GetExcuses() > 0 && !record.GaveUp && m.reached(time.Duration(p.ReadyNs)+forgivenAfter) {
+	if record.GetStrikes()+record.GetExcuses() == 0 || record.GaveUp {
+		return
+	}
+	wellSince := time.Duration(p.ReadyNs)
+	if record.Strikes > 0 && record.Strikes < MaxTries {
+		// A stop-first release is restarted after every rollback, and may never run for forgivenAfter at a stretch. While
+		// its strikes stand, no candidate is blamed for failing here.
+		wellSince = min(wellSince, cmp.Or(m.failedAt[r.Rollout], m.startedAt))
+	}
+	if m.reached(wellSince + forgivenAfter) {
 		record = m.edit(r)
 		record.Strikes, record.Excuses = 0, 0
 	}
