@@ -31,12 +31,17 @@ relay every 2 s. Each move lost the answers on their way, and closed the spare c
 host took itself to be cut off and started a withdrawn build. Now it does not move while it is searching, and otherwise
 gives a relay 3 s. No rule of `explore` was changed.
 
-Of the next 1,940 seeds, two broke a promise. Neither is explained or fixed yet. They replay at commit 4c85e0e.
+Of the next 1,940 seeds, two broke a promise. A run of 10,960 found no others. They replay at commit 4c85e0e.
 
 - Seed 1000000252 (P9). A stop-first build crashes on all three hosts, yet each rollout of it runs out of time and does not
-  blame it, so the train tries it for ever and a later commit never ships. The stable build had crashed once, long before.
+  blame it, so the train tries it for ever and a later commit never ships. The stable build had crashed twice, long before.
+  Those strikes were forgiven only after five minutes in one stretch, and each rollout restarted the stable build sooner, so
+  the hosts never counted as witnesses. They are now forgiven five minutes after the last failure.
 - Seed 1112 (P1). A rollout was overtaken by an entry that never became durable. Two elections in a row lost entries, and the
-  rollout was still running 88 s after it had been accepted.
+  rollout was still running 88 s after it had been accepted. `GetRollout` may give such an ending once the deadline has passed,
+  but only while the log is fresh, and the leader kept it fresh for the newest rollout alone. It now does so for the overtaken
+  one too. With this seed's short deadline the API would have answered all the same: the violation came from the simulator,
+  which did not read endings as the API does, and now does. The bug needs a longer deadline, and has a test of its own.
 
 ## Figures
 

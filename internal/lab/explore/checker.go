@@ -201,18 +201,29 @@ func (c *checker) Shown(t *world.Term, svc *state.Service) {
 			w.violate("P1", "rollout %s had ended as %v, and is running again", seen.id, seen.ending.Outcome)
 		case ending == nil:
 			seen.seenRunning = true
-		case seen.ending == nil:
-			seen.ending, seen.notDurable = proto.CloneOf(ending), svc.EndedIndex > w.Log.Durable
-			w.note("rollout %s is shown as %v: %s", seen.id, ending.Outcome, ending.Reason)
-			if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
-				w.counts.Successes++
-			} else {
-				w.counts.Rollbacks++
-			}
-		case ending.Outcome != seen.ending.Outcome || !seen.notDurable && !proto.Equal(ending, seen.ending):
-			// A rollback that was shown at the deadline, before it was durable, may be repeated in other words.
-			w.violate("P1", "the ending of rollout %s changed from %v to %v", seen.id, seen.ending, ending)
+		default:
+			c.noteEnding(seen, ending, svc.EndedIndex > w.Log.Durable)
 		}
+	}
+}
+
+func (c *checker) EndingShown(r *api.Rollout) { c.noteEnding(c.watching(r.Id), r.Ending, true) }
+
+// noteEnding requires that a rollout's ending never changes once it has been shown.
+func (c *checker) noteEnding(seen *watched, ending *api.Ending, notDurable bool) {
+	w := c.w
+	switch {
+	case seen.ending == nil:
+		seen.ending, seen.notDurable = proto.CloneOf(ending), notDurable
+		w.note("rollout %s is shown as %v: %s", seen.id, ending.Outcome, ending.Reason)
+		if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
+			w.counts.Successes++
+		} else {
+			w.counts.Rollbacks++
+		}
+	case ending.Outcome != seen.ending.Outcome || !seen.notDurable && !proto.Equal(ending, seen.ending):
+		// A rollback that was shown at the deadline, before it was durable, may be repeated in other words.
+		w.violate("P1", "the ending of rollout %s changed from %v to %v", seen.id, seen.ending, ending)
 	}
 }
 

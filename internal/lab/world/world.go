@@ -69,6 +69,8 @@ type Observer interface {
 	GoalPublished(goal *api.Goal)
 	// Shown is called after each of a leader's steps, with every service whose record it would show to whoever asked.
 	Shown(t *Term, svc *state.Service)
+	// EndingShown is called for a rollout whose ending GetRollout would give, although its service cannot be shown.
+	EndingShown(r *api.Rollout)
 	// AgentStarting may return a tracer for the new agent.
 	AgentStarting(h *Host) hostdriver.Tracer
 	// Ordered is called as an agent sends an order, and ProgramChanging just before a program changes.
