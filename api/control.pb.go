@@ -1574,7 +1574,7 @@ type GetCommitResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Commit  *Commit                `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	// waiting, building, failed, built, canary, staged, rolling_out, held, live or dropped.
+	// waiting, building, failed, built, canary, staged, rolling_out, held, live, dropped, reverted or ignored.
 	Stage       string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	Explanation string `protobuf:"bytes,4,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	Rollout     string `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
@@ -4122,7 +4122,7 @@ type ObserveCommitsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	After   string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	// Oldest first, with id, subject, author and merged.
+	// Oldest first, with id, subject, author, merged, reverts and ignored.
 	Commits []*Commit `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty"`
 	// The branch was rewritten: known commits after `fork` (all of them, if it is empty or unknown) are no longer on it.
 	Rewritten     bool   `protobuf:"varint,4,opt,name=rewritten,proto3" json:"rewritten,omitempty"`
@@ -4248,6 +4248,8 @@ type ClaimCommitResponse struct {
 	Commit  *Commit  `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The commit has failed on this builder before, so nothing that earlier builds left in a checkout is to be used.
 	CleanCheckout bool `protobuf:"varint,3,opt,name=clean_checkout,json=cleanCheckout,proto3" json:"clean_checkout,omitempty"`
+	// The changes that the commit is to be built without, oldest first.
+	LeaveOut      []*Change `protobuf:"bytes,20,rep,name=leave_out,json=leaveOut,proto3" json:"leave_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4303,17 +4305,254 @@ func (x *ClaimCommitResponse) GetCleanCheckout() bool {
 	return false
 }
 
-type ExtendClaimRequest struct {
+func (x *ClaimCommitResponse) GetLeaveOut() []*Change {
+	if x != nil {
+		return x.LeaveOut
+	}
+	return nil
+}
+
+// What one commit did to a branch.
+type Change struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Commit string                 `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The commit that the branch had before it.
+	Before        string `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_control_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *Change) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *Change) GetBefore() string {
+	if x != nil {
+		return x.Before
+	}
+	return ""
+}
+
+type ClaimRevertRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Commit        string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimRevertRequest) Reset() {
+	*x = ClaimRevertRequest{}
+	mi := &file_control_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimRevertRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimRevertRequest) ProtoMessage() {}
+
+func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
+func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{64}
+}
+
+// A culprit to revert. It is empty if there is none.
+type RevertJob struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Culprit       *Change                `protobuf:"bytes,2,opt,name=culprit,proto3" json:"culprit,omitempty"`
+	Because       string                 `protobuf:"bytes,3,opt,name=because,proto3" json:"because,omitempty"`
+	ProvedBy      []string               `protobuf:"bytes,4,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevertJob) Reset() {
+	*x = RevertJob{}
+	mi := &file_control_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevertJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevertJob) ProtoMessage() {}
+
+func (x *RevertJob) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
+func (*RevertJob) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *RevertJob) GetService() *Service {
+	if x != nil {
+		return x.Service
+	}
+	return nil
+}
+
+func (x *RevertJob) GetCulprit() *Change {
+	if x != nil {
+		return x.Culprit
+	}
+	return nil
+}
+
+func (x *RevertJob) GetBecause() string {
+	if x != nil {
+		return x.Because
+	}
+	return ""
+}
+
+func (x *RevertJob) GetProvedBy() []string {
+	if x != nil {
+		return x.ProvedBy
+	}
+	return nil
+}
+
+type FinishRevertRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Culprit string                 `protobuf:"bytes,2,opt,name=culprit,proto3" json:"culprit,omitempty"`
+	// Either the commit on the branch that reverts the culprit, or why this builder cannot push one.
+	Commit        string `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Refusal       string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRevertRequest) Reset() {
+	*x = FinishRevertRequest{}
+	mi := &file_control_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRevertRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRevertRequest) ProtoMessage() {}
+
+func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
+func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *FinishRevertRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *FinishRevertRequest) GetCulprit() string {
+	if x != nil {
+		return x.Culprit
+	}
+	return ""
+}
+
+func (x *FinishRevertRequest) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *FinishRevertRequest) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+type ExtendClaimRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Commit  string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The builder is not building the commit, but is about to push its revert.
+	Revert        bool `protobuf:"varint,20,opt,name=revert,proto3" json:"revert,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4325,7 +4564,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4338,7 +4577,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -4355,6 +4594,13 @@ func (x *ExtendClaimRequest) GetCommit() string {
 	return ""
 }
 
+func (x *ExtendClaimRequest) GetRevert() bool {
+	if x != nil {
+		return x.Revert
+	}
+	return false
+}
+
 type ExtendClaimResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The claim has ended: another builder has the commit, or it no longer needs building.
@@ -4365,7 +4611,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4377,7 +4623,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4390,7 +4636,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -4410,14 +4656,16 @@ type FinishCommitRequest struct {
 	TookMs  int64                  `protobuf:"varint,5,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
 	// One more than the commit's count of rebuilds when it was claimed. A failure counts only if that count has not
 	// changed, which keeps a repeated or late report from counting twice.
-	Attempt       uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// There is neither a build nor a failure, because the commit conflicts with undoing the changes that were to be left out.
+	Conflicts     bool `protobuf:"varint,20,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4429,7 +4677,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4442,7 +4690,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -4485,6 +4733,13 @@ func (x *FinishCommitRequest) GetAttempt() uint32 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *FinishCommitRequest) GetConflicts() bool {
+	if x != nil {
+		return x.Conflicts
+	}
+	return false
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -4820,23 +5075,40 @@ const file_control_proto_rawDesc = "" +
 	"unreadable\x1a=\n" +
 	"\x0fUnreadableEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9b\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xce\x01\n" +
 	"\x13ClaimCommitResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12%\n" +
-	"\x0eclean_checkout\x18\x03 \x01(\bR\rcleanCheckout\"F\n" +
+	"\x0eclean_checkout\x18\x03 \x01(\bR\rcleanCheckout\x121\n" +
+	"\tleave_out\x18\x14 \x03(\v2\x14.fleetwave.v1.ChangeR\bleaveOut\"8\n" +
+	"\x06Change\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\tR\x06before\"\x14\n" +
+	"\x12ClaimRevertRequest\"\xa3\x01\n" +
+	"\tRevertJob\x12/\n" +
+	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12.\n" +
+	"\aculprit\x18\x02 \x01(\v2\x14.fleetwave.v1.ChangeR\aculprit\x12\x18\n" +
+	"\abecause\x18\x03 \x01(\tR\abecause\x12\x1b\n" +
+	"\tproved_by\x18\x04 \x03(\tR\bprovedBy\"{\n" +
+	"\x13FinishRevertRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
+	"\aculprit\x18\x02 \x01(\tR\aculprit\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\"^\n" +
 	"\x12ExtendClaimRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\")\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x16\n" +
+	"\x06revert\x18\x14 \x01(\bR\x06revert\")\n" +
 	"\x13ExtendClaimResponse\x12\x12\n" +
-	"\x04lost\x18\x01 \x01(\bR\x04lost\"\xaa\x01\n" +
+	"\x04lost\x18\x01 \x01(\bR\x04lost\"\xc8\x01\n" +
 	"\x13FinishCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x17\n" +
 	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs\x12\x18\n" +
-	"\aattempt\x18\x06 \x01(\rR\aattempt2\xa8\x11\n" +
+	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x1c\n" +
+	"\tconflicts\x18\x14 \x01(\bR\tconflicts2\xa8\x11\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -4881,12 +5153,14 @@ const file_control_proto_rawDesc = "" +
 	"Membership\x12>\n" +
 	"\x05Enrol\x12\x1a.fleetwave.v1.EnrolRequest\x1a\x19.fleetwave.v1.Credentials\x12>\n" +
 	"\x05Renew\x12\x1a.fleetwave.v1.RenewRequest\x1a\x19.fleetwave.v1.Credentials\x12A\n" +
-	"\tGetRoster\x12\x1e.fleetwave.v1.GetRosterRequest\x1a\x14.fleetwave.v1.Signed2\xc4\x02\n" +
+	"\tGetRoster\x12\x1e.fleetwave.v1.GetRosterRequest\x1a\x14.fleetwave.v1.Signed2\xd5\x03\n" +
 	"\bBuilding\x12I\n" +
 	"\x0eObserveCommits\x12#.fleetwave.v1.ObserveCommitsRequest\x1a\x12.fleetwave.v1.Done\x12R\n" +
 	"\vClaimCommit\x12 .fleetwave.v1.ClaimCommitRequest\x1a!.fleetwave.v1.ClaimCommitResponse\x12R\n" +
 	"\vExtendClaim\x12 .fleetwave.v1.ExtendClaimRequest\x1a!.fleetwave.v1.ExtendClaimResponse\x12E\n" +
-	"\fFinishCommit\x12!.fleetwave.v1.FinishCommitRequest\x1a\x12.fleetwave.v1.DoneB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\fFinishCommit\x12!.fleetwave.v1.FinishCommitRequest\x1a\x12.fleetwave.v1.Done\x12H\n" +
+	"\vClaimRevert\x12 .fleetwave.v1.ClaimRevertRequest\x1a\x17.fleetwave.v1.RevertJob\x12E\n" +
+	"\fFinishRevert\x12!.fleetwave.v1.FinishRevertRequest\x1a\x12.fleetwave.v1.DoneB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -4901,7 +5175,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -4969,160 +5243,171 @@ var file_control_proto_goTypes = []any{
 	(*ObserveCommitsRequest)(nil),       // 63: fleetwave.v1.ObserveCommitsRequest
 	(*ClaimCommitRequest)(nil),          // 64: fleetwave.v1.ClaimCommitRequest
 	(*ClaimCommitResponse)(nil),         // 65: fleetwave.v1.ClaimCommitResponse
-	(*ExtendClaimRequest)(nil),          // 66: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 67: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 68: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 69: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	(*Service)(nil),                     // 70: fleetwave.v1.Service
-	(*Selector)(nil),                    // 71: fleetwave.v1.Selector
-	(*Release)(nil),                     // 72: fleetwave.v1.Release
-	(*Stage)(nil),                       // 73: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 74: fleetwave.v1.Signed
-	(*Node)(nil),                        // 75: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 76: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 77: fleetwave.v1.Commit
-	(Role)(0),                           // 78: fleetwave.v1.Role
-	(*Limits)(nil),                      // 79: fleetwave.v1.Limits
-	(*Stamp)(nil),                       // 80: fleetwave.v1.Stamp
-	(*CanaryRun)(nil),                   // 81: fleetwave.v1.CanaryRun
-	(*Build)(nil),                       // 82: fleetwave.v1.Build
+	(*Change)(nil),                      // 66: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 67: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 68: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 69: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 70: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 71: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 72: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 73: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	(*Service)(nil),                     // 74: fleetwave.v1.Service
+	(*Selector)(nil),                    // 75: fleetwave.v1.Selector
+	(*Release)(nil),                     // 76: fleetwave.v1.Release
+	(*Stage)(nil),                       // 77: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 78: fleetwave.v1.Signed
+	(*Node)(nil),                        // 79: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 80: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 81: fleetwave.v1.Commit
+	(Role)(0),                           // 82: fleetwave.v1.Role
+	(*Limits)(nil),                      // 83: fleetwave.v1.Limits
+	(*Stamp)(nil),                       // 84: fleetwave.v1.Stamp
+	(*CanaryRun)(nil),                   // 85: fleetwave.v1.CanaryRun
+	(*Build)(nil),                       // 86: fleetwave.v1.Build
 }
 var file_control_proto_depIdxs = []int32{
-	70, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	70, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	74, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	74, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	9,  // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	10, // 3: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	71, // 4: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	72, // 5: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	72, // 6: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	72, // 7: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	73, // 8: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	75, // 4: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	76, // 5: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	76, // 6: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	76, // 7: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	77, // 8: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	8,  // 9: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	74, // 10: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	75, // 11: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	76, // 12: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	78, // 10: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	79, // 11: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	80, // 12: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,  // 13: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	77, // 14: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	81, // 14: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	25, // 15: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	77, // 16: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	71, // 17: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	81, // 16: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	75, // 17: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	31, // 18: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	75, // 19: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	79, // 19: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	32, // 20: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,  // 21: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	78, // 22: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	79, // 23: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	82, // 22: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	83, // 23: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	40, // 24: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	80, // 25: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	75, // 26: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	84, // 25: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	79, // 26: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
 	2,  // 27: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	75, // 28: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	79, // 28: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
 	52, // 29: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	80, // 30: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	76, // 31: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	84, // 30: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	80, // 31: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
 	55, // 32: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
 	56, // 33: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
 	58, // 34: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	10, // 35: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	54, // 36: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
 	53, // 37: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	77, // 38: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	81, // 39: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	81, // 38: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	85, // 39: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
 	55, // 40: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
 	58, // 41: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
 	57, // 42: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
 	55, // 43: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	75, // 44: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	74, // 45: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	77, // 46: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	69, // 47: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	70, // 48: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	77, // 49: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	4,  // 50: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	6,  // 51: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	7,  // 52: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	11, // 53: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	6,  // 54: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	6,  // 55: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	13, // 56: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	16, // 57: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	17, // 58: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	18, // 59: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	19, // 60: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	21, // 61: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	22, // 62: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	23, // 63: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	24, // 64: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	27, // 65: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	26, // 66: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	29, // 67: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	33, // 68: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	35, // 69: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	34, // 70: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	37, // 71: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	38, // 72: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	44, // 73: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	46, // 74: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	45, // 75: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	45, // 76: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	41, // 77: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	43, // 78: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	47, // 79: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	49, // 80: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	50, // 81: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	50, // 82: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	59, // 83: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	60, // 84: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	62, // 85: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	63, // 86: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	64, // 87: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	66, // 88: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	68, // 89: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	5,  // 90: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,  // 91: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	8,  // 92: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	12, // 93: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,  // 94: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,  // 95: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	14, // 96: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	82, // 97: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	76, // 98: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	76, // 99: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	20, // 100: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	76, // 101: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,  // 102: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	76, // 103: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	25, // 104: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	28, // 105: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,  // 106: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	30, // 107: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	75, // 108: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	36, // 109: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,  // 110: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,  // 111: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	39, // 112: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,  // 113: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	47, // 114: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,  // 115: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,  // 116: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	42, // 117: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,  // 118: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	48, // 119: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,  // 120: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	51, // 121: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	51, // 122: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	61, // 123: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	61, // 124: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	74, // 125: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	3,  // 126: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	65, // 127: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	67, // 128: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,  // 129: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	90, // [90:130] is the sub-list for method output_type
-	50, // [50:90] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	79, // 44: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	78, // 45: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	81, // 46: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	73, // 47: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	74, // 48: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	81, // 49: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	66, // 50: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	74, // 51: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	66, // 52: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	4,  // 53: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	6,  // 54: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	7,  // 55: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	11, // 56: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	6,  // 57: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	6,  // 58: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	13, // 59: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	16, // 60: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	17, // 61: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	18, // 62: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	19, // 63: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	21, // 64: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	22, // 65: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	23, // 66: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	24, // 67: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	27, // 68: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	26, // 69: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	29, // 70: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	33, // 71: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	35, // 72: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	34, // 73: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	37, // 74: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	38, // 75: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	44, // 76: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	46, // 77: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	45, // 78: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	45, // 79: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	41, // 80: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	43, // 81: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	47, // 82: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	49, // 83: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	50, // 84: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	50, // 85: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	59, // 86: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	60, // 87: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	62, // 88: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	63, // 89: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	64, // 90: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	70, // 91: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	72, // 92: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	67, // 93: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	69, // 94: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,  // 95: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,  // 96: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	8,  // 97: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	12, // 98: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,  // 99: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,  // 100: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	14, // 101: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	86, // 102: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	80, // 103: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	80, // 104: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	20, // 105: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	80, // 106: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,  // 107: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	80, // 108: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	25, // 109: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	28, // 110: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,  // 111: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	30, // 112: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	79, // 113: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	36, // 114: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,  // 115: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,  // 116: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	39, // 117: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,  // 118: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	47, // 119: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,  // 120: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,  // 121: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	42, // 122: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,  // 123: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	48, // 124: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,  // 125: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	51, // 126: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	51, // 127: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	61, // 128: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	61, // 129: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	78, // 130: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	3,  // 131: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	65, // 132: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	71, // 133: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,  // 134: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	68, // 135: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,  // 136: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	95, // [95:137] is the sub-list for method output_type
+	53, // [53:95] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -5137,7 +5422,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   67,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -67,6 +67,7 @@ type Command struct {
 	//	*Command_StageNext
 	//	*Command_Depart
 	//	*Command_Rebuild
+	//	*Command_FinishRevert
 	//	*Command_StartRollout
 	//	*Command_OpenWave
 	//	*Command_ReachWave
@@ -385,6 +386,15 @@ func (x *Command) GetRebuild() *RebuildRequest {
 	return nil
 }
 
+func (x *Command) GetFinishRevert() *FinishRevertRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FinishRevert); ok {
+			return x.FinishRevert
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetStartRollout() *StartRolloutRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_StartRollout); ok {
@@ -600,6 +610,10 @@ type Command_Rebuild struct {
 	Rebuild *RebuildRequest `protobuf:"bytes,36,opt,name=rebuild,proto3,oneof"`
 }
 
+type Command_FinishRevert struct {
+	FinishRevert *FinishRevertRequest `protobuf:"bytes,136,opt,name=finish_revert,json=finishRevert,proto3,oneof"`
+}
+
 type Command_StartRollout struct {
 	StartRollout *StartRolloutRequest `protobuf:"bytes,40,opt,name=start_rollout,json=startRollout,proto3,oneof"`
 }
@@ -699,6 +713,8 @@ func (*Command_StageNext) isCommand_Kind() {}
 func (*Command_Depart) isCommand_Kind() {}
 
 func (*Command_Rebuild) isCommand_Kind() {}
+
+func (*Command_FinishRevert) isCommand_Kind() {}
 
 func (*Command_StartRollout) isCommand_Kind() {}
 
@@ -2376,7 +2392,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xd5\x12\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xa0\x13\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -2415,7 +2431,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"stage_next\x18\" \x01(\v2\x12.fleetwave.v1.PickH\x00R\tstageNext\x12,\n" +
 	"\x06depart\x18# \x01(\v2\x12.fleetwave.v1.PickH\x00R\x06depart\x128\n" +
-	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x12H\n" +
+	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x12I\n" +
+	"\rfinish_revert\x18\x88\x01 \x01(\v2!.fleetwave.v1.FinishRevertRequestH\x00R\ffinishRevert\x12H\n" +
 	"\rstart_rollout\x18( \x01(\v2!.fleetwave.v1.StartRolloutRequestH\x00R\fstartRollout\x125\n" +
 	"\topen_wave\x18) \x01(\v2\x16.fleetwave.v1.OpenWaveH\x00R\bopenWave\x128\n" +
 	"\n" +
@@ -2633,21 +2650,22 @@ var file_log_proto_goTypes = []any{
 	(*ObserveCommitsRequest)(nil),   // 33: fleetwave.v1.ObserveCommitsRequest
 	(*FinishCommitRequest)(nil),     // 34: fleetwave.v1.FinishCommitRequest
 	(*RebuildRequest)(nil),          // 35: fleetwave.v1.RebuildRequest
-	(*StartRolloutRequest)(nil),     // 36: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 37: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 38: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 39: fleetwave.v1.LiftBarRequest
-	(*MemberList)(nil),              // 40: fleetwave.v1.MemberList
-	(Role)(0),                       // 41: fleetwave.v1.Role
-	(Cause)(0),                      // 42: fleetwave.v1.Cause
-	(CanaryRun_Result)(0),           // 43: fleetwave.v1.CanaryRun.Result
-	(*CanaryRun)(nil),               // 44: fleetwave.v1.CanaryRun
-	(*Release)(nil),                 // 45: fleetwave.v1.Release
-	(*AuditRecord)(nil),             // 46: fleetwave.v1.AuditRecord
-	(*Goal)(nil),                    // 47: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 48: fleetwave.v1.Rollout
-	(*Build)(nil),                   // 49: fleetwave.v1.Build
-	(*Commit)(nil),                  // 50: fleetwave.v1.Commit
+	(*FinishRevertRequest)(nil),     // 36: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 37: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 38: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 39: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 40: fleetwave.v1.LiftBarRequest
+	(*MemberList)(nil),              // 41: fleetwave.v1.MemberList
+	(Role)(0),                       // 42: fleetwave.v1.Role
+	(Cause)(0),                      // 43: fleetwave.v1.Cause
+	(CanaryRun_Result)(0),           // 44: fleetwave.v1.CanaryRun.Result
+	(*CanaryRun)(nil),               // 45: fleetwave.v1.CanaryRun
+	(*Release)(nil),                 // 46: fleetwave.v1.Release
+	(*AuditRecord)(nil),             // 47: fleetwave.v1.AuditRecord
+	(*Goal)(nil),                    // 48: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 49: fleetwave.v1.Rollout
+	(*Build)(nil),                   // 50: fleetwave.v1.Build
+	(*Commit)(nil),                  // 51: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
 	22, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -2675,57 +2693,58 @@ var file_log_proto_depIdxs = []int32{
 	6,  // 22: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
 	6,  // 23: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
 	35, // 24: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	36, // 25: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	7,  // 26: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	8,  // 27: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	9,  // 28: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	10, // 29: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	37, // 30: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	38, // 31: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	39, // 32: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	11, // 33: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	12, // 34: fleetwave.v1.Command.start_canary_run:type_name -> fleetwave.v1.StartCanaryRun
-	13, // 35: fleetwave.v1.Command.end_canary_run:type_name -> fleetwave.v1.EndCanaryRun
-	24, // 36: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	40, // 37: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	3,  // 38: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	24, // 39: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	41, // 40: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	22, // 41: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	22, // 42: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	21, // 43: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	42, // 44: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	43, // 45: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	12, // 46: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
-	44, // 47: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
-	45, // 48: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
-	22, // 49: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	22, // 50: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	24, // 51: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	4,  // 52: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	40, // 53: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	16, // 54: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	20, // 55: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	46, // 56: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	30, // 57: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	47, // 58: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	48, // 59: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	45, // 60: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	49, // 61: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	19, // 62: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	50, // 63: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 64: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	18, // 65: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	17, // 66: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	14, // 67: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	44, // 68: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	44, // 69: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	42, // 70: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	36, // 25: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	37, // 26: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	7,  // 27: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	8,  // 28: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	9,  // 29: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	10, // 30: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	38, // 31: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	39, // 32: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	40, // 33: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	11, // 34: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	12, // 35: fleetwave.v1.Command.start_canary_run:type_name -> fleetwave.v1.StartCanaryRun
+	13, // 36: fleetwave.v1.Command.end_canary_run:type_name -> fleetwave.v1.EndCanaryRun
+	24, // 37: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	41, // 38: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	3,  // 39: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	24, // 40: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	42, // 41: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	22, // 42: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	22, // 43: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	21, // 44: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	43, // 45: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	44, // 46: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	12, // 47: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
+	45, // 48: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
+	46, // 49: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
+	22, // 50: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	22, // 51: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	24, // 52: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	4,  // 53: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	41, // 54: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	16, // 55: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	20, // 56: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	47, // 57: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	30, // 58: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	48, // 59: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	49, // 60: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	46, // 61: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	50, // 62: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	19, // 63: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	51, // 64: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 65: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	18, // 66: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	17, // 67: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	14, // 68: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	45, // 69: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	45, // 70: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	43, // 71: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2759,6 +2778,7 @@ func file_log_proto_init() {
 		(*Command_StageNext)(nil),
 		(*Command_Depart)(nil),
 		(*Command_Rebuild)(nil),
+		(*Command_FinishRevert)(nil),
 		(*Command_StartRollout)(nil),
 		(*Command_OpenWave)(nil),
 		(*Command_ReachWave)(nil),

@@ -126,6 +126,10 @@ const (
 	BuildingExtendClaimProcedure = "/fleetwave.v1.Building/ExtendClaim"
 	// BuildingFinishCommitProcedure is the fully-qualified name of the Building's FinishCommit RPC.
 	BuildingFinishCommitProcedure = "/fleetwave.v1.Building/FinishCommit"
+	// BuildingClaimRevertProcedure is the fully-qualified name of the Building's ClaimRevert RPC.
+	BuildingClaimRevertProcedure = "/fleetwave.v1.Building/ClaimRevert"
+	// BuildingFinishRevertProcedure is the fully-qualified name of the Building's FinishRevert RPC.
+	BuildingFinishRevertProcedure = "/fleetwave.v1.Building/FinishRevert"
 )
 
 // ControlClient is a client for the fleetwave.v1.Control service.
@@ -1371,6 +1375,9 @@ type BuildingClient interface {
 	// A claim that is not extended every second passes to another builder.
 	ExtendClaim(context.Context, *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error)
 	FinishCommit(context.Context, *api.FinishCommitRequest) (*api.Done, error)
+	// Waits a few seconds for a culprit to revert.
+	ClaimRevert(context.Context, *api.ClaimRevertRequest) (*api.RevertJob, error)
+	FinishRevert(context.Context, *api.FinishRevertRequest) (*api.Done, error)
 }
 
 // NewBuildingClient constructs a client for the fleetwave.v1.Building service. By default, it uses
@@ -1408,6 +1415,18 @@ func NewBuildingClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithSchema(buildingMethods.ByName("FinishCommit")),
 			connect.WithClientOptions(opts...),
 		),
+		claimRevert: connect.NewClient[api.ClaimRevertRequest, api.RevertJob](
+			httpClient,
+			baseURL+BuildingClaimRevertProcedure,
+			connect.WithSchema(buildingMethods.ByName("ClaimRevert")),
+			connect.WithClientOptions(opts...),
+		),
+		finishRevert: connect.NewClient[api.FinishRevertRequest, api.Done](
+			httpClient,
+			baseURL+BuildingFinishRevertProcedure,
+			connect.WithSchema(buildingMethods.ByName("FinishRevert")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -1417,6 +1436,8 @@ type buildingClient struct {
 	claimCommit    *connect.Client[api.ClaimCommitRequest, api.ClaimCommitResponse]
 	extendClaim    *connect.Client[api.ExtendClaimRequest, api.ExtendClaimResponse]
 	finishCommit   *connect.Client[api.FinishCommitRequest, api.Done]
+	claimRevert    *connect.Client[api.ClaimRevertRequest, api.RevertJob]
+	finishRevert   *connect.Client[api.FinishRevertRequest, api.Done]
 }
 
 // ObserveCommits calls fleetwave.v1.Building.ObserveCommits.
@@ -1455,6 +1476,24 @@ func (c *buildingClient) FinishCommit(ctx context.Context, req *api.FinishCommit
 	return nil, err
 }
 
+// ClaimRevert calls fleetwave.v1.Building.ClaimRevert.
+func (c *buildingClient) ClaimRevert(ctx context.Context, req *api.ClaimRevertRequest) (*api.RevertJob, error) {
+	response, err := c.claimRevert.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FinishRevert calls fleetwave.v1.Building.FinishRevert.
+func (c *buildingClient) FinishRevert(ctx context.Context, req *api.FinishRevertRequest) (*api.Done, error) {
+	response, err := c.finishRevert.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BuildingHandler is an implementation of the fleetwave.v1.Building service.
 type BuildingHandler interface {
 	// Adds commits to a service's queue. It is refused unless `after` is the newest commit known there.
@@ -1464,6 +1503,9 @@ type BuildingHandler interface {
 	// A claim that is not extended every second passes to another builder.
 	ExtendClaim(context.Context, *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error)
 	FinishCommit(context.Context, *api.FinishCommitRequest) (*api.Done, error)
+	// Waits a few seconds for a culprit to revert.
+	ClaimRevert(context.Context, *api.ClaimRevertRequest) (*api.RevertJob, error)
+	FinishRevert(context.Context, *api.FinishRevertRequest) (*api.Done, error)
 }
 
 // NewBuildingHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -1497,6 +1539,18 @@ func NewBuildingHandler(svc BuildingHandler, opts ...connect.HandlerOption) (str
 		connect.WithSchema(buildingMethods.ByName("FinishCommit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	buildingClaimRevertHandler := connect.NewUnaryHandlerSimple(
+		BuildingClaimRevertProcedure,
+		svc.ClaimRevert,
+		connect.WithSchema(buildingMethods.ByName("ClaimRevert")),
+		connect.WithHandlerOptions(opts...),
+	)
+	buildingFinishRevertHandler := connect.NewUnaryHandlerSimple(
+		BuildingFinishRevertProcedure,
+		svc.FinishRevert,
+		connect.WithSchema(buildingMethods.ByName("FinishRevert")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fleetwave.v1.Building/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case BuildingObserveCommitsProcedure:
@@ -1507,6 +1561,10 @@ func NewBuildingHandler(svc BuildingHandler, opts ...connect.HandlerOption) (str
 			buildingExtendClaimHandler.ServeHTTP(w, r)
 		case BuildingFinishCommitProcedure:
 			buildingFinishCommitHandler.ServeHTTP(w, r)
+		case BuildingClaimRevertProcedure:
+			buildingClaimRevertHandler.ServeHTTP(w, r)
+		case BuildingFinishRevertProcedure:
+			buildingFinishRevertHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1530,4 +1588,12 @@ func (UnimplementedBuildingHandler) ExtendClaim(context.Context, *api.ExtendClai
 
 func (UnimplementedBuildingHandler) FinishCommit(context.Context, *api.FinishCommitRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Building.FinishCommit is not implemented"))
+}
+
+func (UnimplementedBuildingHandler) ClaimRevert(context.Context, *api.ClaimRevertRequest) (*api.RevertJob, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Building.ClaimRevert is not implemented"))
+}
+
+func (UnimplementedBuildingHandler) FinishRevert(context.Context, *api.FinishRevertRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Building.FinishRevert is not implemented"))
 }

@@ -119,6 +119,8 @@ func (b *builder) runClaim(ctx context.Context, job *api.ClaimCommitResponse) (*
 			return nil, errClaimLost
 		}
 		result.Failure = strings.ToValidUTF8(err.Error(), "")
+	} else if errors.Is(err, errConflict) {
+		result.Conflicts = true
 	} else if err != nil {
 		return nil, err
 	}
@@ -146,7 +148,7 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, log i
 	if job.CleanCheckout {
 		tree.markNotReusable()
 	}
-	output, err := attempt{space, tree, service, commit, log}.makeOutput(ctx)
+	output, err := attempt{space, tree, service, commit, job.LeaveOut, log}.makeOutput(ctx)
 	if err != nil {
 		free()
 		return "", err
@@ -185,7 +187,9 @@ type attempt struct {
 	tree    checkout
 	service *api.Service
 	commit  string
-	log     io.Writer
+	// leaveOut has the reverted changes that the commit is built without.
+	leaveOut []*api.Change
+	log      io.Writer
 }
 
 // makeOutput checks the commit out, builds it, and hashes and verifies the result.
@@ -194,7 +198,14 @@ func (a attempt) makeOutput(ctx context.Context) (*artifact.Source, error) {
 	if err := a.space.mirror.obtain(ctx, src, a.commit); err != nil {
 		return nil, err
 	}
-	err := a.tree.prepare(ctx, a.commit, src.Output)
+	revision, err := a.space.mirror.without(ctx, a.commit, a.leaveOut)
+	if err != nil {
+		return nil, err
+	}
+	for _, change := range a.leaveOut {
+		fmt.Fprintf(a.log, "fleetwave: building without commit %s, which has been reverted\n", fleet.Short(change.Commit))
+	}
+	err = a.tree.prepare(ctx, revision, src.Output)
 	if ctx.Err() == nil {
 		a.space.mirror.recordOutcome(err)
 	}

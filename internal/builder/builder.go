@@ -1,6 +1,6 @@
 // Package builder turns merged commits into published builds. It watches each service's branch and reports new commits
 // to the controllers. It claims commits from their queue, runs the service's build command on each, and uploads the
-// output to a store.
+// output to a store. If a service asks for it, a builder also pushes the reverts of bad commits.
 //
 // Builders do not know of each other. Each watches every branch, and the controllers accept the first report of a
 // commit. A claim that is not extended passes to another builder. So a builder's disk is only a cache, and a builder
@@ -110,6 +110,7 @@ func run(ctx context.Context, cfg Config, c controllers, s stores) error {
 		group.Go(func() error { return b.serveWebhooks(ctx, cfg.WebhookListen, cfg.WebhookSecretFile) })
 	}
 	group.Go(func() error { b.followServices(ctx); return nil })
+	group.Go(func() error { b.keepReverting(ctx); return nil })
 	if cfg.Jobs <= 0 {
 		cfg.Jobs = DefaultJobs
 	}

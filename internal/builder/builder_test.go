@@ -34,11 +34,14 @@ type world struct {
 	repo    string
 	service *api.Service
 
-	mu       sync.Mutex
-	line     []*api.Commit
-	largest  int // batch
-	claimed  map[string]bool
-	lost     bool
+	mu      sync.Mutex
+	line    []*api.Commit
+	largest int // batch
+	claimed map[string]bool
+	lost    bool
+	// onExtend, if set, runs at the next ExtendClaim, which for a revert is just before its push.
+	onExtend func()
+	reverts  []*api.FinishRevertRequest
 	finished map[string]*api.FinishCommitRequest
 	builds   map[string]string // the bytes of each
 	bases    []string          // the bytes of the bases that came with the latest build
@@ -160,6 +163,10 @@ func (w *world) ClaimCommit(context.Context, *api.ClaimCommitRequest) (*api.Clai
 func (w *world) ExtendClaim(context.Context, *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.onExtend != nil {
+		w.onExtend()
+		w.onExtend = nil
+	}
 	return &api.ExtendClaimResponse{Lost: w.lost}, nil
 }
 
@@ -167,6 +174,17 @@ func (w *world) FinishCommit(_ context.Context, req *api.FinishCommitRequest) (*
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.finished[req.Commit] = req
+	return &api.Done{}, nil
+}
+
+func (w *world) ClaimRevert(context.Context, *api.ClaimRevertRequest) (*api.RevertJob, error) {
+	return &api.RevertJob{}, nil
+}
+
+func (w *world) FinishRevert(_ context.Context, req *api.FinishRevertRequest) (*api.Done, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.reverts = append(w.reverts, req)
 	return &api.Done{}, nil
 }
 

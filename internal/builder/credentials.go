@@ -1,12 +1,16 @@
 package builder
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
 	"regexp"
 	"strconv"
 	"strings"
+	"syscall"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 // loginInURL splits an address into its scheme, its login, its host and the rest.
@@ -48,4 +52,48 @@ func unescape(text string) string {
 		return plain
 	}
 	return text
+}
+
+// sshWithKey makes git use the key in the file $FLEETWAVE_SSH_KEY, and no other.
+const sshWithKey = `GIT_SSH_COMMAND=ssh -o BatchMode=yes -o IdentitiesOnly=yes -i "$FLEETWAVE_SSH_KEY"`
+
+// pushLogin returns the address and the environment with which git pushes to a repository. It refuses a credential that a
+// build could read, since any committer could then push to a protected branch.
+func (b *builder) pushLogin(src *api.Source) (address string, env []string, err error) {
+	address, env = hideLogin(src.Repository)
+	if src.PushCredential == "" {
+		return address, env, nil
+	}
+	secret, err := b.readCredential(src.PushCredential)
+	if err != nil {
+		return "", nil, fmt.Errorf("source.push_credential cannot be used: %w", err)
+	}
+	if strings.HasPrefix(secret, "-----BEGIN") {
+		return address, []string{sshWithKey, "FLEETWAVE_SSH_KEY=" + src.PushCredential}, nil
+	}
+	site, err := url.Parse(address)
+	if err != nil || site.Scheme != "http" && site.Scheme != "https" {
+		return "", nil, errors.New("source.push_credential has a token, which needs a repository whose address is http or https")
+	}
+	name, token, named := strings.Cut(secret, ":")
+	if !named {
+		name, token = "x-access-token", secret
+	}
+	site.User = url.UserPassword(name, token)
+	address, env = hideLogin(site.String())
+	return address, env, nil
+}
+
+func (b *builder) readCredential(path string) (string, error) {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return "", fmt.Errorf("%w: put it on every builder", err)
+	case b.users == nil:
+		return "", errors.New("builds run as the builder, and so could read it: run the builder as root with --build-user")
+	case info.Mode().Perm()&0o077 != 0 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid():
+		return "", fmt.Errorf("builds may be able to read %s: give it to root, with the mode 0600", path)
+	}
+	secret, err := os.ReadFile(path)
+	return strings.TrimSpace(string(secret)), err
 }

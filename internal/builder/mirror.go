@@ -151,6 +151,7 @@ type branchChange struct {
 type commit struct {
 	*api.Commit
 	parents []string
+	body    string // the message after the subject
 }
 
 func (c commit) firstParent() string {
@@ -208,21 +209,21 @@ func (m *mirror) contains(ctx context.Context, descendant, ancestor string) (boo
 // log lists a first-parent line, oldest first.
 func (m *mirror) log(ctx context.Context, revisions ...string) ([]commit, error) {
 	out, err := m.git(ctx, slices.Concat(
-		[]string{"log", "--first-parent", "--reverse", "--no-show-signature", "--format=%H %P%x00%an%x00%s"},
+		[]string{"log", "-z", "--first-parent", "--reverse", "--no-show-signature", "--format=%H %P%n%an%n%s%n%b"},
 		revisions, []string{"--"})...)
 	if err != nil {
 		return nil, err
 	}
 	var commits []commit
-	for line := range strings.Lines(out) {
-		fields := strings.SplitN(strings.TrimSuffix(line, "\n"), "\x00", 3)
+	for line := range strings.FieldsFuncSeq(out, func(r rune) bool { return r == 0 }) {
+		fields := strings.SplitN(line, "\n", 4)
 		ids := strings.Fields(fields[0])
-		if len(fields) != 3 || len(ids) == 0 {
+		if len(fields) != 4 || len(ids) == 0 {
 			return nil, fmt.Errorf("git log printed %.200q, which is not a commit", line)
 		}
 		// Git does not promise valid UTF-8, and protobuf demands it.
 		author, subject := fleet.Clip(fields[1], maxTextBytes), fleet.Clip(fields[2], maxTextBytes)
-		commits = append(commits, commit{&api.Commit{Id: ids[0], Author: author, Subject: subject}, ids[1:]})
+		commits = append(commits, commit{&api.Commit{Id: ids[0], Author: author, Subject: subject}, ids[1:], fields[3]})
 	}
 	return commits, nil
 }
@@ -238,4 +239,36 @@ func (m *mirror) merged(ctx context.Context, c commit, before string) ([]string,
 	out, err := m.git(ctx, slices.Concat(
 		[]string{"rev-list", fmt.Sprint("--max-count=", maxMerged), "^" + before}, c.parents, []string{"--"})...)
 	return strings.Fields(out), err
+}
+
+// describe fills in what the controllers need to know about a commit that follows another on the branch.
+func (m *mirror) describe(ctx context.Context, c commit, before string) (err error) {
+	c.Reverts = revertedIn(c.body)
+	if c.Merged, err = m.merged(ctx, c, before); err != nil || len(c.Merged) == 0 || before == "" {
+		return err
+	}
+	// A merge also reverts whatever the commits that it brings in do.
+	reverts, err := m.revertsBetween(ctx, before, c.Id)
+	c.Reverts = nil
+	for _, revert := range reverts {
+		c.Reverts = append(c.Reverts, revert.Reverts...)
+	}
+	return err
+}
+
+// touches reports whether two commits differ in any file that the paths match.
+func (m *mirror) touches(ctx context.Context, paths []string, from, to string) (bool, error) {
+	args := []string{"diff-tree", "-r", "--quiet", from, to, "--"}
+	for _, path := range paths {
+		if excluded, found := strings.CutPrefix(path, "!"); found {
+			args = append(args, ":(glob,exclude)"+excluded)
+		} else {
+			args = append(args, ":(glob)"+path)
+		}
+	}
+	_, err := m.git(ctx, args...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
+		return true, nil
+	}
+	return false, err
 }

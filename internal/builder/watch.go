@@ -125,7 +125,7 @@ func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 		return err
 	}
 
-	if err := b.observe(ctx, w.service, m, known.Head, found); err != nil {
+	if err := b.observe(ctx, w, m, known.Head, found); err != nil {
 		if b.headHasMoved(ctx, w.service, known.Head) {
 			return nil // Another builder reported first. The next poll checks that it reported everything.
 		}
@@ -141,7 +141,8 @@ func (b *builder) headHasMoved(ctx context.Context, service, from string) bool {
 }
 
 // observe reports a change in batches. The controllers accept a batch only if it follows their current head.
-func (b *builder) observe(ctx context.Context, service string, m *mirror, head string, found branchChange) error {
+func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head string, found branchChange) error {
+	service := w.service
 	req := &api.ObserveCommitsRequest{Service: service, After: head, Rewritten: found.rewritten, Fork: found.fork}
 	before := head
 	if found.rewritten {
@@ -149,9 +150,16 @@ func (b *builder) observe(ctx context.Context, service string, m *mirror, head s
 	}
 	for batch := range slices.Chunk(found.commits, maxBatch) {
 		for _, c := range batch {
-			var err error
-			if c.Merged, err = m.merged(ctx, c, before); err != nil {
+			if err := m.describe(ctx, c, before); err != nil {
 				return err
+			}
+			// The first commit of a branch, or after a force push, is always built: what the fleet runs may differ from it.
+			if len(w.source.Paths) > 0 && before != "" && !(found.rewritten && before == found.fork) {
+				touched, err := m.touches(ctx, w.source.Paths, before, c.Id)
+				if err != nil {
+					return err
+				}
+				c.Ignored = !touched
 			}
 			req.Commits = append(req.Commits, c.Commit)
 			before = c.Id

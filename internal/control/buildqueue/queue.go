@@ -27,6 +27,10 @@ const (
 	reclaimTime = 1500 * time.Millisecond
 	// preemptAfter is how long the head of a branch waits for a free builder, before one is taken off an older commit.
 	preemptAfter = time.Second
+	// idleLife is how long a builder that got no commit is taken to be still waiting for one.
+	idleLife = 300 * time.Millisecond
+	// warmCommits is how far back on a branch the last build of a builder may be, for its checkout to count as warm.
+	warmCommits = 200
 )
 
 // A Queue hands out commits to builders for one leader's term. It is not safe for concurrent use.
@@ -37,6 +41,10 @@ type Queue struct {
 	termBegan time.Duration
 
 	claims map[claimKey]*Claim
+	// reverting has, by service, the claim of the builder that is pushing a revert.
+	reverting map[string]*Claim
+	// idle is when each builder last asked for a commit and got none.
+	idle map[string]time.Duration
 	// lastServed is when each service was last given a builder, so that services can take turns.
 	lastServed    map[string]time.Duration
 	lastPreempted time.Duration
@@ -82,6 +90,7 @@ const (
 func New(state *state.State, termBegan time.Duration, missing func(build string) bool) *Queue {
 	return &Queue{
 		state: state, missing: missing, termBegan: termBegan, claims: map[claimKey]*Claim{},
+		reverting: map[string]*Claim{}, idle: map[string]time.Duration{},
 		lastServed: map[string]time.Duration{}, active: map[string]time.Duration{}, sourceErrors: map[string]sourceError{},
 	}
 }
@@ -93,8 +102,10 @@ func (q *Queue) Claim(at *api.Stamp, builder string) (*state.Service, *api.Commi
 	maps.DeleteFunc(q.claims, func(_ claimKey, c *Claim) bool { return c.expires <= now })
 	j, ok := q.nextJob(now, builder)
 	if !ok {
+		q.idle[builder] = now
 		return nil, nil
 	}
+	delete(q.idle, builder)
 	q.lastServed[j.svc.Name()] = now
 	q.claims[claimKey{j.svc.Name(), j.commit.Id}] = &Claim{
 		Builder: builder, Since: now, expires: now + claimLife, preemptible: j.priority != branchHead, rebuilds: j.commit.Rebuilds,
@@ -185,8 +196,11 @@ func (q *Queue) newestJob(now time.Duration, svc *state.Service, builder string)
 			q.reservedForAnother(now, svc, c, builder) {
 			continue
 		}
+		if q.leftForWarmBuilder(now, svc, c, builder) {
+			break
+		}
 		switch {
-		case c.Id == svc.Head && len(c.FailedOn) == 0:
+		case svc.IsNewest(c) && len(c.FailedOn) == 0:
 			return job{svc, c, branchHead}, true
 		case c.Seq > svc.ShippedSeq:
 			return job{svc, c, unshipped}, true
@@ -214,6 +228,28 @@ func (q *Queue) reservedForAnother(now time.Duration, svc *state.Service, c *api
 	}
 	for other := range q.active {
 		if !slices.Contains(c.FailedOn, other) {
+			return true
+		}
+	}
+	return false
+}
+
+// leftForWarmBuilder reports whether this builder has no recent checkout of the service, while one that has is idle and may
+// take the commit. A cold builder has to clone the repository and build from nothing, so it is used only when the warm ones are
+// busy.
+func (q *Queue) leftForWarmBuilder(now time.Duration, svc *state.Service, c *api.Commit, builder string) bool {
+	warm := map[string]bool{}
+	for _, built := range svc.Commits[max(0, len(svc.Commits)-warmCommits):] {
+		warm[built.Builder] = warm[built.Builder] || built.Build != ""
+	}
+	if warm[builder] {
+		return false
+	}
+	for _, claim := range q.claims {
+		delete(warm, claim.Builder)
+	}
+	for other, asked := range q.idle {
+		if warm[other] && now < asked+idleLife && !slices.Contains(c.FailedOn, other) {
 			return true
 		}
 	}

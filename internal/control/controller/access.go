@@ -83,6 +83,8 @@ var mayCall = map[string][]api.Role{
 	apiconnect.BuildingClaimCommitProcedure:    builders,
 	apiconnect.BuildingExtendClaimProcedure:    builders,
 	apiconnect.BuildingFinishCommitProcedure:   builders,
+	apiconnect.BuildingClaimRevertProcedure:    builders,
+	apiconnect.BuildingFinishRevertProcedure:   builders,
 }
 
 // answeredHere are the calls about the controller that receives them. They are never forwarded to the leader.

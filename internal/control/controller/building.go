@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,6 +36,7 @@ func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*
 		if commit != nil {
 			claim.Service, claim.Commit = svc.Spec, proto.CloneOf(commit)
 			claim.CleanCheckout = slices.Contains(commit.FailedOn, caller(ctx).Name)
+			claim.LeaveOut = svc.LeftOut(commit)
 		}
 		return commit != nil
 	})
@@ -45,9 +47,35 @@ func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*
 }
 
 func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error) {
+	if req.Revert {
+		// A push cannot be taken back, so it needs a leader with a majority, and a decision that is durable.
+		return read(ctx, func(t *term) (*api.ExtendClaimResponse, uint64, error) {
+			wanted := t.leader.ConfirmRevert(caller(ctx).Name, req.Service, req.Commit)
+			return &api.ExtendClaimResponse{Lost: !wanted}, t.state.DecidedIndex(), nil
+		})
+	}
 	return readUnconfirmed(ctx, func(t *term) (*api.ExtendClaimResponse, uint64, error) {
 		return &api.ExtendClaimResponse{
 			Lost: !t.leader.ExtendClaim(t.machine.now(), caller(ctx).Name, req.Service, req.Commit),
 		}, 0, nil
 	})
+}
+
+func (building) ClaimRevert(ctx context.Context, _ *api.ClaimRevertRequest) (*api.RevertJob, error) {
+	t := termOf(ctx)
+	waiting, cancel := context.WithTimeout(ctx, claimWait)
+	defer cancel()
+	var job *api.RevertJob
+	err := t.await(waiting, func() bool {
+		job = t.leader.ClaimRevert(t.machine.now(), caller(ctx).Name)
+		return job != nil
+	})
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		return nil, refusal(err)
+	}
+	return cmp.Or(job, &api.RevertJob{}), nil
+}
+
+func (building) FinishRevert(ctx context.Context, req *api.FinishRevertRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Service: req.Service, Kind: &api.Command_FinishRevert{FinishRevert: req}})
 }

@@ -90,7 +90,12 @@ func (t *term) notification(svc *state.Service, notice *api.Notice) (body []byte
 			return false
 		}
 		_, rollout, _ := t.state.FindRollout(notice.Rollout)
-		body, _ = protojson.Marshal(&api.Notification{Type: notice.Type, Rollout: rollout}) // It was parsed, so it is valid.
+		message := &api.Notification{Type: notice.Type, Rollout: rollout}
+		if notice.Commit != "" {
+			message.Service, message.Culprit = svc.Name(), svc.CommitByID(notice.Commit)
+			message.LandAgain = svc.RevertedWith(notice.Commit)
+		}
+		body, _ = protojson.Marshal(message) // It was parsed, so it is valid.
 		pending = slices.Contains(svc.Outbox, notice)
 		return true
 	})

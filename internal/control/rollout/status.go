@@ -62,7 +62,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		ending.Missing = slices.Clone(ending.Missing[:maxMissingInStatus])
 	}
 	for _, c := range svc.Queue() {
-		if !c.Dropped {
+		if !state.Skipped(c) {
 			status.QueuedCommits++
 		}
 	}

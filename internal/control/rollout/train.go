@@ -40,7 +40,7 @@ type train struct {
 
 // depart starts the next rollout, if a commit is ready for one. No rollout may be running.
 func (t *train) depart(svc *state.Service) decision {
-	waiting := slices.DeleteFunc(slices.Clone(svc.Queue()), (*api.Commit).GetDropped)
+	waiting := slices.DeleteFunc(slices.Clone(svc.Queue()), state.Skipped)
 	switch {
 	case len(waiting) == 0:
 		return decision{}
@@ -106,20 +106,25 @@ func (t *train) hostShortage(svc *state.Service) string {
 
 func whyNoCommitIsReady(svc *state.Service, waiting []*api.Commit) wait {
 	head := waiting[len(waiting)-1]
-	switch {
+	switch i := slices.IndexFunc(waiting, svc.RevertPending); {
+	case i >= 0:
+		return waitf("a builder to revert commit %s (%s)", fleet.Short(waiting[i].Id), waiting[i].Subject)
 	case head.Built == nil:
 		return waitf("commit %s to be built", fleet.Short(head.Id))
 	case head.BuildFailure == "" && svc.Barred(head.Build) == nil:
 		return waitf("the build of commit %s to be in stores of %d regions", fleet.Short(head.Id), state.ReadyRegions)
 	}
 	bad := cmp.Or(culpritBefore(svc, head), head)
+	if refusal, _, _ := strings.Cut(bad.Revert.GetRefusal(), "\n"); refusal != "" {
+		return waitf("a commit that fixes %s (%s), which was not reverted: %s", fleet.Short(bad.Id), bad.Subject, refusal)
+	}
 	return waitf("a commit that fixes %s (%s)", fleet.Short(bad.Id), bad.Subject)
 }
 
 // culpritBefore returns the newest waiting commit, up to and including c, that has been named as a culprit.
 func culpritBefore(svc *state.Service, c *api.Commit) *api.Commit {
 	for _, earlier := range slices.Backward(svc.Queue()) {
-		if earlier.Seq <= c.Seq && earlier.CulpritBecause != "" && !earlier.Dropped {
+		if earlier.Seq <= c.Seq && earlier.CulpritBecause != "" && !state.Skipped(earlier) {
 			return earlier
 		}
 	}
@@ -146,7 +151,7 @@ func (t *train) stageNext(running *progress) *api.Command {
 
 	queue := svc.Queue()
 	// If a later commit is barred, the next choice depends on how this rollout ends.
-	if slices.ContainsFunc(queue, func(c *api.Commit) bool { return c.Seq > r.ToSeq && !c.Dropped && barOn(svc, c) != nil }) {
+	if slices.ContainsFunc(queue, func(c *api.Commit) bool { return c.Seq > r.ToSeq && !state.Skipped(c) && barOn(svc, c) != nil }) {
 		return nil
 	}
 	for _, c := range slices.Backward(queue) {

@@ -66,13 +66,15 @@ func willSee(svc, other *state.Service, c *api.Commit) bool {
 		svc.Commits[len(svc.Commits)-1].Seen.FleetMs < other.Commits[0].Seen.FleetMs)
 }
 
-// stageRank orders the stages of a commit from worst to best: failed, on its way, live.
+// stageRank orders the stages of a commit from worst to best: failed, on its way, live, and of no concern to the service.
 func stageRank(where *api.GetCommitResponse) int {
 	switch where.Stage {
-	case "failed", "dropped":
+	case "failed", "dropped", "reverted":
 		return 0
 	case "live":
 		return 2
+	case "ignored":
+		return 3
 	}
 	return 1
 }
@@ -88,7 +90,7 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	var carrier *api.Rollout
 	if c.ShippedIn != "" {
 		_, carrier, _ = s.state.FindRollout(c.ShippedIn)
-	} else if r := svc.Running(); r.GetToSeq() >= c.Seq && !c.Dropped {
+	} else if r := svc.Running(); r.GetToSeq() >= c.Seq && !state.Skipped(c) {
 		carrier = r
 	}
 	where.Rollout = cmp.Or(carrier.GetId(), c.ShippedIn)
@@ -112,8 +114,11 @@ func shippedRecord(svc *state.Service, id string) *api.Commit {
 // hostsRunning returns the hosts that are healthy on a release that contains the commit.
 func (s statusReader) hostsRunning(svc *state.Service, c *api.Commit) *roaring.Bitmap {
 	hosts := roaring.New()
+	revert := svc.CommitByID(c.RevertedBy)
 	for _, release := range fleet.Releases(svc.Goal) {
-		if tip := svc.CommitByID(release.Commit); tip.GetSeq() == c.Seq || tip.GetSeq() > c.Seq && !c.Dropped {
+		tip := svc.CommitByID(release.Commit)
+		undone := revert != nil && (tip.GetSeq() >= revert.Seq || slices.Contains(tip.GetWithout(), c.Id))
+		if !undone && (tip.GetSeq() == c.Seq || tip.GetSeq() > c.Seq && !c.Dropped) {
 			hosts.Or(s.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, release.Id))
 		}
 	}
@@ -126,6 +131,10 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 	culprit, claim, latest := culpritBefore(svc, c), s.builds.ClaimOn(s.now(), svc, c), svc.Latest()
 	failedItself := c.BuildFailure != "" || barOn(svc, c) != nil
 	switch {
+	case c.Ignored && !c.Dropped:
+		return "ignored", "it changes nothing under source.paths"
+	case c.RevertedBy != "" && !c.Dropped:
+		return "reverted", explainRevert(svc, c)
 	case c.ShippedIn != "" && c.Dropped:
 		return "dropped", "it shipped in rollout " + c.ShippedIn + ", and then a force push took it off the branch"
 	case c.ShippedIn != "":
@@ -138,8 +147,17 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 	case latest.GetWithdrawal() != nil && latest.ToSeq >= c.Seq:
 		return "held", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit",
 			latest.Id, latest.Withdrawal.OrderedBy)
+	case svc.RevertPending(c):
+		return "failed", "it is the culprit, and is being reverted: " + c.CulpritBecause + onNewLine(c.BuildFailure)
+	case culprit == c && c.Revert.GetRefusal() != "":
+		return "failed", "it is the culprit, and ships with its fix: " + c.CulpritBecause + onNewLine(c.BuildFailure) +
+			"\nIt was not reverted: " + c.Revert.Refusal
 	case culprit == c:
 		return "failed", "it is the culprit, and ships with its fix: " + c.CulpritBecause + onNewLine(c.BuildFailure)
+	case len(c.Without) > 0:
+		reverted := svc.CommitByID(c.Without[len(c.Without)-1])
+		return "held", fmt.Sprintf("it is on top of %s, and ships with commit %s, which reverts that",
+			fleet.Short(reverted.GetId()), fleet.Short(reverted.GetRevertedBy()))
 	case culprit != nil && failedItself && !fixedBetween(svc, culprit, c):
 		// A commit that has not failed itself may be the fix, so it is not called held.
 		return "held", fmt.Sprintf("it is on top of the culprit %s (%s), and ships with the fix",
@@ -159,6 +177,23 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 	default:
 		return "built", "the train is waiting for " + cmp.Or(waiting, "its next step")
 	}
+}
+
+// explainRevert says what reverted a commit, why, and what its author has to do.
+func explainRevert(svc *state.Service, c *api.Commit) string {
+	by := fleet.Short(c.RevertedBy)
+	switch {
+	case svc.CommitByID(c.RevertedBy).GetRevertedBy() != "":
+		return fmt.Sprintf("commit %s reverted it, and has been reverted in turn: follow commit %s",
+			by, fleet.Short(svc.CommitByID(c.RevertedBy).RevertedBy))
+	case c.RevertedWith == "":
+		return fmt.Sprintf("commit %s reverts it", by)
+	case c.RevertedWith != c.Id:
+		return fmt.Sprintf("it conflicts with reverting the culprit %s, so commit %s reverts both: land it again",
+			fleet.Short(c.RevertedWith), by)
+	}
+	return fmt.Sprintf("it is the culprit, and commit %s reverts it; correct it and land it again: %s", by, c.CulpritBecause) +
+		onNewLine(c.BuildFailure)
 }
 
 // fixedBetween reports whether the culprit failed to build, and some later commit, up to and including c, did build.

@@ -55,14 +55,18 @@ func (svc *Service) Queue() []*api.Commit {
 	return svc.Commits[svc.ShippedSeq-svc.Commits[0].Seq+1:]
 }
 
-// neighbour returns the commit before (step -1) or after (step 1) this one on the branch, or nil.
+// neighbour returns the commit before (step -1) or after (step 1) this one on the branch, or nil. It passes over those that
+// are Skipped.
 func (svc *Service) neighbour(c *api.Commit, step int) *api.Commit {
 	for {
-		if c = svc.Commit(c.Seq + uint64(step)); !c.GetDropped() {
+		if c = svc.Commit(c.Seq + uint64(step)); !Skipped(c) {
 			return c
 		}
 	}
 }
+
+// IsNewest reports whether no later commit on the branch needs a build.
+func (svc *Service) IsNewest(c *api.Commit) bool { return svc.neighbour(c, 1) == nil }
 
 // Shippable reports whether the train may take a commit.
 func (svc *Service) Shippable(c *api.Commit) bool {
@@ -71,7 +75,8 @@ func (svc *Service) Shippable(c *api.Commit) bool {
 
 // Stageable reports whether hosts may be sent a commit's build ahead of its train. It need not be ready yet.
 func (svc *Service) Stageable(c *api.Commit) bool {
-	return c != nil && c.Seq > svc.ShippedSeq && !c.Dropped && svc.Build(buildOf(c)) != nil && svc.Barred(buildOf(c)) == nil
+	return c != nil && c.Seq > svc.ShippedSeq && !Skipped(c) && len(c.Without) == 0 &&
+		svc.Build(buildOf(c)) != nil && svc.Barred(buildOf(c)) == nil && !svc.awaitsRevert(c)
 }
 
 // NextBuild returns the build that is staged for the next train, or nil.
@@ -105,6 +110,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 			c.Dropped = c.Dropped || c.Seq > fork.GetSeq()
 		}
 		svc.Head, svc.Next = seen.Fork, nil
+		svc.forgetDroppedReverts()
 	}
 	seq := at(svc.Commits, len(svc.Commits)-1).GetSeq()
 	for _, c := range seen.Commits {
@@ -112,9 +118,12 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 		svc.Commits = append(svc.Commits, &api.Commit{
 			Id: c.Id, Seq: seq, Seen: s.data.Now, Merged: c.Merged[:min(len(c.Merged), maxMergedCommits)],
 			Subject: fleet.Line(c.Subject, maxSubjectBytes), Author: fleet.Line(c.Author, maxSubjectBytes),
+			Ignored: c.Ignored, Reverts: c.Reverts[:min(len(c.Reverts), maxMergedCommits)],
 		})
 		svc.Head = c.Id
+		s.noteReverts(svc, svc.Commit(seq))
 	}
+	svc.leaveOutReverted()
 	return nil
 }
 
@@ -123,6 +132,13 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 	switch {
 	case c == nil:
 		return reject(NotFound, "%s has no commit %s", svc.Name(), fleet.Short(done.Commit))
+	case done.Attempt < c.FirstValidAttempt:
+		return nil
+	case done.Conflicts:
+		if len(c.Without) > 0 && c.Built == nil {
+			c.Built = s.data.Now
+		}
+		return nil
 	case (done.Build == "") == (done.Failure == ""):
 		return reject(Invalid, "give either the build or the failure")
 	case done.Build != "" && svc.Build(done.Build) == nil:
@@ -175,6 +191,9 @@ func (svc *Service) requeue(c *api.Commit) {
 // startAfresh requeues a commit and forgets its earlier failures.
 func (svc *Service) startAfresh(c *api.Commit) {
 	c.FailedOn, c.FirstFailure, c.FirstFailed = nil, "", nil
+	if c.Revert.GetCommit() == "" {
+		c.Revert = nil
+	}
 	svc.requeue(c)
 }
 
@@ -182,7 +201,7 @@ func (svc *Service) startAfresh(c *api.Commit) {
 // rejected its build. A build that an operator rejected stays on record, because the train must keep avoiding that
 // commit.
 func (svc *Service) worthRebuilding(c *api.Commit) bool {
-	return !c.Dropped && (c.Build == "" || c.Seq > svc.ShippedSeq && svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_VERDICT)
+	return !Skipped(c) && (c.Build == "" || c.Seq > svc.ShippedSeq && svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_VERDICT)
 }
 
 // sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings.
@@ -201,6 +220,8 @@ func (s *State) rebuild(svc *Service, by string, req *api.RebuildRequest) error 
 		return err
 	case c.Dropped:
 		return reject(Conflict, "a force push took commit %s off the branch: push it again", fleet.Short(c.Id))
+	case Skipped(c):
+		return reject(Conflict, "commit %[1]s is ignored or reverted, and is not built: see `fleetwave where %[1]s`", fleet.Short(c.Id))
 	case svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_OPERATOR:
 		return reject(Conflict, "the build of commit %s was %s: merge a fix", fleet.Short(c.Id), svc.Barred(c.Build).Reason)
 	case !svc.worthRebuilding(c):
@@ -215,13 +236,13 @@ func (s *State) rebuild(svc *Service, by string, req *api.RebuildRequest) error 
 // MayBuild reports whether a builder may take a commit. That is so if it has not been built. It is also so for the
 // newest commit that could ship, until its build is stored in two regions, because the only copy may have been lost.
 func (svc *Service) MayBuild(c *api.Commit) bool {
-	if c.Dropped {
+	if Skipped(c) || len(c.Without) > 0 && c.Seq <= svc.ShippedSeq {
 		return false
 	}
 	if c.Built == nil {
 		return true
 	}
-	if c.Seq <= svc.ShippedSeq || svc.unshippable(c) {
+	if c.Seq <= svc.ShippedSeq || len(c.Without) > 0 || svc.unshippable(c) {
 		return false
 	}
 	for later := svc.neighbour(c, 1); later != nil; later = svc.neighbour(later, 1) {
@@ -241,7 +262,7 @@ func (svc *Service) unshippable(c *api.Commit) bool {
 // nameCulprit blames a commit whose build failed its verdict, once the commit just before it has shipped.
 func (svc *Service) nameCulprit() {
 	for _, c := range svc.Queue() {
-		if c.Dropped {
+		if Skipped(c) {
 			continue
 		}
 		if bar := svc.Barred(c.Build); bar.GetCause() == api.Cause_CAUSE_VERDICT {
@@ -289,7 +310,7 @@ func (svc *Service) checkPick(pick *api.Pick, fit func(*api.Commit) bool) error 
 // markShipped records that a success carried every commit up to its own.
 func (svc *Service) markShipped(r *api.Rollout) {
 	for _, c := range svc.Queue() {
-		if c.Seq <= r.ToSeq && (!c.Dropped || c.Seq == r.ToSeq) {
+		if c.Seq <= r.ToSeq && (!c.Dropped || c.Seq == r.ToSeq) && !c.Ignored && !svc.undoneBy(c, r.ToSeq) {
 			c.ShippedIn, c.Shipped = r.Id, r.Ending.Ended
 		}
 	}
@@ -304,5 +325,17 @@ func (svc *Service) markWithdrawn(release *api.Release) {
 	}
 	for c := svc.Commit(svc.ShippedSeq); c != nil && (c.ShippedIn == "" || brought[c.ShippedIn]); c = svc.Commit(c.Seq - 1) {
 		c.ShippedIn, c.Shipped, svc.ShippedSeq = "", nil, c.Seq-1
+	}
+}
+
+// undoneBy reports whether a commit was reverted because of a culprit, by the commit with the given number or an earlier one.
+func (svc *Service) undoneBy(c *api.Commit, seq uint64) bool {
+	return c.RevertedWith != "" && svc.CommitByID(c.RevertedBy).GetSeq() <= seq
+}
+
+// passIgnored takes ignored commits off the front of the queue, since no rollout has to carry them.
+func (svc *Service) passIgnored() {
+	for at(svc.Queue(), 0).GetIgnored() {
+		svc.ShippedSeq = svc.Queue()[0].Seq
 	}
 }

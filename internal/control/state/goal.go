@@ -16,7 +16,9 @@ import (
 // always gets a higher epoch.
 func (s *State) refresh(svc *Service) {
 	svc.ChangedIndex = s.data.Index
+	svc.passIgnored()
 	svc.nameCulprit()
+	s.decideReverts(svc)
 	s.forgetOld(svc)
 
 	goal := svc.deriveGoal()
@@ -91,7 +93,7 @@ func Bookkeeping(cmd *api.Command) bool {
 	switch cmd.Kind.(type) {
 	case *api.Command_RegisterBuild, *api.Command_BuildStored, *api.Command_ObserveCommits, *api.Command_FinishCommit,
 		*api.Command_Rebuild, *api.Command_StageNext, *api.Command_Freeze, *api.Command_Thaw, *api.Command_LiftBar,
-		*api.Command_Notified:
+		*api.Command_Notified, *api.Command_FinishRevert:
 		return true
 	}
 	return false

@@ -107,12 +107,18 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 	}
 	if req.Build != "" {
 		build, err := findBuild(req.Build, svc)
+		if err == nil && svc.onlyForTrial(build.Id) {
+			err = reject(Conflict, "build %s leaves out a reverted commit, and is not on the branch: ship the revert", fleet.Short(build.Id))
+		}
 		return build, nil, err
 	}
 	c, err := svc.FindCommit(req.Commit)
 	switch {
 	case err != nil:
 		return nil, nil, err
+	case c.RevertedWith != "" || len(c.Without) > 0:
+		return nil, nil, reject(Conflict, "commit %s contains a culprit that has been reverted: ship the revert, or a later commit",
+			fleet.Short(c.Id))
 	case c.BuildFailure != "":
 		return nil, nil, reject(Conflict, "commit %[1]s did not build: see `fleetwave where %[1]s`, "+
 			"or try again with `fleetwave rebuild %[1]s`", fleet.Short(c.Id))

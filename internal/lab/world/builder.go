@@ -37,6 +37,8 @@ type builderNode struct {
 type Job struct {
 	Service, Commit string
 	Attempt         uint32
+	// Without has the reverted commits that the build is to leave out.
+	Without []string
 	// Over is set once the job has ended, or the leader has taken the claim away.
 	Over bool
 
@@ -52,6 +54,9 @@ func (w *World) AddBuilder(p *Process, repository Repository, services []string)
 		}
 		b.idle = builder.DefaultJobs
 		b.claim()
+		if reverter, ok := repository.(Reverter); ok {
+			b.claimRevert(reverter)
+		}
 	}
 	p.onStart()
 }
@@ -66,23 +71,40 @@ func (b *builderNode) watch(service string) {
 		if len(branch) == known && informed == b.World.Log.Leader() {
 			return true
 		}
-		b.call(func(t *Term, reply func(func())) {
-			record, _ := t.state.Service(service)
-			seen := &api.ObserveCommitsRequest{Service: service, After: record.Head}
-			head := slices.Index(branch, record.Head)
-			for _, id := range branch[head+1:] {
-				seen.Commits = append(seen.Commits, &api.Commit{Id: id})
+		b.report(service, branch, func(t *Term, upToDate bool) {
+			if upToDate {
+				informed, known = t, len(branch)
 			}
-			// A head that is not on the branch is newer than this call, which another builder has overtaken.
-			if len(seen.Commits) == 0 || head < 0 && record.Head != "" {
-				reply(func() { informed, known = t, len(branch) })
-				return
-			}
-			cmd := &api.Command{By: b.Name, Service: service, Kind: &api.Command_ObserveCommits{ObserveCommits: seen}}
-			t.Order(cmd, func(leaderdriver.Outcome) { reply(func() {}) })
-		}, nil)
+		})
 		return true
 	})
+}
+
+// report gives the leader the commits of a branch that it lacks, and then says whether it lacked none.
+func (b *builderNode) report(service string, branch []string, then func(t *Term, upToDate bool)) {
+	b.call(func(t *Term, reply func(func())) {
+		record, _ := t.state.Service(service)
+		head := slices.Index(branch, record.Head)
+		seen := &api.ObserveCommitsRequest{Service: service, After: record.Head, Commits: b.describe(service, branch[head+1:])}
+		// A head that is not on the branch is newer than this call, which another builder has overtaken.
+		if len(seen.Commits) == 0 || head < 0 && record.Head != "" {
+			reply(func() { then(t, true) })
+			return
+		}
+		cmd := &api.Command{By: b.Name, Service: service, Kind: &api.Command_ObserveCommits{ObserveCommits: seen}}
+		t.Order(cmd, func(leaderdriver.Outcome) { reply(func() { then(t, false) }) })
+	}, nil)
+}
+
+func (b *builderNode) describe(service string, ids []string) (commits []*api.Commit) {
+	for _, id := range ids {
+		c := &api.Commit{Id: id}
+		if reverter, ok := b.repository.(Reverter); ok {
+			c.Reverts = reverter.Reverts(service, id)
+		}
+		commits = append(commits, c)
+	}
+	return commits
 }
 
 func (b *builderNode) claim() {
@@ -94,7 +116,7 @@ func (b *builderNode) claim() {
 				return false
 			}
 			if svc, commit := t.driver.Leader.Claim(t.stamp(), b.Name); commit != nil {
-				job := &Job{Service: svc.Name(), Commit: commit.Id, Attempt: commit.Rebuilds + 1, builder: b}
+				job := &Job{Service: svc.Name(), Commit: commit.Id, Attempt: commit.Rebuilds + 1, Without: commit.Without, builder: b}
 				reply(job.begin)
 				return false
 			}

@@ -53,9 +53,9 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, ti
 			return err
 		}
 		switch stage := found.GetStage(); {
-		case stage == "live":
+		case stage == "live" || stage == "ignored":
 			return a.show(found, func() { a.printCommit(found) })
-		case stage == "failed" || stage == "dropped" || found.GetCommit().GetCulpritBecause() != "":
+		case stage == "failed" || stage == "dropped" || stage == "reverted" || found.GetCommit().GetCulpritBecause() != "":
 			a.show(found, func() { a.printCommit(found) })
 			return &exitError{code: ExitRolledBack}
 		case err == nil && stage != lastStage:
@@ -101,7 +101,9 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	t.addf("Time", "%s queued, %s building, %s transferring, %s starting, %s baking",
 		millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
 	a.printf("%s", t)
-	if commit.GetBuildFailure() != "" && found.Stage != "live" {
+	if commit.GetBuildFailure() != "" && found.Stage == "reverted" {
+		a.printf("\nSee `fleetwave logs build %s --service %s`.", short(commit.Id), found.Service)
+	} else if commit.GetBuildFailure() != "" && found.Stage != "live" {
 		which := short(commit.Id)
 		if oneOfSeveral {
 			which += " --service " + found.Service
@@ -154,10 +156,22 @@ func commitState(c *api.Commit) string {
 	switch {
 	case c.Dropped:
 		return "dropped by a force push"
+	case c.Ignored:
+		return "ignored: it changes nothing under source.paths"
+	case c.RevertedWith == c.Id:
+		return fmt.Sprintf("culprit, reverted by %s: %s", short(c.RevertedBy), c.CulpritBecause)
+	case c.RevertedWith != "":
+		return fmt.Sprintf("reverted by %s with the culprit %s: land it again", short(c.RevertedBy), short(c.RevertedWith))
+	case c.RevertedBy != "":
+		return "reverted by " + short(c.RevertedBy)
+	case c.CulpritBecause != "" && c.Revert.GetRefusal() != "":
+		return "culprit, not reverted (`fleetwave where` says why): " + c.CulpritBecause
 	case c.CulpritBecause != "":
 		return "culprit: " + c.CulpritBecause
 	case c.ShippedIn != "":
 		return fmt.Sprintf("shipped in %s, after %s", c.ShippedIn, between(c.Seen, c.Shipped))
+	case len(c.Without) > 0:
+		return "waiting to ship with the revert of " + short(c.Without[0])
 	case c.BuildFailure != "":
 		return "did not build"
 	case c.Build != "":

@@ -1,0 +1,196 @@
+package builder
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A revertWorld is a world whose working copy pushes to a bare repository, as developers do.
+type revertWorld struct {
+	*world
+	origin string
+}
+
+func newRevertWorld(t *testing.T) revertWorld {
+	w := revertWorld{newWorld(t), t.TempDir()}
+	w.git("init", "--bare", "-b", "main", w.origin)
+	w.git("remote", "add", "origin", w.origin)
+	w.service.Source.Repository = w.origin
+	w.write("build", "cat *.txt | xargs > out")
+	w.change("a.txt", "sound")
+	return w
+}
+
+// change commits and pushes one file.
+func (w revertWorld) change(file, text string) string {
+	w.write(file, text+"\n")
+	id := w.commit(text)
+	w.git("push", "origin", "main")
+	return id
+}
+
+func (w revertWorld) job(culprit string) *api.RevertJob {
+	change := &api.Change{Commit: culprit, Before: w.git("rev-parse", culprit+"^")}
+	return &api.RevertJob{Service: w.service, Culprit: change, Because: "it crashed", ProvedBy: []string{"h1", "h2"}}
+}
+
+// revert has a new builder revert a culprit, and returns what it told the controllers.
+func (w revertWorld) revert(culprit string) *api.FinishRevertRequest {
+	w.t.Helper()
+	if err := w.builder(Config{}).runRevert(w.t.Context(), w.job(culprit)); err != nil {
+		w.t.Fatal(err)
+	}
+	return w.reverts[len(w.reverts)-1]
+}
+
+// expectBranch checks the contents of the branch's files, and which commits its newest says it reverts.
+func (w revertWorld) expectBranch(contents string, reverted ...string) {
+	w.t.Helper()
+	w.git("pull", "--ff-only", "origin", "main")
+	got := strings.Join(strings.Fields(w.git("grep", "-h", ".", "--", "*.txt")), " ")
+	if named := revertedIn(w.git("log", "-1", "--format=%b")); got != contents || !slices.Equal(named, reverted) {
+		w.t.Fatalf("the branch has %q and reverts %v, want %q and %v", got, named, contents, reverted)
+	}
+}
+
+func TestRacingBuildersPushOneRevert(t *testing.T) {
+	w := newRevertWorld(t)
+	culprit := w.change("b.txt", "bad")
+	later := w.change("c.txt", "later")
+	job := w.job(culprit)
+	var builders sync.WaitGroup
+	for range 4 {
+		b := w.builder(Config{})
+		builders.Go(func() { b.runRevert(t.Context(), job) })
+	}
+	builders.Wait()
+	again := w.revert(culprit) // as after a crash, or under a new leader
+
+	w.expectBranch("sound later", culprit)
+	if w.git("rev-parse", "HEAD^") != later || again.Commit != w.git("rev-parse", "HEAD") {
+		t.Errorf("the last builder reported %v, and the branch is:\n%s", again, w.git("log", "--oneline"))
+	}
+	if head := w.line[len(w.line)-1]; !slices.Equal(head.Reverts, []string{culprit}) {
+		t.Errorf("the controllers were told of %v", head)
+	}
+}
+
+func TestOnlyTheCommitsThatConflictAreRevertedWithAMerge(t *testing.T) {
+	w := newRevertWorld(t)
+	w.git("checkout", "-b", "topic")
+	w.write("b.txt", "bad\n")
+	w.commit("bad")
+	w.git("checkout", "main")
+	w.change("c.txt", "before")
+	w.git("merge", "--no-ff", "topic")
+	culprit := w.git("rev-parse", "HEAD")
+	w.write("d.txt", "dependent\n")
+	conflicts := w.change("b.txt", "worse")
+	w.change("e.txt", "innocent")
+	conflictsInTurn := w.change("d.txt", "more")
+
+	w.revert(culprit)
+	w.expectBranch("sound before innocent", culprit, conflicts, conflictsInTurn)
+	if message := w.git("log", "-1", "--format=%B"); !strings.Contains(message, "worse (Ada)") || !strings.Contains(message, "h1, h2") {
+		t.Errorf("the message is:\n%s", message)
+	}
+}
+
+func TestARevertNeverOverridesANewerPush(t *testing.T) {
+	t.Run("of a new commit", func(t *testing.T) {
+		w := newRevertWorld(t)
+		culprit := w.change("b.txt", "bad")
+		w.onExtend = func() { w.change("c.txt", "newer") }
+		w.revert(culprit)
+		w.expectBranch("sound newer", culprit)
+	})
+	t.Run("that removes a commit", func(t *testing.T) {
+		w := newRevertWorld(t)
+		culprit := w.change("b.txt", "bad")
+		w.change("c.txt", "secret")
+		w.onExtend = func() {
+			w.git("reset", "--hard", culprit)
+			w.git("push", "--force", "origin", "main")
+		}
+		w.revert(culprit)
+		w.expectBranch("sound", culprit)
+	})
+}
+
+func TestNothingIsPushedOnceTheRevertIsNoLongerWanted(t *testing.T) {
+	w := newRevertWorld(t)
+	job := w.job(w.change("b.txt", "bad"))
+	w.lost = true
+	if err := w.builder(Config{}).runRevert(t.Context(), job); err == nil || w.reverts != nil {
+		t.Errorf("the error is %v, and the controllers were told %v", err, w.reverts)
+	}
+	w.expectBranch("sound bad")
+}
+
+func TestARefusedRevertSaysWhy(t *testing.T) {
+	for want, obstruct := range map[string]func(revertWorld){
+		"main is protected": func(w revertWorld) {
+			os.WriteFile(filepath.Join(w.origin, "hooks", "pre-receive"), []byte("#!/bin/sh\necho main is protected; exit 1"), 0o755)
+		},
+		"put it on every builder": func(w revertWorld) { w.service.Source.PushCredential = filepath.Join(w.origin, "missing") },
+		"could read it":           func(w revertWorld) { w.service.Source.PushCredential = filepath.Join(w.origin, "HEAD") },
+	} {
+		t.Run(want, func(t *testing.T) {
+			w := newRevertWorld(t)
+			culprit := w.change("b.txt", "bad")
+			obstruct(w)
+			if result := w.revert(culprit); !strings.Contains(result.Refusal, want) {
+				t.Errorf("the controllers were told %v", result)
+			}
+			w.expectBranch("sound bad")
+		})
+	}
+}
+
+func TestACommitIsBuiltWithoutWhatWasReverted(t *testing.T) {
+	w := newRevertWorld(t)
+	culprit := w.change("b.txt", "bad")
+	b := w.builder(Config{})
+	build := func(commit string) *api.FinishCommitRequest {
+		job := &api.ClaimCommitResponse{Service: w.service, Commit: &api.Commit{Id: commit}, LeaveOut: []*api.Change{w.job(culprit).Culprit}}
+		result, err := b.runClaim(t.Context(), job)
+		if err != nil {
+			t.Fatal(err)
+		}
+		b.workspaces["web"].setBackgroundTask(nil)
+		return result
+	}
+	if result := build(w.change("c.txt", "later")); w.builds[result.Build] != "sound later" {
+		t.Errorf("the result is %v, which holds %q", result, w.builds[result.Build])
+	}
+	if result := build(w.change("b.txt", "worse")); !result.Conflicts || result.Failure != "" {
+		t.Errorf("for a commit that conflicts, the result is %v", result)
+	}
+}
+
+func TestCommitsOutsideThePathsAreIgnored(t *testing.T) {
+	w := newRevertWorld(t)
+	w.service.Source.Paths = []string{"web", "*.mod", "!**/*.md"}
+	b := w.builder(Config{})
+	space, release := b.workspace("web")
+	defer release()
+	var got []bool
+	for i, file := range []string{"first", "web/deep/main.go", "api/main.go", "web/deep/README.md", "go.mod", "api/go.mod"} {
+		os.MkdirAll(filepath.Join(w.repo, filepath.Dir(file)), 0o755)
+		w.change(file, fmt.Sprint(i))
+		if err := b.poll(t.Context(), &watcher{service: "web", source: w.service.Source}, space.mirror); err != nil {
+			t.Fatal(err)
+		}
+		got = append(got, w.line[i].Ignored)
+	}
+	if want := []bool{false, false, true, true, false, true}; !slices.Equal(got, want) {
+		t.Errorf("ignored: %v, want %v", got, want)
+	}
+}

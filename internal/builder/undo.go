@@ -1,0 +1,101 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file works out what a branch looks like without some of its commits. It does so in the mirror and not in a checkout,
+// so nothing that a build has written can take part.
+
+// culpritTrailer marks the message of a revert that Fleetwave made.
+const culpritTrailer = "Fleetwave-Culprit"
+
+var errConflict = errors.New("the changes conflict")
+
+// undoCulprit returns the tree of the tip without a culprit, and the later commits that have to go with it. It is given the
+// reverts that have been merged since the culprit.
+func (m *mirror) undoCulprit(
+	ctx context.Context, src *api.Source, culprit *api.Change, tip string, reverts []*api.Commit,
+) (tree string, conflicting []commit, err error) {
+	if onBranch, err := m.contains(ctx, tip, culprit.Commit); err != nil || !onBranch {
+		return "", nil, errors.Join(err, errors.New("the culprit is no longer on the branch"))
+	}
+	if tree, err = m.applyChange(ctx, tip, culprit.Commit, culprit.Before); !errors.Is(err, errConflict) {
+		return tree, nil, err
+	}
+
+	// Start again from before the culprit, and repeat each later commit. Those that no longer apply depend on the culprit, or
+	// on another that does.
+	later, err := m.since(ctx, src, culprit.Commit, tip)
+	if err != nil {
+		return "", nil, err
+	}
+	tree, before := culprit.Before+"^{tree}", culprit.Commit
+	for _, c := range later.commits {
+		switch next, err := m.applyChange(ctx, tree, before, c.Id); {
+		case err == nil:
+			tree = next
+		case !errors.Is(err, errConflict):
+			return "", nil, err
+		case strings.Contains(c.body, culpritTrailer+": "):
+			return "", nil, fmt.Errorf("it conflicts with %s, which reverts another culprit: revert it by hand", fleet.Short(c.Id))
+		case FindRevert(reverts, c.Id) == "":
+			conflicting = append(conflicting, c)
+		}
+		before = c.Id
+	}
+	return tree, conflicting, nil
+}
+
+// without returns a commit, on no branch, that is like the given one but lacks some earlier changes.
+func (m *mirror) without(ctx context.Context, commit string, changes []*api.Change) (string, error) {
+	if len(changes) == 0 {
+		return commit, nil
+	}
+	tree := commit
+	for _, change := range slices.Backward(changes) {
+		var err error
+		if tree, err = m.applyChange(ctx, tree, change.Commit, change.Before); err != nil {
+			return "", err
+		}
+	}
+	return m.commitTree(ctx, tree, commit, "Leave out the commits that have been reverted since")
+}
+
+// applyChange makes in a tree the change that leads from one commit to another, and returns the new tree.
+func (m *mirror) applyChange(ctx context.Context, tree, from, to string) (string, error) {
+	// Git can be told a merge's base only from version 2.40, so both sides are made children of it.
+	ours, err := m.commitTree(ctx, tree, from, "ours")
+	if err != nil {
+		return "", err
+	}
+	theirs, err := m.commitTree(ctx, to, from, "theirs")
+	if err != nil {
+		return "", err
+	}
+	merged, err := m.git(ctx, "merge-tree", "--write-tree", ours, theirs)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
+		return "", errConflict
+	} else if err != nil {
+		return "", fmt.Errorf("merging needs git 2.38 or later: %w", err)
+	}
+	return merged, nil
+}
+
+// commitTree makes a commit of a tree, or of another commit's tree. The builder's environment may name another author.
+func (m *mirror) commitTree(ctx context.Context, tree, parent, message string) (string, error) {
+	account := m.account()
+	account.env = slices.Concat([]string{
+		"GIT_AUTHOR_NAME=Fleetwave", "GIT_AUTHOR_EMAIL=fleetwave@localhost",
+		"GIT_COMMITTER_NAME=Fleetwave", "GIT_COMMITTER_EMAIL=fleetwave@localhost",
+	}, account.env)
+	return account.git(ctx, m.dir, "commit-tree", "-p", parent, "-m", message, tree+"^{tree}")
+}
