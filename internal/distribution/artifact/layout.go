@@ -86,6 +86,15 @@ type Extent struct {
 	Offset int64
 }
 
+// ChunkStart is the place of chunk i's first byte.
+func (l *layout) ChunkStart(i int) Extent {
+	file := lastAtOrBefore(l.fileStarts, l.chunkStarts[i])
+	return Extent{file, l.chunkStarts[i] - l.fileStarts[file]}
+}
+
+// FileOffset is where Files[file] starts in the stream of all the build's files.
+func (l *layout) FileOffset(file int) int64 { return l.fileStarts[file] }
+
 // Extents divides p, which stands for the stream's bytes from offset on, among the files that hold them.
 // All of p must lie inside the stream.
 func (l *layout) Extents(p []byte, offset int64) iter.Seq2[Extent, []byte] {

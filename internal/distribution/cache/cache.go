@@ -9,6 +9,8 @@
 //     writing, so that it can be run.
 //  3. Every read is checked. A chunk that has changed on disk is no longer held, and is fetched again.
 //
+// A file that a build has in common with its base is one file on disk, with a hard link in each (see share.go).
+//
 // A build lives in DIR/<build>/, where "record" has its signature and manifest, "tree" its files, and "pieces" the
 // encoded chunks that are being forwarded. In memory it is a Copy, which is made of these parts:
 //
@@ -30,6 +32,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -55,7 +58,7 @@ const (
 	// spareBytes is left free for everything else on the disk, such as the goal that an agent must be able to save.
 	spareBytes = 16 << 20
 	// maxHostWorkers bounds the cores, and the buffers, that one job of hashing or encoding takes on a host.
-	maxHostWorkers = 4
+	maxHostWorkers = 8
 	// maxRecent is how many of the latest builds are remembered. A new build looks for its chunks in them and in its base.
 	maxRecent = 4
 	// trashPrefix begins the name of a folder that is waiting to be deleted.
@@ -83,6 +86,8 @@ type Cache struct {
 	indexes indexes
 
 	encoding, decoding, checking buffers
+
+	cannotClone atomic.Bool // the file system has refused to share blocks between files
 
 	admitting sync.Mutex // held while a build's folder is added or removed
 	emptying  sync.Mutex // held while the trash is deleted
@@ -135,7 +140,7 @@ func (d *Cache) all() []*Copy {
 }
 
 // Begin returns the copy of a build, ready for PutPiece, and creates it if there is room. It keeps what an earlier
-// attempt left, and copies in every chunk that base or another recent build has, so it can take as long as copying the
+// attempt left, and takes every chunk that base or another recent build has, so it can take as long as copying the
 // build. It may be called again, to retry or to name another base. The caller must have checked the signature.
 func (d *Cache) Begin(m *artifact.Manifest, signature *api.Signed, base string) (*Copy, error) {
 	c, err := d.admit(m, signature)
@@ -172,7 +177,7 @@ func (d *Cache) similarTo(c *Copy, base string) (others []*Copy) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, id := range slices.Concat([]string{base}, d.recent) {
-		if other := d.copies[id]; other != nil && other != c {
+		if other := d.copies[id]; other != nil && other != c && !slices.Contains(others, other) {
 			others = append(others, other)
 		}
 	}

@@ -3,7 +3,6 @@ package cache
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -24,13 +23,14 @@ type Copy struct {
 	bases   baseList
 	encoder encoder
 
-	scanned  sync.Once
-	begun    atomic.Bool                   // Begin has been called, so disk space is reserved for the missing chunks
-	verified atomic.Pointer[[]fileVersion] // the files' versions at the start of the last Verify that passed
+	beginning sync.Mutex // held by begin, so that two callers do not do the same work
+	scanned   sync.Once
+	begun     atomic.Bool                   // Begin has been called, so disk space is reserved for the missing chunks
+	verified  atomic.Pointer[[]fileVersion] // the files' versions at the start of the last Verify that passed
 }
 
 func newCopy(d *Cache, m *artifact.Manifest, signature *api.Signed) *Copy {
-	t := &tree{disk: d.disk, manifest: m, signature: signature, dir: filepath.Join(d.dir, m.ID())}
+	t := &tree{disk: d.disk, manifest: m, signature: signature, dir: filepath.Join(d.dir, m.ID()), workers: d.workers}
 	c := &Copy{chunkSet: newChunkSet(m), cache: d, tree: t}
 	c.writer = writer{tree: t, chunks: c.chunkSet}
 	c.encoder = encoder{copy: c, pieces: pieceCache{disk: d.disk, path: filepath.Join(t.dir, piecesName), manifest: m}}
@@ -52,10 +52,12 @@ func (c *Copy) begin(base string) error {
 	c.bases.setCurrent(base)
 	c.cache.startIndex(c.cache.peek(base))
 	c.scan()
+	c.beginning.Lock()
+	defer c.beginning.Unlock()
 	if c.IsWhole() {
 		return nil
 	}
-	if err := c.writer.layOut(); err != nil {
+	if err := c.layOutSharing(c.cache.peek(base)); err != nil {
 		return err
 	}
 	for _, other := range c.cache.similarTo(c, base) {
@@ -66,14 +68,14 @@ func (c *Copy) begin(base string) error {
 	if b := c.cache.peek(base); b != nil {
 		b.scan() // Otherwise the first delta would have to wait for this.
 	}
-	return c.writer.syncIfDue()
+	return c.settle()
 }
 
 // scan hashes the files that an earlier process left, to find which chunks they hold. It does so once. It can ignore
 // errors, because whatever failed will fail again in Begin, PutPiece or Verify.
 func (c *Copy) scan() {
 	c.scanned.Do(func() {
-		if _, err := os.Lstat(c.Dir()); err != nil {
+		if !c.tree.exists() {
 			return
 		}
 		_ = c.writer.layOut()
@@ -87,7 +89,7 @@ func (c *Copy) scan() {
 	})
 }
 
-// reuseChunksOf copies every chunk that c lacks and other holds. A chunk was hashed when other got it, and reading it
+// reuseChunksOf clones or copies every chunk that c lacks and other holds. A chunk was hashed when other got it, and reading it
 // checks that it has not changed, so it is not hashed again.
 func (c *Copy) reuseChunksOf(other *Copy) error {
 	byHash := make(map[artifact.Hash]int, other.manifest.NumChunks())
@@ -104,6 +106,9 @@ func (c *Copy) reuseChunksOf(other *Copy) error {
 		if err != nil {
 			return nil // The chunk will be fetched from a peer.
 		}
+		if c.cloneChunk(i, other, j, artifact.Sum(plain)) {
+			return nil
+		}
 		return c.store(i, plain)
 	})
 }
@@ -116,9 +121,15 @@ func (c *Copy) store(i int, plain []byte) error {
 		c.cache.discardPieces()
 		err = c.writer.write(i, plain, sum)
 	}
-	if err == nil {
-		err = c.writer.syncIfDue()
+	if err != nil {
+		return err
 	}
+	return c.settle()
+}
+
+// settle follows the gain of chunks. If none is missing any more, it makes the build whole.
+func (c *Copy) settle() error {
+	err := c.writer.syncIfDue()
 	if c.IsWhole() {
 		c.cache.startIndex(c) // The newest build is the likeliest base of the next, and is still in the page cache.
 	}

@@ -16,14 +16,15 @@ import (
 type Step string
 
 const (
-	StepSpace   Step = "space"   // ask how much is free
-	StepCreate  Step = "create"  // make a file, folder or link, or correct its size or mode
-	StepRead    Step = "read"    // read part of a file
-	StepWrite   Step = "write"   // write part of a file
-	StepReplace Step = "replace" // swap a running program's file for a copy that can be written
-	StepRename  Step = "rename"  // rename a build's folder
-	StepSync    Step = "sync"    // sync a file or a folder
-	StepRemove  Step = "remove"  // remove a file or a tree
+	StepSpace   Step = "space"       // ask how much is free
+	StepCreate  Step = "create"      // make a file, folder or link, or correct its size or mode
+	StepRead    Step = "read"        // read part of a file
+	StepWrite   Step = "write"       // write part of a file
+	StepReplace Step = "replace"     // swap a running program's file for a copy that can be written
+	StepRename  Step = "rename"      // rename a build's folder
+	StepSync    Step = "sync"        // sync a file or a folder
+	StepSyncAll Step = "sync all of" // sync the whole file system
+	StepRemove  Step = "remove"      // remove a file or a tree
 )
 
 // disk performs the cache's file operations, each as a Step that a test can intercept. Each opens its file and closes
@@ -112,6 +113,39 @@ func (d disk) view(path string, offset int64, n int, look func([]byte)) error {
 
 func (d disk) sync(path string) error {
 	return d.onFile(StepSync, path, unix.O_RDONLY, (*os.File).Sync)
+}
+
+// syncAll syncs the file system that holds path.
+func (d disk) syncAll(path string) error {
+	return d.onFile(StepSyncAll, path, unix.O_RDONLY, func(f *os.File) error { return unix.Syncfs(int(f.Fd())) })
+}
+
+// canSyncAll reports whether syncAll is known to be as good as syncing each file. It is not on FUSE, for example.
+func (d disk) canSyncAll(path string) bool {
+	var stat syscall.Statfs_t
+	if d.statfs(path, &stat) != nil {
+		return false
+	}
+	switch uint32(stat.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
+		return true
+	}
+	return false
+}
+
+func (d disk) link(existing, path string) error {
+	return d.step(StepCreate, path, func() error { return os.Link(existing, path) })
+}
+
+// clone makes n bytes of the file at path share their blocks with another file, until either is written to.
+func (d disk) clone(from string, fromOffset int64, path string, offset int64, n int) error {
+	return d.onFile(StepRead, from, unix.O_RDONLY|unix.O_NOFOLLOW, func(source *os.File) error {
+		return d.onFile(StepWrite, path, unix.O_WRONLY|unix.O_NOFOLLOW, func(f *os.File) error {
+			return unix.IoctlFileCloneRange(int(f.Fd()), &unix.FileCloneRange{
+				Src_fd: int64(source.Fd()), Src_offset: uint64(fromOffset), Src_length: uint64(n), Dest_offset: uint64(offset),
+			})
+		})
+	})
 }
 
 // create makes path a file of this size and mode, keeping what it already holds.

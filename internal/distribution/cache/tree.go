@@ -6,8 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -32,9 +35,15 @@ type tree struct {
 	manifest  *artifact.Manifest
 	signature *api.Signed
 	dir       string // the build's folder in the cache
+	workers   int    // how many goroutines may work on the entries at once
 }
 
 func (t *tree) root() string { return t.dir + "/" + treeName }
+
+func (t *tree) exists() bool {
+	_, err := os.Lstat(t.root())
+	return err == nil
+}
 
 func (t *tree) path(file int) string { return t.root() + "/" + t.manifest.Files[file].Path }
 
@@ -79,36 +88,87 @@ func (t *tree) addAllPaths(dirty *dirtySet) {
 // a tree and to repair one, and writes nothing if all is well. It calls lost with each range of chunks whose bytes it
 // finds gone. Files that the manifest does not name are left alone, since a running program may have made them.
 func (t *tree) layOut(lost func(first, end int)) (changed bool, err error) {
-	folder := artifact.File{Kind: artifact.Folder}
-	for _, dir := range []string{t.dir, t.root()} {
-		if entryMatches(dir, folder) {
-			continue
-		}
-		changed = true
-		if err := t.putEntry(dir, folder); err != nil {
-			return true, err
-		}
+	changed, err = t.layOutFolders()
+	if err != nil {
+		return true, err
 	}
 	rewritten, err := t.putRecord()
 	if err != nil {
 		return true, err
 	}
-	for i, f := range t.manifest.Files {
+	var repaired atomic.Bool
+	var repairing sync.Mutex
+	repair := func(i int) error {
+		f := t.manifest.Files[i]
 		if entryMatches(t.path(i), f) {
-			continue
+			return nil
 		}
-		changed = true
+		repaired.Store(true)
 		first, end := t.manifest.ChunksOf(i)
-		if info, err := os.Lstat(t.path(i)); err != nil || !info.Mode().IsRegular() {
+		info, err := os.Lstat(t.path(i))
+		if err != nil || !info.Mode().IsRegular() {
 			lost(first, end)
-		} else if info.Size() < f.Size {
+			return t.putEntry(t.path(i), f)
+		}
+		if info.Size() < f.Size {
 			lost(first+int(info.Size()/int64(t.manifest.ChunkBytes())), end)
 		}
-		if err := t.putEntry(t.path(i), f); err != nil {
-			return true, err
+		repairing.Lock() // The repair may need the spare file, of which there is one.
+		defer repairing.Unlock()
+		return t.putEntry(t.path(i), f)
+	}
+	// Links come last, after the files that they may lead to.
+	err = t.eachEntry(hasContents, repair)
+	if err == nil {
+		err = t.eachEntry(func(f artifact.File) bool { return !hasContents(f) && f.Kind != artifact.Folder }, repair)
+	}
+	return changed || rewritten || repaired.Load(), err
+}
+
+// layOutFolders creates or repairs the folders, each before those inside it.
+func (t *tree) layOutFolders() (changed bool, err error) {
+	put := func(path string, f artifact.File) {
+		if err == nil && !entryMatches(path, f) {
+			changed, err = true, t.putEntry(path, f)
 		}
 	}
-	return changed || rewritten, nil
+	put(t.dir, artifact.File{Kind: artifact.Folder})
+	put(t.root(), artifact.File{Kind: artifact.Folder})
+	for i, f := range t.manifest.Files {
+		if f.Kind == artifact.Folder {
+			put(t.path(i), f)
+		}
+	}
+	return changed, err
+}
+
+func hasContents(f artifact.File) bool {
+	return f.Kind == artifact.Regular || f.Kind == artifact.Executable
+}
+
+func isNotFolder(f artifact.File) bool { return f.Kind != artifact.Folder }
+
+// eachEntry calls do for the index of every chosen entry, in parallel. Each worker takes one run of the entries, so that
+// they seldom wait for the same folder.
+func (t *tree) eachEntry(chosen func(artifact.File) bool, do func(i int) error) error {
+	const minRun = 256
+	files := t.manifest.Files
+	run := max(minRun, len(files)/t.workers+1)
+	var group errgroup.Group
+	for first := 0; first < len(files); first += run {
+		group.Go(func() error {
+			for i := first; i < min(first+run, len(files)); i++ {
+				if !chosen(files[i]) {
+					continue
+				}
+				if err := do(i); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // putRecord writes the record unless it is correct. Writing in place is safe, because only a useless record is overwritten.
@@ -200,6 +260,9 @@ func (t *tree) writeProtect() {
 
 // unallocatedBytes returns the disk space that the build needs beyond what its files already take.
 func (t *tree) unallocatedBytes() (need int64) {
+	if !t.exists() {
+		return t.manifest.Size() + int64(len(t.manifest.Files))*blockBytes
+	}
 	for i, f := range t.manifest.Files {
 		if info, err := os.Lstat(t.path(i)); err == nil {
 			need += max(0, f.Size-info.Sys().(*syscall.Stat_t).Blocks*512)
@@ -233,11 +296,12 @@ type fileVersion struct {
 // versions returns the version of each entry. That of a folder is zero, because a running program may add files to it.
 func (t *tree) versions() []fileVersion {
 	versions := make([]fileVersion, len(t.manifest.Files))
-	for i, f := range t.manifest.Files {
+	_ = t.eachEntry(isNotFolder, func(i int) error {
 		var stat unix.Stat_t
-		if f.Kind != artifact.Folder && unix.Lstat(t.path(i), &stat) == nil {
+		if unix.Lstat(t.path(i), &stat) == nil {
 			versions[i] = fileVersion{stat.Ino, stat.Ctim}
 		}
-	}
+		return nil
+	})
 	return versions
 }

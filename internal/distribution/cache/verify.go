@@ -53,9 +53,52 @@ func (c *Copy) verify(ctx context.Context) error {
 	return nil
 }
 
+// maxRereadBytes bounds what Untouched reads, so that it stays quick.
+const maxRereadBytes = 32 << 20
+
 // Untouched reports whether the copy is whole, and no file has been written, replaced or had its mode changed since the
-// start of the last Verify that passed. It reads no contents, so it cannot see a bit that the disk itself has flipped.
+// start of the last Verify that passed. It does not read those files, so it cannot see a bit that the disk itself has
+// flipped.
+//
+// A file also looks changed when another build gains or loses a link to it. So if only a few files look changed, they
+// are read again, and count as untouched if they match.
 func (c *Copy) Untouched() bool {
 	verified := c.verified.Load()
-	return verified != nil && slices.Equal(c.tree.versions(), *verified) && c.IsWhole()
+	if verified == nil {
+		return false
+	}
+	now := c.tree.versions()
+	if slices.Equal(now, *verified) {
+		return c.IsWhole()
+	}
+	var changed []int
+	for file := range now {
+		if now[file] != (*verified)[file] {
+			changed = append(changed, file)
+		}
+	}
+	return c.filesMatch(changed) && slices.Equal(c.tree.versions(), now) && c.IsWhole()
+}
+
+// filesMatch reads some files, given in order, and reports whether they match the manifest. It gives up if that takes
+// more than maxRereadBytes.
+func (c *Copy) filesMatch(files []int) bool {
+	m := c.manifest
+	var chunks []int
+	for _, file := range files {
+		for i, end := m.ChunksOf(file); i < end; i++ {
+			chunks = append(chunks, i)
+		}
+	}
+	chunks = slices.Compact(chunks)
+	if len(chunks) > maxRereadBytes/m.ChunkBytes() {
+		return false
+	}
+	buf := make([]byte, m.ChunkBytes())
+	for _, i := range chunks {
+		if _, err := c.ReadChunk(i, buf); err != nil {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(files, func(file int) bool { return !entryMatches(c.tree.path(file), m.Files[file]) })
 }

@@ -20,6 +20,9 @@ const (
 	flushEveryBytes = 16 << 20
 	// maxSyncs bounds the files being synced at once. Concurrent syncs share the file system's journal commits.
 	maxSyncs = 16
+	// syncAllFrom is the number of changed paths from which the whole file system is synced instead. That also waits for
+	// other programs' writes, but is one commit of the journal in place of thousands.
+	syncAllFrom = 256
 )
 
 var errNotLaidOut = errors.New("the build's files are not all in place")
@@ -30,6 +33,9 @@ type writer struct {
 	chunks *chunkSet
 	dirty  dirtySet
 
+	// fileLocks is indexed by file. Linux lets one write into a file at a time, and the others spin while they wait.
+	fileLocks [64]sync.Mutex
+
 	flushing sync.Mutex   // allows one flush at a time; taken before layout
 	layout   sync.RWMutex // shared while a chunk is written; exclusive while files are created, replaced or given up
 	laidOut  atomic.Bool  // every entry was in place when last checked; set with layout held exclusively
@@ -39,6 +45,10 @@ type writer struct {
 func (w *writer) layOut() error {
 	w.layout.Lock()
 	defer w.layout.Unlock()
+	return w.layOutLocked()
+}
+
+func (w *writer) layOutLocked() error {
 	if w.chunks.isClosed() {
 		return ErrCollected
 	}
@@ -58,7 +68,8 @@ func (w *writer) markAllDirty() {
 
 // write stores a verified chunk. If the tree is in no state to take it, write repairs the tree and tries once more.
 func (w *writer) write(i int, plain []byte, sum artifact.Checksum) error {
-	err := w.writeOnce(i, plain, sum)
+	put := func() error { return w.tree.writeChunk(i, plain, &w.dirty) }
+	err := w.writeOnce(i, sum, put)
 	switch {
 	case errors.Is(err, unix.ETXTBSY):
 		err = w.unshareRunning(i, plain)
@@ -71,10 +82,11 @@ func (w *writer) write(i int, plain []byte, sum artifact.Checksum) error {
 	if err != nil {
 		return err
 	}
-	return w.writeOnce(i, plain, sum)
+	return w.writeOnce(i, sum, put)
 }
 
-func (w *writer) writeOnce(i int, plain []byte, sum artifact.Checksum) error {
+// writeOnce has put place chunk i in the tree, unless the chunk is held already.
+func (w *writer) writeOnce(i int, sum artifact.Checksum, put func() error) error {
 	w.layout.RLock()
 	defer w.layout.RUnlock()
 	switch {
@@ -85,7 +97,11 @@ func (w *writer) writeOnce(i int, plain []byte, sum artifact.Checksum) error {
 	case !w.laidOut.Load():
 		return errNotLaidOut
 	}
-	if err := w.tree.writeChunk(i, plain, &w.dirty); err != nil {
+	lock := &w.fileLocks[w.tree.manifest.ChunkStart(i).File%len(w.fileLocks)]
+	lock.Lock()
+	err := put()
+	lock.Unlock()
+	if err != nil {
 		return err
 	}
 	w.chunks.add(i, sum)
@@ -150,6 +166,9 @@ func (w *writer) declareWhole() (flushAgain bool) {
 // flush syncs every dirty path. The caller holds flushing.
 func (w *writer) flush() error {
 	dirty := w.dirty.take()
+	if len(dirty) >= syncAllFrom && w.tree.disk.canSyncAll(w.tree.dir) {
+		return w.flushAll(dirty)
+	}
 	var group errgroup.Group
 	group.SetLimit(maxSyncs)
 	for _, path := range slices.Sorted(maps.Keys(dirty)) {
@@ -164,6 +183,18 @@ func (w *writer) flush() error {
 		})
 	}
 	return group.Wait()
+}
+
+func (w *writer) flushAll(dirty map[string]int) error {
+	err := w.tree.disk.syncAll(w.tree.dir)
+	if err != nil && w.chunks.isClosed() {
+		return ErrCollected
+	} else if err != nil {
+		for path, file := range dirty {
+			w.syncFailed(path, file)
+		}
+	}
+	return err
 }
 
 // syncFailed drops the chunks of a file that could not be synced. Linux may have discarded the file's pages, and a
