@@ -67,6 +67,7 @@ type Manifest struct {
 	id      string
 	encoded []byte
 	hashes  []byte // the chunks' hashes, which are the last part of encoded
+	packed  packedManifest
 }
 
 // ID is the build's name: the SHA-256 of Bytes, in hex.
