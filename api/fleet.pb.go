@@ -415,7 +415,7 @@ func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CanaryRun_Result.Descriptor instead.
 func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -1256,7 +1256,8 @@ type Run struct {
 	Replace    Run_Replace `protobuf:"varint,9,opt,name=replace,proto3,enum=fleetwave.v1.Run_Replace" json:"replace,omitempty"`
 	// The version of the PROXY protocol, 1 or 2, in which the tcp front tells the program each client's address. Zero
 	// means that it does not.
-	ProxyProtocol uint32 `protobuf:"varint,10,opt,name=proxy_protocol,json=proxyProtocol,proto3" json:"proxy_protocol,omitempty"`
+	ProxyProtocol uint32     `protobuf:"varint,10,opt,name=proxy_protocol,json=proxyProtocol,proto3" json:"proxy_protocol,omitempty"`
+	Limits        *Resources `protobuf:"bytes,41,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,6 +1362,76 @@ func (x *Run) GetProxyProtocol() uint32 {
 	return 0
 }
 
+func (x *Run) GetLimits() *Resources {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// What one program may use, with all of its processes. Zero means no limit.
+type Resources struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	MemoryBytes int64                  `protobuf:"varint,1,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// In thousandths of a core.
+	CpuMillis int64 `protobuf:"varint,2,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	// Threads count as processes.
+	Processes     uint32 `protobuf:"varint,3,opt,name=processes,proto3" json:"processes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resources) Reset() {
+	*x = Resources{}
+	mi := &file_fleet_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resources) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resources) ProtoMessage() {}
+
+func (x *Resources) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resources.ProtoReflect.Descriptor instead.
+func (*Resources) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Resources) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Resources) GetCpuMillis() int64 {
+	if x != nil {
+		return x.CpuMillis
+	}
+	return 0
+}
+
+func (x *Resources) GetProcesses() uint32 {
+	if x != nil {
+		return x.Processes
+	}
+	return 0
+}
+
 // With no check named, a program is healthy while it lives and, if it has a $PORT, accepts connections.
 type Health struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1377,7 +1448,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1460,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1473,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{11}
+	return file_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Health) GetHttpPath() string {
@@ -1457,7 +1528,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1540,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1553,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{12}
+	return file_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Selector) GetLabels() map[string]*Values {
@@ -1501,7 +1572,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1584,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1597,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{13}
+	return file_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Values) GetAnyOf() []string {
@@ -1557,7 +1628,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1640,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1653,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14}
+	return file_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Policy) GetWavesPercent() []float64 {
@@ -1653,7 +1724,7 @@ type Canaries struct {
 
 func (x *Canaries) Reset() {
 	*x = Canaries{}
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1736,7 @@ func (x *Canaries) String() string {
 func (*Canaries) ProtoMessage() {}
 
 func (x *Canaries) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1749,7 @@ func (x *Canaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canaries.ProtoReflect.Descriptor instead.
 func (*Canaries) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15}
+	return file_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Canaries) GetHosts() *Selector {
@@ -1723,7 +1794,7 @@ type CanaryRun struct {
 
 func (x *CanaryRun) Reset() {
 	*x = CanaryRun{}
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1806,7 @@ func (x *CanaryRun) String() string {
 func (*CanaryRun) ProtoMessage() {}
 
 func (x *CanaryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1819,7 @@ func (x *CanaryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRun.ProtoReflect.Descriptor instead.
 func (*CanaryRun) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16}
+	return file_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CanaryRun) GetId() string {
@@ -1847,7 +1918,7 @@ type TrafficPolicy struct {
 
 func (x *TrafficPolicy) Reset() {
 	*x = TrafficPolicy{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1930,7 @@ func (x *TrafficPolicy) String() string {
 func (*TrafficPolicy) ProtoMessage() {}
 
 func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1943,7 @@ func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficPolicy.ProtoReflect.Descriptor instead.
 func (*TrafficPolicy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrafficPolicy) GetObserveOnly() bool {
@@ -1901,7 +1972,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1984,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +1997,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RequestCounts) GetFailed() uint64 {
@@ -1965,7 +2036,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2048,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2061,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Comparison) GetName() string {
@@ -2074,7 +2145,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2157,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2170,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Build) GetId() string {
@@ -2175,7 +2246,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2258,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2271,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Release) GetId() string {
@@ -2263,7 +2334,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2346,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2359,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Stage) GetBuild() string {
@@ -2360,7 +2431,7 @@ type Goal struct {
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2443,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2456,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Goal) GetService() string {
@@ -2496,7 +2567,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2579,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2592,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -2584,7 +2655,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2667,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2680,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{25}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -2663,7 +2734,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2746,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2759,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26}
+	return file_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Rollout) GetId() string {
@@ -2851,7 +2922,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2934,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2947,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -2941,7 +3012,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3024,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3037,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -3044,7 +3115,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3127,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3140,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29}
+	return file_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Notification) GetType() string {
@@ -3124,7 +3195,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3207,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3220,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{30}
+	return file_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MissingHost) GetName() string {
@@ -3178,7 +3249,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3261,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3274,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{31}
+	return file_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -3252,7 +3323,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3335,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3348,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{32}
+	return file_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -3374,7 +3445,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3457,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3470,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{33}
+	return file_fleet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Commit) GetId() string {
@@ -3691,7 +3762,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05paths\x18\x17 \x03(\tR\x05paths\"7\n" +
 	"\tOnCulprit\x12\x13\n" +
 	"\x0fON_CULPRIT_WAIT\x10\x00\x12\x15\n" +
-	"\x11ON_CULPRIT_REVERT\x10\x01\"\xd6\x04\n" +
+	"\x11ON_CULPRIT_REVERT\x10\x01\"\x87\x05\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x12-\n" +
@@ -3704,7 +3775,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04user\x18\b \x01(\tR\x04user\x123\n" +
 	"\areplace\x18\t \x01(\x0e2\x19.fleetwave.v1.Run.ReplaceR\areplace\x12%\n" +
 	"\x0eproxy_protocol\x18\n" +
-	" \x01(\rR\rproxyProtocol\x1a6\n" +
+	" \x01(\rR\rproxyProtocol\x12/\n" +
+	"\x06limits\x18) \x01(\v2\x17.fleetwave.v1.ResourcesR\x06limits\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"r\n" +
@@ -3719,7 +3791,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\fFRONT_KERNEL\x10\x05\":\n" +
 	"\aReplace\x12\x17\n" +
 	"\x13REPLACE_START_FIRST\x10\x00\x12\x16\n" +
-	"\x12REPLACE_STOP_FIRST\x10\x01\"\xc5\x01\n" +
+	"\x12REPLACE_STOP_FIRST\x10\x01\"k\n" +
+	"\tResources\x12!\n" +
+	"\fmemory_bytes\x18\x01 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
+	"\n" +
+	"cpu_millis\x18\x02 \x01(\x03R\tcpuMillis\x12\x1c\n" +
+	"\tprocesses\x18\x03 \x01(\rR\tprocesses\"\xc5\x01\n" +
 	"\x06Health\x12\x1b\n" +
 	"\thttp_path\x18\x01 \x01(\tR\bhttpPath\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x1f\n" +
@@ -3992,7 +4069,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -4012,37 +4089,38 @@ var file_fleet_proto_goTypes = []any{
 	(*Service)(nil),       // 15: fleetwave.v1.Service
 	(*Source)(nil),        // 16: fleetwave.v1.Source
 	(*Run)(nil),           // 17: fleetwave.v1.Run
-	(*Health)(nil),        // 18: fleetwave.v1.Health
-	(*Selector)(nil),      // 19: fleetwave.v1.Selector
-	(*Values)(nil),        // 20: fleetwave.v1.Values
-	(*Policy)(nil),        // 21: fleetwave.v1.Policy
-	(*Canaries)(nil),      // 22: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 23: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 24: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 25: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 26: fleetwave.v1.Comparison
-	(*Build)(nil),         // 27: fleetwave.v1.Build
-	(*Release)(nil),       // 28: fleetwave.v1.Release
-	(*Stage)(nil),         // 29: fleetwave.v1.Stage
-	(*Goal)(nil),          // 30: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 31: fleetwave.v1.Assignment
-	(*PermitScope)(nil),   // 32: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 33: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 34: fleetwave.v1.Wave
-	(*Ending)(nil),        // 35: fleetwave.v1.Ending
-	(*Notification)(nil),  // 36: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 37: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 38: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 39: fleetwave.v1.Revert
-	(*Commit)(nil),        // 40: fleetwave.v1.Commit
-	nil,                   // 41: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 42: fleetwave.v1.Run.EnvEntry
-	nil,                   // 43: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 44: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Resources)(nil),     // 18: fleetwave.v1.Resources
+	(*Health)(nil),        // 19: fleetwave.v1.Health
+	(*Selector)(nil),      // 20: fleetwave.v1.Selector
+	(*Values)(nil),        // 21: fleetwave.v1.Values
+	(*Policy)(nil),        // 22: fleetwave.v1.Policy
+	(*Canaries)(nil),      // 23: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 24: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 25: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 26: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 27: fleetwave.v1.Comparison
+	(*Build)(nil),         // 28: fleetwave.v1.Build
+	(*Release)(nil),       // 29: fleetwave.v1.Release
+	(*Stage)(nil),         // 30: fleetwave.v1.Stage
+	(*Goal)(nil),          // 31: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 32: fleetwave.v1.Assignment
+	(*PermitScope)(nil),   // 33: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 34: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 35: fleetwave.v1.Wave
+	(*Ending)(nil),        // 36: fleetwave.v1.Ending
+	(*Notification)(nil),  // 37: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 38: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 39: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 40: fleetwave.v1.Revert
+	(*Commit)(nil),        // 41: fleetwave.v1.Commit
+	nil,                   // 42: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 43: fleetwave.v1.Run.EnvEntry
+	nil,                   // 44: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 45: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	41, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	42, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	9,  // 2: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
 	13, // 3: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
 	11, // 4: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
@@ -4051,68 +4129,69 @@ var file_fleet_proto_depIdxs = []int32{
 	14, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
 	16, // 8: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
 	17, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	19, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	21, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	20, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	22, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
 	3,  // 12: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	42, // 13: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	43, // 13: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
 	4,  // 14: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	18, // 15: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	19, // 15: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	5,  // 16: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	43, // 17: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	26, // 18: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	24, // 19: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	22, // 20: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	19, // 21: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	8,  // 22: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	8,  // 23: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	8,  // 24: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	6,  // 25: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	8,  // 26: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	8,  // 27: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	17, // 28: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	19, // 29: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	31, // 30: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	28, // 31: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	28, // 32: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	44, // 33: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	29, // 34: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	24, // 35: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	28, // 36: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	28, // 37: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	29, // 38: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	28, // 39: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	28, // 40: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	21, // 41: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	8,  // 42: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	34, // 43: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	35, // 44: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	38, // 45: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	8,  // 46: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	8,  // 47: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 48: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 49: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	8,  // 50: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	8,  // 51: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	37, // 52: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	33, // 53: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	23, // 54: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	40, // 55: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	40, // 56: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	8,  // 57: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	8,  // 58: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	8,  // 59: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	8,  // 60: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	8,  // 61: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	8,  // 62: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	39, // 63: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	8,  // 64: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	23, // 65: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	20, // 66: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	18, // 17: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	44, // 18: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	27, // 19: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	25, // 20: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	23, // 21: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	20, // 22: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	8,  // 23: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	8,  // 24: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	8,  // 25: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	6,  // 26: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	8,  // 27: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	8,  // 28: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	17, // 29: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	20, // 30: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	32, // 31: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	29, // 32: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	29, // 33: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	45, // 34: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	30, // 35: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	25, // 36: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	29, // 37: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	29, // 38: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	30, // 39: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	29, // 40: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	29, // 41: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	22, // 42: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	8,  // 43: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	35, // 44: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	36, // 45: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	39, // 46: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	8,  // 47: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	8,  // 48: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 49: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 50: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	8,  // 51: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	8,  // 52: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	38, // 53: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	34, // 54: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	24, // 55: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	41, // 56: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	41, // 57: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	8,  // 58: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	8,  // 59: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	8,  // 60: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	8,  // 61: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	8,  // 62: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	8,  // 63: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	40, // 64: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	8,  // 65: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	24, // 66: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	21, // 67: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -4120,14 +4199,14 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
-	file_fleet_proto_msgTypes[19].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

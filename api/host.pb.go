@@ -517,9 +517,12 @@ type StartProgram struct {
 	ByNs           int64 `protobuf:"varint,3,opt,name=by_ns,json=byNs,proto3" json:"by_ns,omitempty"`
 	StartTimeoutMs int64 `protobuf:"varint,4,opt,name=start_timeout_ms,json=startTimeoutMs,proto3" json:"start_timeout_ms,omitempty"`
 	// What is specific to this host: the build's folder, the address for clients, and the FLEETWAVE_ variables.
-	Dir           string            `protobuf:"bytes,5,opt,name=dir,proto3" json:"dir,omitempty"`
-	Listen        string            `protobuf:"bytes,6,opt,name=listen,proto3" json:"listen,omitempty"`
-	Env           map[string]string `protobuf:"bytes,7,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Dir    string            `protobuf:"bytes,5,opt,name=dir,proto3" json:"dir,omitempty"`
+	Listen string            `protobuf:"bytes,6,opt,name=listen,proto3" json:"listen,omitempty"`
+	Env    map[string]string `protobuf:"bytes,7,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The folder in which the host records which service has which user. It is set if the agent is root, and a program
+	// without run.user then runs as a user of its own.
+	UsersDir      string `protobuf:"bytes,40,opt,name=users_dir,json=usersDir,proto3" json:"users_dir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +604,13 @@ func (x *StartProgram) GetEnv() map[string]string {
 		return x.Env
 	}
 	return nil
+}
+
+func (x *StartProgram) GetUsersDir() string {
+	if x != nil {
+		return x.UsersDir
+	}
+	return ""
 }
 
 type SwitchProgram struct {
@@ -1178,7 +1188,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05order\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xb1\x02\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xce\x02\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -1186,7 +1196,8 @@ const file_host_proto_rawDesc = "" +
 	"\x10start_timeout_ms\x18\x04 \x01(\x03R\x0estartTimeoutMs\x12\x10\n" +
 	"\x03dir\x18\x05 \x01(\tR\x03dir\x12\x16\n" +
 	"\x06listen\x18\x06 \x01(\tR\x06listen\x125\n" +
-	"\x03env\x18\a \x03(\v2#.fleetwave.v1.StartProgram.EnvEntryR\x03env\x1a6\n" +
+	"\x03env\x18\a \x03(\v2#.fleetwave.v1.StartProgram.EnvEntryR\x03env\x12\x1b\n" +
+	"\tusers_dir\x18( \x01(\tR\busersDir\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +

@@ -19,6 +19,14 @@ const (
 	maxComparisons = 16
 	maxNotified    = 8
 
+	// A program's limits also hold for the processes that start it, which need this much.
+	minMemoryBytes = 32 << 20
+	minCPUMillis   = 50
+	minProcesses   = 32
+	// The kernel accepts no higher limits.
+	maxCPUMillis = 100_000_000
+	maxProcesses = 1 << 22
+
 	maxEvery           = 30 * 24 * time.Hour
 	maxCanaryGroupSize = 100
 )
@@ -126,6 +134,13 @@ func CheckService(s *api.Service) error {
 	need(health.GetHttpPath() == "" || len(health.GetCommand()) == 0, "run.health has both http and command: keep one")
 	need(min(run.GetDrainMs(), health.GetIntervalMs(), health.GetTimeoutMs(), health.GetStartTimeoutMs()) > 0,
 		"the times under run must be positive")
+
+	memory, cpu, processes := run.GetLimits().GetMemoryBytes(), run.GetLimits().GetCpuMillis(), run.GetLimits().GetProcesses()
+	need(memory == 0 || memory >= minMemoryBytes, "run.limits.memory must be at least %dMiB", minMemoryBytes>>20)
+	need(cpu == 0 || cpu >= minCPUMillis && cpu <= maxCPUMillis,
+		"run.limits.cpu must be between %g and %d cores", minCPUMillis/1000.0, maxCPUMillis/1000)
+	need(processes == 0 || processes >= minProcesses && processes <= maxProcesses,
+		"run.limits.processes counts threads too, and must be between %d and %d", minProcesses, maxProcesses)
 
 	p := s.GetPolicy()
 	last := 0.0

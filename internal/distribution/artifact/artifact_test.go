@@ -138,7 +138,7 @@ func TestCutRefusals(t *testing.T) {
 	for want, prepare := range map[string]func(dir string) error{
 		"no such file":  os.Remove,
 		"is empty":      func(string) error { return nil },
-		"leads outside": func(dir string) error { return os.Symlink("/etc/passwd", dir+"/link") },
+		"leads outside": func(dir string) error { return os.Symlink("../passwd", dir+"/link") },
 		"is not a file": func(dir string) error { return syscall.Mkfifo(dir+"/pipe", 0o644) },
 	} {
 		dir := t.TempDir()
@@ -171,7 +171,8 @@ func TestManifestStaysInItsFolder(t *testing.T) {
 		{"not a folder", []File{{Path: "a/b"}}},
 		{"not a folder", []File{link("a", "b"), {Path: "a/x"}, folder("b")}},
 		{"suit its kind", []File{{Path: "a", Kind: Folder, Size: 1}}},
-		{"leads outside", []File{link("a", "/etc")}},
+		{"", []File{link("a", "/usr/bin"), link("b", "a/../bin/python3")}},
+		{"not a folder", []File{link("a", "/etc"), {Path: "a/passwd"}}},
 		{"leads outside", []File{link("a", "..")}},
 		{"leads outside", []File{link("a", "missing/../..")}},
 		{"leads outside", []File{link("a", "."), link("b", "a/..")}},

@@ -91,7 +91,7 @@ func ParseManifestOf(build string, b []byte) (*Manifest, error) {
 	return ParseManifest(b)
 }
 
-// ParseManifest parses untrusted bytes, and keeps a reference to them. A manifest that it accepts cannot name anything
+// ParseManifest parses untrusted bytes, and keeps a reference to them. A manifest that it accepts cannot place anything
 // outside the build's folder.
 func ParseManifest(b []byte) (*Manifest, error) {
 	m, err := parseManifest(b)

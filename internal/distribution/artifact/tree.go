@@ -17,8 +17,9 @@ var (
 	errLoop    = errors.New("is part of a loop of links")
 )
 
-// checkTree refuses a list of entries that is not a tree, or that reaches outside its folder. Every entry's parent
-// is a real folder, so nothing is ever written through a link.
+// checkTree refuses a list of entries that is not a tree. Every entry's parent is a real folder, so nothing is ever
+// written through a link. An absolute link may name anything on the host, as a virtualenv's does the system's Python, and
+// only the program follows it. A relative link that leaves the build is refused, because it could lead nowhere useful.
 func checkTree(files []File) error {
 	if len(files) == 0 {
 		return errors.New("the build is empty")
@@ -45,8 +46,9 @@ func checkTree(files []File) error {
 	return checkLinks(files)
 }
 
-// topFolder stands for the build's own folder among the indexes of its entries.
-const topFolder = -1
+// Among the indexes of a build's entries, topFolder stands for the build's own folder, and onHost for whatever an
+// absolute link leads to.
+const topFolder, onHost = -1, -2
 
 // A place is where a path leads: to an entry, or some levels below it through names that the build does not have. Such
 // a name is assumed to be a folder, because that is the case in which a link could escape.
@@ -100,7 +102,7 @@ func (c *linkChecker) follow(link, depth int) (route, error) {
 		return known, nil
 	}
 	if path.IsAbs(c.files[link].Target) {
-		return route{}, errEscapes
+		return route{place{entry: onHost}, 1}, nil
 	}
 	if depth > maxLinkHops {
 		return route{}, errLoop
@@ -111,7 +113,7 @@ func (c *linkChecker) follow(link, depth int) (route, error) {
 		if at, err = c.step(at, name); err != nil {
 			return route{}, err
 		}
-		if at.entry == topFolder || c.files[at.entry].Kind != Symlink {
+		if at.entry == topFolder || at.entry == onHost || c.files[at.entry].Kind != Symlink {
 			continue
 		}
 		onward, err := c.follow(at.entry, depth+1)
@@ -131,7 +133,7 @@ func (c *linkChecker) follow(link, depth int) (route, error) {
 // step takes one name of a path, without following a link that it names.
 func (c *linkChecker) step(at place, name string) (place, error) {
 	switch {
-	case name == "" || name == ".":
+	case name == "" || name == "." || at.entry == onHost:
 		return at, nil
 	case name == ".." && at.below > 0:
 		return place{at.entry, at.below - 1}, nil

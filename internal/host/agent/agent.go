@@ -3,7 +3,7 @@
 // relay, the swarm and the disk.
 //
 // In the agent's data folder, builds/ is the cache. services/NAME/ holds what the host remembers about a service, its
-// supervisor's socket and its programs' log.
+// supervisor's socket and its programs' log. users/ says which service has which user, and holds their home folders.
 package agent
 
 import (
@@ -37,6 +37,7 @@ import (
 const (
 	buildsDir   = "builds"
 	servicesDir = "services"
+	usersDir    = "users"
 
 	defaultLogBytes = 64 << 10
 	maxLogBytes     = 2 << 20
@@ -103,6 +104,9 @@ func Run(ctx context.Context, config Config) error {
 		Bind:    config.Bind,
 		Log:     log,
 		Metrics: config.Metrics,
+	}
+	if os.Geteuid() == 0 {
+		host.UsersDir = filepath.Join(dir, usersDir)
 	}
 
 	group, running := errgroup.WithContext(ctx)

@@ -30,9 +30,11 @@ type Host struct {
 	// order and at every change. That call may block, so Send must not make it. This function may make it, once.
 	Supervisor func(ctx context.Context, service string, changed func(*api.SupervisorState)) Supervisor
 	// Bind replaces an empty host in a service's listen address.
-	Bind    string
-	Log     *slog.Logger
-	Metrics *metrics.Registry // may be nil
+	Bind string
+	// UsersDir records which service has which user. If it is empty, programs get no users of their own.
+	UsersDir string
+	Log      *slog.Logger
+	Metrics  *metrics.Registry // may be nil
 }
 
 // Payload is the builds on the host's disk, and the swarm that fetches them. Only Verify and Untouched may block.
@@ -150,6 +152,7 @@ func (s localSupervisor) Send(order *api.SupervisorOrder) {
 		if host, port, err := net.SplitHostPort(start.Listen); err == nil && host == "" {
 			start.Listen = net.JoinHostPort(s.host.Bind, port)
 		}
+		start.UsersDir = s.host.UsersDir
 		start.Env = map[string]string{
 			"FLEETWAVE_HOST": me.Name, "FLEETWAVE_REGION": me.Region, "FLEETWAVE_RACK": me.Rack,
 			"FLEETWAVE_SERVICE": s.service, "FLEETWAVE_BUILD": build,

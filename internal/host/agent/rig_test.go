@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"os/user"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -180,6 +181,7 @@ func (r *rig) publish(name string, habits ...string) *api.Release {
 		check(held.PutPiece(i, must(source.ReadChunk(i, nil))))
 	}
 	service := &api.Service{Run: &api.Run{
+		User:    must(user.Current()).Username, // the program is this test's binary, which no other user can reach
 		Command: []string{"sh", "run"}, Listen: r.address, Health: &api.Health{HttpPath: "/health", TimeoutMs: 10_000},
 	}}
 	fleet.FillDefaults(service)

@@ -73,7 +73,7 @@ func (p *program) markReady(now time.Duration) {
 // monitor checks a ready program until the context ends.
 func (s *supervisor) monitor(ctx context.Context, p *program) {
 	for wait.Sleep(ctx, fleet.Millis(p.run.GetHealth().GetIntervalMs())) {
-		err := s.check(ctx, p)
+		err := p.explainWithLimits(s.check(ctx, p))
 		s.mu.Lock()
 		becameUnhealthy := ctx.Err() == nil && s.recordCheck(p, err)
 		s.mu.Unlock()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"os/user"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,6 +35,9 @@ type spec struct {
 	Args, Env  []string
 	Dir, Port  string
 	User       *syscall.Credential
+	Passwd     string   // the line for /etc/passwd of a user that the host does not list
+	Shared     []string // folders of the host that the program must be able to reach, besides Dir
+	Limits     contain.Limits
 	Inherits   bool
 	PermitEnds time.Duration // on the boot clock; zero for a health command, which needs no permit
 }
@@ -62,43 +64,6 @@ func (s spec) command(args []string) spec {
 	return s
 }
 
-// runAs looks up the user, if one is named, and puts the user's variables in env.
-func (s *spec) runAs(name string, env map[string]string) error {
-	if name == "" {
-		if home := os.Getenv("HOME"); home != "" {
-			env["HOME"] = home
-		}
-		return nil
-	}
-	account, err := user.Lookup(name)
-	if err != nil {
-		return fmt.Errorf("cannot run as %q: %w; create the user on this host, or change run.user", name, err)
-	}
-	env["HOME"], env["USER"] = account.HomeDir, account.Username
-	if account.Uid == strconv.Itoa(os.Geteuid()) {
-		return nil
-	}
-	groups, _ := account.GroupIds() // if this fails, the program has fewer rights, which is safe
-	var ids []uint32
-	for _, text := range append([]string{account.Uid, account.Gid}, groups...) {
-		id, err := strconv.ParseUint(text, 10, 32)
-		if err != nil {
-			return fmt.Errorf("cannot run as %q: %w", name, err)
-		}
-		ids = append(ids, uint32(id))
-	}
-	s.User = &syscall.Credential{Uid: ids[0], Gid: ids[1], Groups: ids[2:]}
-	return nil
-}
-
-// uid returns the user that the command runs as.
-func (s spec) uid() uint32 {
-	if s.User != nil {
-		return s.User.Uid
-	}
-	return uint32(os.Geteuid())
-}
-
 func launcherMain() int {
 	syscall.CloseOnExec(controlFD)
 	control := os.NewFile(controlFD, "control")
@@ -120,13 +85,22 @@ func (s spec) exec(announce func()) error {
 		s.Env = append(s.Env, "PYTHONDONTWRITEBYTECODE=1")
 	} else if err != nil {
 		return hostError{fmt.Errorf("was not started: %w", err)}
+	} else if err := s.admitOwnUser(); err != nil {
+		return hostError{fmt.Errorf("was not started: %w", err)}
 	}
 	// The folder is entered before the user is changed, since the user may have no way through its parents.
 	if err := os.Chdir(s.Dir); err != nil {
 		return hostError{fmt.Errorf("was not started: %w", err)}
 	}
 	if err := setUser(s.User); err != nil {
-		return hostError{fmt.Errorf("could not change to run.user: %w; the agent must run as root for that", err)}
+		return hostError{fmt.Errorf("could not change to user %d: %w; the agent must run as root for that, "+
+			"and if it is in a container that lacks this id, run.user must name another", s.uid(), err)}
+	}
+	if s.Passwd != "" {
+		// A set-uid program of the host must not give back what the change of user took away.
+		if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+			return hostError{fmt.Errorf("was not started: %w", err)}
+		}
 	}
 	path, err := s.lookPath()
 	if err != nil {
@@ -153,6 +127,17 @@ func (s spec) exec(announce func()) error {
 		return hostError{err}
 	}
 	return err
+}
+
+// admitOwnUser makes the launcher's mount namespace fit for a user that the host does not know.
+func (s spec) admitOwnUser() error {
+	if s.Passwd == "" {
+		return nil
+	}
+	if err := contain.OpenWayTo(append([]string{s.Dir}, s.Shared...)); err != nil {
+		return err
+	}
+	return contain.AppendInView("/etc/passwd", s.Passwd)
 }
 
 func setUser(user *syscall.Credential) error {

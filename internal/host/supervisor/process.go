@@ -42,6 +42,7 @@ type process struct {
 	pid       int
 	output    tail.Buffer
 	container contain.Container
+	limiter   contain.Limiter
 	untether  func()
 
 	exited       context.Context // done once the first process has exited
@@ -81,8 +82,11 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	}
 
 	p := &process{pid: launcher.Process.Pid, container: container, output: tail.Buffer{MaxBytes: tailBytes}}
-	// The launcher waits for its spec, so it starts nothing that is not contained and tethered.
-	if p.untether, err = tether(p.pid); err != nil {
+	// The launcher waits for its spec, so it starts nothing that is not contained, limited and tethered.
+	if p.limiter, err = contain.Limit(container, p.pid, s.Limits); err == nil {
+		p.untether, err = tether(p.pid)
+	}
+	if err != nil {
 		_ = container.Stop(context.Background())
 		_ = launcher.Wait()
 		control.Close()

@@ -92,7 +92,7 @@ func (s *supervisor) run(p *program) {
 func (s *supervisor) launch(p *program) (err error) {
 	env := map[string]string{"PATH": os.Getenv("PATH")}
 	p.template.Dir = p.order.GetDir()
-	if err := p.template.runAs(p.run.GetUser(), env); err != nil {
+	if err := p.template.chooseUser(p.order, env); err != nil {
 		return err
 	}
 	maps.Copy(env, p.run.GetEnv())
@@ -124,6 +124,7 @@ func (s *supervisor) launch(p *program) (err error) {
 	}
 
 	command := p.template.command(p.run.GetCommand())
+	command.Limits = limitsOf(p.run)
 	command.PermitEnds = time.Duration(p.order.GetByNs())
 	if p.process, err = startProcess(s.containers, command, socket, s.log); err != nil {
 		return err
@@ -144,6 +145,7 @@ func expandPort(text, port string) string {
 
 // fail takes a program out of service, blaming the host if that is where the cause lies.
 func (s *supervisor) fail(p *program, fault api.Program_Fault, cause error) {
+	cause = p.explainWithLimits(cause)
 	if hostCause := p.hostCause(cause); hostCause != nil {
 		fault, cause = api.Program_FAULT_HOST, hostCause
 	}

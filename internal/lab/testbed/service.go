@@ -112,6 +112,7 @@ func (s *Service) Spec() *api.Service {
 	spec := &api.Service{
 		Name: s.Name,
 		Run: &api.Run{
+			User:    "root", // The program writes to the lab's log, and may be told to attack its host.
 			Command: []string{program.Command}, Env: env, Front: fronts[s.Front], Listen: fmt.Sprintf(":%d", s.port),
 			DrainMs: millis(s.Drain()), Health: &api.Health{HttpPath: program.HealthPath, StartTimeoutMs: millis(startTimeout)},
 		},

@@ -62,6 +62,15 @@ func runFields(r *api.Run) fields {
 			r.StopSignal = v.oneOf("SIGTERM", "SIGINT", "SIGQUIT", "SIGHUP", "SIGUSR1", "SIGUSR2", "SIGWINCH", "SIGKILL")
 		},
 		"health": section(&r.Health, healthFields),
+		"limits": section(&r.Limits, limitFields),
+	}
+}
+
+func limitFields(r *api.Resources) fields {
+	return fields{
+		"memory":    func(v value) { r.MemoryBytes = v.bytes() },
+		"cpu":       func(v value) { r.CpuMillis = v.millicores() },
+		"processes": func(v value) { r.Processes = v.count() },
 	}
 }
 

@@ -19,7 +19,8 @@ run:
   # that must not run twice at once for any other reason, needs stop-first. Without it, writes are lost.
   # replace: stop-first
   # env: {LOG_LEVEL: info}
-  # user: nobody
+  # user: root
+  # limits: {memory: 512MiB, cpu: 2, processes: 200}
   # drain: 30s         # how long the old program has to finish its requests
 
 # Which hosts run it: all, unless narrowed by labels. name, region and rack count as labels.

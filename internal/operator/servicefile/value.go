@@ -209,6 +209,31 @@ func (v value) number() float64 {
 	return n
 }
 
+var size = regexp.MustCompile(`^(\d{1,6}(?:\.\d+)?) ?([KMGT])(i?)B?$`)
+
+// bytes reads a size, in which MB is a power of ten and MiB a power of two.
+func (v value) bytes() int64 {
+	parts := size.FindStringSubmatch(v.text())
+	if parts != nil {
+		number, _ := strconv.ParseFloat(parts[1], 64)
+		base := map[string]float64{"": 1000, "i": 1024}[parts[3]]
+		if n := int64(number * math.Pow(base, float64(1+strings.Index("KMGT", parts[2])))); n > 0 {
+			return n
+		}
+	}
+	v.complain("is %q, and must be a size such as 512MiB or 2GB", v.text())
+	return 0
+}
+
+func (v value) millicores() int64 {
+	cores, err := strconv.ParseFloat(v.text(), 64)
+	if err != nil || !(cores >= 0.001 && cores < 1e9) {
+		v.complain("is %q, and must be a number of cores such as 0.5 or 2", v.text())
+		return 0
+	}
+	return int64(math.Round(cores * 1000))
+}
+
 func (v value) percent() float64 {
 	p, err := strconv.ParseFloat(strings.TrimSuffix(v.text(), "%"), 64)
 	if err != nil || !(p > 0 && p <= 100) {

@@ -97,6 +97,11 @@ func (r *cgroupRuntime) Start(cmd *exec.Cmd) (Container, error) {
 	return c, nil
 }
 
+// cgroupParents lists the folders in which this process would make cgroups. Some may be "".
+func cgroupParents() []string {
+	return []string{ownCgroup(v2), ownCgroup(v1), ownCgroup("memory"), ownCgroup("cpu"), topOfV2()}
+}
+
 // ownCgroup returns the folder of this process's cgroup in a hierarchy, or "" if that is not mounted.
 func ownCgroup(h hierarchy) string {
 	memberships, _ := os.ReadFile("/proc/self/cgroup")
@@ -216,7 +221,7 @@ func sweepCgroups(ctx context.Context, parent string, o owner) (err error) {
 // RemoveAbandoned removes the empty cgroups that are left under this process's own when their maker is killed and its
 // folder is deleted, so that no Sweep finds them. It spares new ones, which may be about to get their first process.
 func RemoveAbandoned() {
-	for _, parent := range []string{ownCgroup(v2), ownCgroup(v1)} {
+	for _, parent := range cgroupParents() {
 		entries, _ := os.ReadDir(parent)
 		for _, entry := range entries {
 			if !strings.HasPrefix(entry.Name(), cgroupPrefix) {

@@ -73,7 +73,7 @@ func Sweep(ctx context.Context, dir string) error {
 	record := filepath.Join(dir, recordName)
 	place, _ := os.Readlink(record)
 	// On a full disk the record may lack the cgroup. It is then most likely this process's own.
-	for _, parent := range []string{place, ownCgroup(v2), ownCgroup(v1)} {
+	for _, parent := range append(cgroupParents(), place) {
 		if filepath.IsAbs(parent) {
 			err = errors.Join(err, sweepCgroups(ctx, parent, owner))
 		}

@@ -79,6 +79,7 @@ type tree struct {
 	first   process
 	mark    mark
 	cgroup  Container // nil on a host without cgroups
+	limiter Limiter   // set before the first process starts any other
 
 	// known is the processes that were last listed. One that has lost both its mark and its parent is still among them.
 	// It is guarded by runtime.mu.
@@ -149,7 +150,7 @@ func (t *tree) Processes() []int {
 		if t.cgroup != nil {
 			roots = append(roots, t.cgroup.Processes()...)
 		}
-		t.known = withDescendants(roots)
+		t.known = withDescendants(append(roots, t.limiter.processes()...))
 		// If the roots have all ended meanwhile, their children have become orphans, and the search must begin again.
 		if len(t.known) > 0 || !hadRoots {
 			return pidsOf(t.known)
@@ -163,6 +164,9 @@ func (t *tree) Stop(ctx context.Context) error {
 		if err := t.cgroup.Stop(ctx); err != nil {
 			return err
 		}
+	}
+	if err := t.limiter.stop(ctx); err != nil {
+		return err
 	}
 	if err := killAll(ctx, t.Processes, func() bool { return true }); err != nil {
 		return err

@@ -3,9 +3,12 @@ package contain
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -48,6 +51,69 @@ func mountReadOnly(dir string) error {
 		return fmt.Errorf("making %s read-only: %w", dir, err)
 	}
 	return nil
+}
+
+// OpenWayTo lets any user reach some paths, even through folders that only their owner may enter. It covers such a folder
+// with an empty one, and mounts the paths in that. So it reveals nothing else, and hides nothing that a user without
+// groups could reach. It must follow a successful ViewReadOnly.
+func OpenWayTo(paths []string) error {
+	var originals []*os.File
+	for _, path := range paths {
+		original, err := os.OpenFile(path, unix.O_PATH, 0)
+		if err != nil {
+			return err
+		}
+		defer original.Close()
+		originals = append(originals, original)
+	}
+	defer unix.Umask(unix.Umask(0o022))
+	for _, original := range originals {
+		if closed := firstClosedParent(original.Name()); closed != "" {
+			if err := unix.Mount("tmpfs", closed, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=755"); err != nil {
+				return fmt.Errorf("covering %s: %w", closed, err)
+			}
+		}
+		if _, err := os.Stat(original.Name()); err == nil {
+			continue
+		}
+		if err := os.MkdirAll(original.Name(), 0o755); err != nil {
+			return err
+		}
+		if err := unix.Mount(pathOf(original), original.Name(), "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
+			return fmt.Errorf("mounting %s: %w", original.Name(), err)
+		}
+	}
+	return nil
+}
+
+func pathOf(file *os.File) string { return fmt.Sprint("/proc/self/fd/", file.Fd()) }
+
+// firstClosedParent returns the outermost folder above a path that other users cannot pass through, or "".
+func firstClosedParent(path string) (closed string) {
+	for dir := filepath.Dir(path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if info, err := os.Stat(dir); err == nil && info.Mode()&0o001 == 0 {
+			closed = dir
+		}
+	}
+	return closed
+}
+
+// AppendInView makes a file seem to have more text at its end, if it exists. It must follow a successful ViewReadOnly.
+func AppendInView(path, text string) error {
+	original, err := os.ReadFile(path)
+	if err != nil {
+		return nil
+	}
+	// The copy needs a file system for a moment. Its own mount keeps that alive afterwards.
+	const scratch, copyPath = "/dev", "/dev/copy"
+	if err := unix.Mount("tmpfs", scratch, "tmpfs", 0, ""); err != nil {
+		return fmt.Errorf("making room for a copy of %s: %w", path, err)
+	}
+	return errors.Join(
+		os.WriteFile(copyPath, []byte(strings.TrimSuffix(string(original), "\n")+"\n"+text), 0o644),
+		os.Chmod(copyPath, 0o644),
+		unix.Mount(copyPath, path, "", unix.MS_BIND, ""),
+		unix.Unmount(scratch, unix.MNT_DETACH))
 }
 
 // CanViewReadOnly reports whether this process's children can use ViewReadOnly.
