@@ -3,6 +3,7 @@ package examples
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -22,6 +23,10 @@ func TestRedisLosesNoAcknowledgedWriteThroughTenShipsAndARollback(t *testing.T) 
 	t.Parallel()
 	devtest.Need(t, "redis-server", "redis-cli")
 	data, build, file := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "service.yaml")
+	// Redis runs as a user of its own.
+	if err := errors.Join(os.Chmod(filepath.Dir(data), 0o755), os.Chmod(data, 0o777)); err != nil {
+		t.Fatal(err)
+	}
 	fleet := devtest.Start(t)
 	host := fleet.Of(api.Role_ROLE_HOST)[0]
 	ip, _, _ := net.SplitHostPort(host.Address)
