@@ -44,6 +44,7 @@ type Report struct {
 // Counts says how much a run exercised.
 type Counts struct {
 	Faults, Elections, LossyElections, Successes, Rollbacks, Withdrawals, Activations, CutOffStarts, StopsFirst int
+	Reverts                                                                                                     int
 }
 
 // Add adds another run's counts.
@@ -51,20 +52,21 @@ func (c *Counts) Add(d Counts) {
 	*c = Counts{
 		c.Faults + d.Faults, c.Elections + d.Elections, c.LossyElections + d.LossyElections, c.Successes + d.Successes,
 		c.Rollbacks + d.Rollbacks, c.Withdrawals + d.Withdrawals, c.Activations + d.Activations, c.CutOffStarts + d.CutOffStarts,
-		c.StopsFirst + d.StopsFirst,
+		c.StopsFirst + d.StopsFirst, c.Reverts + d.Reverts,
 	}
 }
 
 func (c Counts) String() string {
 	return fmt.Sprintf("%d faults, %d elections (%d lost entries), %d successes, %d rollbacks, %d withdrawals, "+
-		"%d activations (%d while cut off), %d stops that made way",
-		c.Faults, c.Elections, c.LossyElections, c.Successes, c.Rollbacks, c.Withdrawals, c.Activations, c.CutOffStarts, c.StopsFirst)
+		"%d activations (%d while cut off), %d stops that made way, %d reverts",
+		c.Faults, c.Elections, c.LossyElections, c.Successes, c.Rollbacks, c.Withdrawals, c.Activations, c.CutOffStarts, c.StopsFirst,
+		c.Reverts)
 }
 
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.
 func Run(seed uint64, trace io.Writer) Report {
 	w := newRun(seed, trace)
-	w.populate()
+	w.populate(revertsCulprits(seed))
 	if seed >= FirstStopFirstSeed {
 		w.keepChangingReplace(proto.CloneOf(w.service().Spec))
 	}
@@ -108,7 +110,7 @@ func (w *run) converge() {
 }
 
 // populate draws the fleet. Now and then it is large enough for a rollout to succeed although one host is missing.
-func (w *run) populate() {
+func (w *run) populate(reverts bool) {
 	hosts := 3 + w.Random.IntN(8)
 	if w.chance(0.01) {
 		hosts = 200
@@ -144,13 +146,20 @@ func (w *run) populate() {
 		Run:    &api.Run{Command: []string{"./server"}, Health: &api.Health{StartTimeoutMs: 5000}},
 		Source: &api.Source{Repository: "repository", BuildCommand: "make", Output: "server"},
 	}}}
+	repository, builders := world.Repository(w.people), 1
+	if reverts {
+		w.revertCulprits(define.GetApplyService().Source)
+		repository, builders = w.people.revertible, 2
+	}
 	if err := errors.Join(w.Enrol(members), w.Log.Insert(define)); err != nil {
 		panic(fmt.Sprint("setting the fleet up: ", err))
 	}
 	for number := range uint32(hosts) {
 		w.addHost(w.Log.Truth.Host(number + 1))
 	}
-	builder := w.newProcess(node(api.Role_ROLE_BUILDER, 0, 0))
-	builder.Side = world.AnySide
-	w.AddBuilder(builder, w.people, []string{serviceName})
+	for i := range builders {
+		builder := w.newProcess(node(api.Role_ROLE_BUILDER, i, 0))
+		builder.Side = world.AnySide
+		w.AddBuilder(builder, repository, []string{serviceName})
+	}
 }

@@ -27,6 +27,8 @@ type people struct {
 	// inSource is the behaviour that the branch has at present.
 	inSource string
 	orders   int
+	// revertible is nil unless the service reverts its culprits.
+	revertible *revertibleBranch
 }
 
 func newPeople(w *run, policy *api.Policy) *people {
@@ -51,7 +53,9 @@ func (p *people) newBuild(b string) string {
 
 func (p *people) merge(b string, builds bool) {
 	id := fmt.Sprint("commit-", len(p.commits)+1)
-	if p.commits = append(p.commits, id); builds {
+	if p.revertible != nil {
+		p.revertible.merge(id, b, builds)
+	} else if p.commits = append(p.commits, id); builds {
 		p.buildOf[id] = p.newBuild(b)
 	}
 	p.w.note("%s is merged", id)
@@ -92,13 +96,16 @@ func (p *people) Branch(string) []string { return p.commits }
 // Build sends each command only once, so that a fault can lose it and the leader has to hand the commit out again.
 func (p *people) Build(job *world.Job) {
 	done := &api.FinishCommitRequest{Commit: job.Commit, Build: p.buildOf[job.Commit], Attempt: job.Attempt}
+	if len(job.Without) > 0 {
+		done.Build = p.revertible.build(job.Commit, job.Without)
+	}
 	if done.Build == "" {
 		done.Failure = "exit status 1"
 	} else {
 		p.publish(done.Build, job.Commit)
 	}
 	p.w.after(1200*ms, func() {
-		p.send(&api.Command{Kind: &api.Command_FinishCommit{FinishCommit: done}})
+		p.send(&api.Command{By: job.Builder(), Kind: &api.Command_FinishCommit{FinishCommit: done}})
 		job.End()
 	})
 }

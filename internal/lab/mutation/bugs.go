@@ -103,6 +103,16 @@ var Bugs = []Bug{
 		Check: scenario("commits-through-faults"),
 	},
 	{
+		Name: "revert-twice", Promise: "P9", What: "a builder pushes a revert without looking for one on the branch",
+		Edits: []Edit{{"internal/builder/revert.go", "if slices.Contains(c.Reverts, id) {", "if false && slices.Contains(c.Reverts, id) {"}},
+		Check: []string{"explore", "--first", "500000000", "--seeds", "40"},
+	},
+	{
+		Name: "ship-a-trial-build", Promise: "P9", What: "the train takes a build that was made without a reverted commit",
+		Edits: []Edit{{"internal/control/state/commits.go", " && len(c.Without) == 0 &&", " &&"}},
+		Check: []string{"explore", "--first", "500000000", "--seeds", "200"},
+	},
+	{
 		Name: "drop-the-boot-guard", Promise: "P10", What: "a controller trusts its own disk",
 		Edits: []Edit{{
 			"internal/control/consensus/boot.go", "\tif v.floor.below(markOf(mark)) {",

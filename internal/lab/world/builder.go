@@ -151,6 +151,9 @@ func (j *Job) extend(t *Term, reply func(func())) {
 	}
 }
 
+// Builder is the name of the builder that has the job.
+func (j *Job) Builder() string { return j.builder.Name }
+
 // End frees the job's place for another commit.
 func (j *Job) End() {
 	if j.Over {
