@@ -124,6 +124,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 	}
 	if r := svc.Running(); r != nil {
 		c.watching(r.Id)
+		c.checkOnBranch(r)
 	}
 	switch kind := cmd.Kind.(type) {
 	case *api.Command_StartRollout:
@@ -356,7 +357,12 @@ func (c *checker) unconverged() string {
 		return fmt.Sprintf("%s has not shipped", last)
 	}
 	for _, id := range w.people.commits {
-		if svc.CommitByID(id).GetShipped() == nil {
+		known := svc.CommitByID(id)
+		if w.people.revertible.isReverted(id) {
+			if known.GetRevertedBy() == "" {
+				return fmt.Sprintf("%s has been reverted, and its author has not been told", id)
+			}
+		} else if known.GetShipped() == nil {
 			return fmt.Sprintf("%s has been lost", id)
 		}
 	}
