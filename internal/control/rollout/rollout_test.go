@@ -233,7 +233,7 @@ func TestWithNothingDurableOnlyTheDeadlineIsDecided(t *testing.T) {
 }
 
 func TestAnOvertakenRolloutsEndingIsShownByItsDeadlineThoughNothingIsDurable(t *testing.T) {
-	r := newRig(t, 3, &api.Policy{BakeMs: 280_000, DeadlineMs: 300_000})
+	r := newRig(t, 3, &api.Policy{BakeMs: 260_000, DeadlineMs: 300_000})
 	r.Publish("v2")
 	v1 := r.ship("v1")
 	r.runFor(240 * time.Second)
