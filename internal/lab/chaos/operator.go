@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/branch"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
@@ -106,7 +107,7 @@ func (o *operator) running() string {
 func (o *operator) deliver(recipe program.Recipe) error {
 	o.recipes = append(o.recipes, recipe)
 	if o.HasSource() {
-		merge, err := o.Merge(recipe, 1, len(o.recipes))
+		merge, err := o.Merge(o.plan(recipe))
 		if err == nil {
 			o.head = merge.Commit
 		}
@@ -118,6 +119,17 @@ func (o *operator) deliver(recipe program.Recipe) error {
 		o.shipments = append(o.shipments, o.Ship(bundle))
 	}
 	return err
+}
+
+// plan returns the commit of a recipe. Its fault, if it has one, is fixed by the next commit.
+func (o *operator) plan(recipe program.Recipe) *branch.Plan {
+	p := &branch.Plan{FixedAfter: 1}
+	p.Step, p.Position, p.Start, p.Takes = 1, len(o.recipes), &recipe.Payload, o.Build
+	p.Conduct = program.Conduct{Behaviour: recipe.Behaviour, Hosts: recipe.Hosts}
+	if !recipe.Behaviour.Sound() {
+		p.Fault, p.Conduct = new(p.Conduct), program.Conduct{Behaviour: sound[0]}
+	}
+	return p
 }
 
 func (o *operator) drawShipper() (s scenario.Shipper) {

@@ -182,6 +182,9 @@ func newRecord(events []history.Event) *record {
 		case e.Maintenance != nil:
 			r.tasks = append(r.tasks, task{e.Maintenance, moment(e.Maintenance.Began), at})
 		case e.Process != nil:
+			if made := e.Process.Made; made != nil && r.programs[made.ID] == nil {
+				r.programs[made.ID] = made
+			}
 			on(e.Process.Host, e.Process.Service).logged(e)
 		case e.Probe != nil:
 			on(e.Probe.Host, e.Probe.Service).answered(e.Probe, at)

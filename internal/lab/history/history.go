@@ -81,11 +81,20 @@ type Merge struct {
 	Began   time.Duration `json:"began"`
 	Service string        `json:"service"`
 	Step    int           `json:"step"`
-	// Position counts from 1 within the step.
+	// Position counts from 1 within the step. It is 0 for a commit of Fleetwave's, and for one that only lands others again.
 	Position int    `json:"position"`
 	Commit   string `json:"commit"`
 	Program  string `json:"program"`
-	Sound    bool   `json:"sound"`
+	// Sound is true if its tree builds and runs, and Bad if it brings in a fault of its own.
+	Sound bool `json:"sound"`
+	Bad   bool `json:"bad,omitempty"`
+	// ConflictsWith lists the culprits whose lines it changes.
+	ConflictsWith []string `json:"conflicts_with,omitempty"`
+	// ByFleetwave is true if no author made it. Removes lists the commits whose changes it takes out of the tree.
+	ByFleetwave bool     `json:"by_fleetwave,omitempty"`
+	Removes     []string `json:"removes,omitempty"`
+	// Restores lists the reverted commits whose changes it lands again.
+	Restores []string `json:"restores,omitempty"`
 }
 
 // A Fate is what a caller knows, after a call, about whether it took effect.
@@ -237,6 +246,9 @@ type Process struct {
 	// process that is frozen after its exec logs Started late.
 	Forked time.Duration `json:"forked"`
 	Detail string        `json:"detail,omitempty"`
+	// Made is set when an unsound program starts. The lab may not know it otherwise: Fleetwave also builds trees that were
+	// never on the branch.
+	Made *Program `json:"made,omitempty"`
 }
 
 // A Probe is a request by the client on one host, answered or failed at the event's time. The client sends one at a

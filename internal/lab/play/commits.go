@@ -9,8 +9,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/lab/history"
-	"github.com/fleetwave/fleetwave/internal/lab/program"
+	"github.com/fleetwave/fleetwave/internal/lab/branch"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
@@ -28,36 +27,32 @@ const (
 
 type commits struct {
 	*step
-	recipes []program.Recipe
-
-	mu     sync.Mutex
-	merges []*history.Merge
-	merged map[string]bool
+	plans []*branch.Plan
+	built *buildMeter
 	// known holds the commits as ListCommits last returned them, by ID.
 	known map[string]*api.Commit
 }
 
 func newCommits(st *step) *commits {
-	c, spec := &commits{step: st, merged: map[string]bool{}}, st.spec.Commits
-	for position := 1; position <= spec.Count; position++ {
-		c.recipes = append(c.recipes, st.service.Next(spec.Content, spec.BehaviourAt(position)))
-	}
-	return c
+	return &commits{step: st, plans: st.service.Plans(st.number), built: &buildMeter{step: st, builds: map[string]readyBuild{}}}
 }
 
 func (c *commits) act(ctx context.Context) {
+	var meters sync.WaitGroup
+	defer meters.Wait()
+	metering, stop := context.WithCancel(ctx)
+	defer stop()
+	meters.Go(func() { c.built.readCounters(metering) })
+	meters.Go(func() { c.built.readBuilds(metering) })
+
 	for i, at := range c.Scenario.MergeTimes(c.number) {
 		if !wait.Sleep(ctx, c.began()+at-clock.Boot()) {
 			return
 		}
-		merge, err := c.service.Merge(c.recipes[i], c.number, i+1)
-		if err != nil {
+		if _, err := c.service.Merge(c.plans[i]); err != nil {
 			c.abort(err)
 			return
 		}
-		c.mu.Lock()
-		c.merges, c.merged[merge.Commit] = append(c.merges, merge), true
-		c.mu.Unlock()
 	}
 	if err := c.await(ctx); err != nil {
 		c.Log.Warn("giving up on a step until the faults are undone", "number", c.number, "error", err)
@@ -75,30 +70,42 @@ func (c *commits) finish(ctx context.Context) {
 
 // await returns when every sound commit has shipped and the fleet has finished building and trying the bad ones.
 func (c *commits) await(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, c.service.Build.Duration()+rolloutsPerWait*c.patience())
+	ctx, cancel := context.WithTimeout(ctx, (c.service.Build+c.service.Every).Duration()+rolloutsPerWait*c.patience())
 	defer cancel()
-	if !testbed.Await(ctx, func() bool { return len(c.unshipped()) == 0 }) {
-		return fmt.Errorf("commits %v have not shipped", c.unshipped())
-	}
-	if len(c.merges) == 0 || c.merges[len(c.merges)-1].Sound {
-		return nil
-	}
 	busy := time.Now()
 	return testbed.Retry(ctx, result.Forever, "the last commits to be built and tried", func() error {
+		if unshipped := c.unshipped(); len(unshipped) > 0 {
+			busy = time.Now()
+			return fmt.Errorf("commits %v have not shipped", unshipped)
+		}
+		var head *branch.Commit
+		c.service.ReadBranch(func(b *branch.Branch) { head = b.Head() })
+		if head.Sound && c.service.Canary.Groups == 0 {
+			return nil
+		}
 		err := c.list(ctx)
-		last := c.known[c.merges[len(c.merges)-1].Commit]
+		last := c.known[head.Commit]
 		running := slices.ContainsFunc(c.rollouts(), func(r testbed.Rollout) bool { return r.Ending == nil })
-		if err != nil || running || last.GetBuilt() == nil {
+		if err != nil || running || last.GetBuilt() == nil || c.canariesAreBusy() {
 			busy = time.Now()
 		}
 		// A build that is on its way to the second store has no rollout yet.
-		tried := slices.ContainsFunc(c.rollouts(),
+		tried := head.Sound || slices.ContainsFunc(c.rollouts(),
 			func(r testbed.Rollout) bool { return r.Release.GetBuild() == last.GetBuild() })
 		if idle := time.Since(busy); idle < quiet || last.GetBuild() != "" && !tried && idle < slack {
 			return errors.Join(err, errors.New("they are being built or rolled out"))
 		}
 		return nil
 	})
+}
+
+func (c *commits) canariesAreBusy() bool {
+	for _, commit := range c.known {
+		if commit.Canary != nil && commit.Canary.Ended == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *commits) list(ctx context.Context) error {
@@ -109,45 +116,42 @@ func (c *commits) list(ctx context.Context) error {
 	return err
 }
 
-// carriers returns, for each merged commit, the first successful rollout that contained it, or nil. What a rollout contains
-// is worked out from the lab's own order of merges, so that the product is not trusted for it.
-func (c *commits) carriers() []*testbed.Rollout {
-	c.mu.Lock()
-	merges := c.merges
-	c.mu.Unlock()
-	carriers := make([]*testbed.Rollout, len(merges))
-	if len(merges) == 0 {
-		return nil
-	}
-	carried := 0
+func (c *commits) successes() (all []branch.Success) {
 	for _, r := range c.service.Rollouts(c.began()) {
-		if testbed.Outcome(r.Rollout) != scenario.Succeeded {
-			continue
-		}
-		for ; carried < len(merges) &&
-			c.service.Position(merges[carried].Commit) <= c.service.Position(r.Release.GetCommit()); carried++ {
-			carriers[carried] = &r
+		if testbed.Outcome(r.Rollout) == scenario.Succeeded {
+			all = append(all, branch.Success{Commit: r.Release.GetCommit(), At: r.EndSeen})
 		}
 	}
-	return carriers
+	return all
 }
 
-// unshipped lists the positions of the sound commits that no success contains.
 func (c *commits) unshipped() (positions []int) {
-	for i, r := range c.carriers() {
-		if r == nil && c.recipes[i].Behaviour.Sound() {
-			positions = append(positions, i+1)
-		}
-	}
+	successes := c.successes()
+	c.service.ReadBranch(func(b *branch.Branch) { positions = b.Unshipped(c.number, successes) })
 	return positions
 }
 
-func (c *commits) rollouts() []testbed.Rollout {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.DeleteFunc(c.service.Rollouts(c.began()), func(r testbed.Rollout) bool {
-		return !c.merged[r.Release.GetCommit()]
+// badCommits lists the IDs of the step's commits that brought in a fault.
+func (c *commits) badCommits() (ids []string) {
+	c.service.ReadBranch(func(b *branch.Branch) {
+		for _, commit := range b.Commits {
+			if commit.Step == c.number && commit.Bad {
+				ids = append(ids, commit.Commit)
+			}
+		}
 	})
+	return ids
+}
+
+func (c *commits) rollouts() []testbed.Rollout {
+	all := c.service.Rollouts(c.began())
+	c.service.ReadBranch(func(b *branch.Branch) {
+		all = slices.DeleteFunc(all, func(r testbed.Rollout) bool {
+			commit := b.Commit(r.Release.GetCommit())
+			return commit == nil || commit.Step != c.number
+		})
+	})
+	return all
 }
 
 func (c *commits) builds() (builds []string) {
@@ -160,33 +164,19 @@ func (c *commits) builds() (builds []string) {
 func (c *commits) outcome() string { return "" }
 
 func (c *commits) measure(record *result.Record, out *result.Step) {
-	rollouts := c.rollouts()
+	rollouts, successes := c.rollouts(), c.successes()
 	out.Floor = result.Of(float64(c.Scenario.CommitsFloor(c.spec.Commits)))
-	out.Commits = &result.Commits{Rollouts: len(rollouts), Culprits: []int{}}
+	if err := c.service.ReadBranch(func(b *branch.Branch) {
+		out.Commits = b.Figures(c.number, successes, func(id string) bool { return c.known[id].GetCulpritBecause() != "" })
+	}); err != nil {
+		c.Violation("%v", err)
+	}
 	out.Ending, out.MostExposed = c.endings(record, rollouts)
+	out.BuiltToReady, out.BuilderCopies = c.built.figures()
+	record.MeasureHosts(out.Commits, c.service.Name, c.began(), c.ended())
 	for _, r := range rollouts {
-		if testbed.Outcome(r.Rollout) == scenario.RolledBack {
+		if out.Rollouts++; testbed.Outcome(r.Rollout) == scenario.RolledBack {
 			out.RolledBack++
 		}
-	}
-	var sound []time.Duration
-	for i, r := range c.carriers() {
-		merge := c.merges[i]
-		if c.known[merge.Commit].GetCulpritBecause() != "" {
-			out.Culprits = append(out.Culprits, merge.Position)
-		}
-		out.Each = append(out.Each, nil)
-		if r == nil {
-			continue
-		}
-		took := r.EndSeen - merge.Began
-		out.Each[i] = result.Seconds(took)
-		if merge.Sound {
-			sound = append(sound, took)
-		}
-	}
-	// Percentiles that left out the commits that never shipped would look better than the truth.
-	if len(c.unshipped()) == 0 {
-		out.MergeToHealthy = result.SpreadOf(sound)
 	}
 }

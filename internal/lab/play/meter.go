@@ -39,7 +39,7 @@ type meter struct {
 func newMeter(ctx context.Context, st *step) *meter {
 	m := &meter{step: st, done: make(chan struct{}), cpu: st.Usage().CPU}
 	m.ctx, m.cancel = context.WithCancel(ctx)
-	for _, n := range st.service.Hosts() {
+	for _, n := range st.service.CountedHosts() {
 		m.hosts = append(m.hosts, n.Node)
 	}
 	m.traffic = m.readTraffic()
@@ -93,7 +93,7 @@ func (m *meter) holdings() []testbed.Holding {
 }
 
 func (m *meter) reachable() (hosts []string) {
-	for _, n := range m.service.Hosts() {
+	for _, n := range m.service.CountedHosts() {
 		if !m.Faults.CutOff(n.Node) {
 			hosts = append(hosts, n.Name)
 		}
@@ -113,7 +113,7 @@ func (m *meter) awaitAllStaged() (at time.Duration, hosts []string) {
 		if i < 0 {
 			continue
 		}
-		if len(hosts) == len(m.service.Hosts()) {
+		if len(hosts) == len(m.service.CountedHosts()) {
 			return holdings[i].At, hosts
 		}
 		// The count may include a host that has since been cut off, in the place of one that is still fetching.

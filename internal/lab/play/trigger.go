@@ -28,16 +28,19 @@ type trigger struct {
 	index int
 	spec  scenario.Fault
 
-	buildReady atomic.Bool
-	first      sync.Once
-	firstAt    time.Duration
-	fired      atomic.Int32
+	buildReady, culpritNamed atomic.Bool
+	first                    sync.Once
+	firstAt                  time.Duration
+	fired                    atomic.Int32
 }
 
 func (t *trigger) run(ctx context.Context) {
 	w := t.spec.When
 	if w.On == scenario.OnBuildReady {
 		t.awaitReady(ctx)
+	}
+	if w.On == scenario.OnCulpritNamed {
+		t.awaitCulprit(ctx)
 	}
 	if testbed.Await(ctx, t.due) {
 		t.fireFirst(ctx)
@@ -74,6 +77,8 @@ func (t *trigger) due() bool {
 		return clock.Boot() >= st.began()+w.After.Duration()
 	case w.On == scenario.OnBuildReady:
 		return t.buildReady.Load()
+	case w.On == scenario.OnCulpritNamed:
+		return t.culpritNamed.Load()
 	case w.On == scenario.OnRollbackCommitted:
 		return slices.ContainsFunc(st.rollouts(), isUndone)
 	case w.On == scenario.OnTerminal:
@@ -83,7 +88,7 @@ func (t *trigger) due() bool {
 	case st.service == nil:
 		return false
 	}
-	hosts := len(st.service.Hosts())
+	hosts := len(st.service.CountedHosts())
 	if w.HostsSwitchedPercent != nil {
 		return len(st.service.Serving(st.builds()...)) >= scenario.Share(hosts, *w.HostsSwitchedPercent)
 	}
@@ -101,6 +106,18 @@ func (t *trigger) awaitReady(ctx context.Context) {
 		if st.began() > 0 && len(st.builds()) > 0 {
 			build, _ := t.r.API.GetBuild(ctx, &api.GetBuildRequest{Build: st.builds()[0]})
 			t.buildReady.Store(build.GetReady() != nil)
+		}
+	}
+}
+
+// awaitCulprit polls the step's commits until Fleetwave names one as bad.
+func (t *trigger) awaitCulprit(ctx context.Context) {
+	c, isCommits := t.r.steps[t.spec.When.Step-1].kind.(*commits)
+	for isCommits && !t.culpritNamed.Load() && wait.Sleep(ctx, readyPoll) {
+		for _, id := range c.badCommits() {
+			if answer, _ := t.r.API.GetCommit(ctx, &api.GetCommitRequest{Service: c.service.Name, Commit: id}); answer.GetCommit().GetCulpritBecause() != "" {
+				t.culpritNamed.Store(true)
+			}
 		}
 	}
 }

@@ -60,7 +60,7 @@ type edit struct {
 // A spot replaces the bytes from start until end with as many fresh ones, and inserts some more.
 type spot struct{ start, end, inserted int64 }
 
-// drawEdit returns the payload's nth edit, from 1, given where its files end before that.
+// drawEdit returns the edit with the number n, given where the payload's files end before it.
 func (p Payload) drawEdit(n int, c scenario.Content, ends []int64) edit {
 	rng, size := rand.New(rand.NewPCG(p.Seed, uint64(n))), ends[len(ends)-1]
 	e := edit{fresh: newNoise(p.Key, n)}

@@ -53,8 +53,8 @@ func (p Payload) fileEnds(edits int) ([]int64, error) {
 		ends[i] = int64(float64(size) * sum / total)
 	}
 	ends[len(ends)-1] = size
-	for n, c := range p.edits()[:edits] {
-		ends = p.drawEdit(n+1, c, ends).endsAfter(ends)
+	for _, e := range p.AllEdits()[:edits] {
+		ends = p.drawEdit(e.Number, e.Content, ends).endsAfter(ends)
 	}
 	return ends, nil
 }

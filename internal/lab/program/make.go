@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
@@ -75,7 +74,7 @@ func (r Recipe) Make(dir, cache string) (sizeBytes int64, err error) {
 
 // read calls use with the payload's bytes, made by way of its last checkpoint, and with where its files end.
 func (p Payload) read(cache string, use func(stream io.Reader, ends []int64) error) error {
-	edits := p.edits()
+	edits := p.AllEdits()
 	done := max(len(edits)-1, 0) / checkpointEvery * checkpointEvery
 	ends, err := p.fileEnds(done)
 	if err != nil {
@@ -90,8 +89,8 @@ func (p Payload) read(cache string, use func(stream io.Reader, ends []int64) err
 		defer file.Close()
 		stream = file
 	}
-	for n := done; n < len(edits); n++ {
-		e := p.drawEdit(n+1, edits[n], ends)
+	for _, next := range edits[done:] {
+		e := p.drawEdit(next.Number, next.Content, ends)
 		stream, ends = e.apply(stream), e.endsAfter(ends)
 	}
 	return use(stream, ends)
@@ -181,50 +180,4 @@ func Check(dir string) error {
 	}
 	defer payload.Close()
 	return errors.Join(c.check(payload, true), c.checkOthers(dir))
-}
-
-// A Source is the one file of a service's repository.
-type Source struct {
-	Recipe Recipe `json:"recipe"`
-	// Takes is how long the build lasts at least.
-	Takes scenario.Seconds `json:"takes_s"`
-}
-
-// Build is a service's build command: it makes the program of a source file in dir.
-func Build(sourcePath, dir, cache string) error {
-	began := time.Now()
-	text, err := os.ReadFile(sourcePath)
-	if err != nil {
-		return err
-	}
-	var source Source
-	if err := json.Unmarshal(text, &source); err != nil {
-		return fmt.Errorf("%s: %w", sourcePath, err)
-	}
-	defer func() { time.Sleep(source.Takes.Duration() - time.Since(began)) }()
-	if source.Recipe.Behaviour.Kind == scenario.BuildFails {
-		return fmt.Errorf("%s: this commit does not compile, as the scenario says", sourcePath)
-	}
-	if source.Recipe.Behaviour.Kind == scenario.BuildFlaky {
-		if err := failOnce(cache, source.Recipe.ID()); err != nil {
-			return fmt.Errorf("%s: %w", sourcePath, err)
-		}
-	}
-	_, err = source.Recipe.Make(dir, cache)
-	return err
-}
-
-// failOnce returns an error to the first of the builders that share a cache to call it for a program.
-func failOnce(cache, id string) error {
-	if err := os.MkdirAll(cache, 0o755); err != nil {
-		return err
-	}
-	err := os.Mkdir(filepath.Join(cache, "failed-"+id), 0o755)
-	switch {
-	case err == nil:
-		return errors.New("this commit fails to build the first time, as the scenario says")
-	case errors.Is(err, os.ErrExist):
-		return nil
-	}
-	return err
 }

@@ -83,10 +83,11 @@ func TestAnyBuilderMakesTheSameBytes(t *testing.T) {
 }
 
 func TestAFlakyCommitFailsToBuildOnce(t *testing.T) {
-	source, cache := filepath.Join(t.TempDir(), "source"), t.TempDir()
-	recipe := Recipe{Payload: NewPayload(1000, 1), Behaviour: scenario.Behaviour{Kind: scenario.BuildFlaky}}
-	text, _ := json.Marshal(Source{Recipe: recipe})
-	if err := os.WriteFile(source, text, 0o644); err != nil {
+	source, cache := t.TempDir(), t.TempDir()
+	change := Change{Start: new(NewPayload(1000, 1)), Conduct: Conduct{Behaviour: scenario.Behaviour{Kind: scenario.BuildFlaky}}}
+	text, _ := json.Marshal(change)
+	os.Mkdir(filepath.Join(source, SourceFolder), 0o755)
+	if err := os.WriteFile(filepath.Join(source, change.Path()), text, 0o644); err != nil {
 		t.Fatal(err)
 	}
 	for attempt := range 3 {

@@ -14,7 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
-// A Recipe makes one build, byte for byte, on any builder. It is all that a commit holds.
+// A Recipe makes one build, byte for byte, on any builder.
 type Recipe struct {
 	Payload   Payload            `json:"payload"`
 	Behaviour scenario.Behaviour `json:"behaviour"`
@@ -34,10 +34,16 @@ type Payload struct {
 	Edits []Run  `json:"edits,omitempty"`
 }
 
-// A Run is some edits of one kind, each in its own places.
-type Run struct {
+// An Edit is one change to a payload. Its number, from 1, decides its places and its bytes.
+type Edit struct {
+	Number  int              `json:"number"`
 	Content scenario.Content `json:"content"`
-	Times   int              `json:"times"`
+}
+
+// A Run is some edits of one kind, whose numbers count up from that of the first.
+type Run struct {
+	Edit
+	Times int `json:"times"`
 }
 
 // NewPayload returns random bytes that share nothing with any others.
@@ -53,19 +59,26 @@ func (p Payload) Next(c scenario.Content) Payload {
 	case scenario.File:
 		p.Path, p.Edits = c.Path, nil
 	case scenario.Edit, scenario.Relink:
-		p.Edits = slices.Clone(p.Edits)
-		if n := len(p.Edits); n == 0 || p.Edits[n-1].Content != c {
-			p.Edits = append(p.Edits, Run{Content: c})
-		}
-		p.Edits[len(p.Edits)-1].Times++
+		return p.with(Edit{len(p.AllEdits()) + 1, c})
 	}
 	return p
 }
 
-// edits lists the edits one by one.
-func (p Payload) edits() (all []scenario.Content) {
+func (p Payload) with(e Edit) Payload {
+	p.Edits = slices.Clone(p.Edits)
+	if n := len(p.Edits); n == 0 || p.Edits[n-1].Content != e.Content || p.Edits[n-1].Number+p.Edits[n-1].Times != e.Number {
+		p.Edits = append(p.Edits, Run{Edit: e})
+	}
+	p.Edits[len(p.Edits)-1].Times++
+	return p
+}
+
+// AllEdits lists the edits one by one.
+func (p Payload) AllEdits() (all []Edit) {
 	for _, run := range p.Edits {
-		all = append(all, slices.Repeat([]scenario.Content{run.Content}, run.Times)...)
+		for i := range run.Times {
+			all = append(all, Edit{run.Number + i, run.Content})
+		}
 	}
 	return all
 }

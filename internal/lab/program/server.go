@@ -177,6 +177,9 @@ func forked() time.Duration {
 func (s *server) log(at time.Duration, what string, detail error) {
 	p := s.self
 	p.What = what
+	if what == history.Started && !s.Behaviour.Sound() {
+		p.Made = &history.Program{ID: s.ID, Service: p.Service, Behaviour: s.Behaviour, Hosts: s.Hosts}
+	}
 	if detail != nil {
 		p.Detail = detail.Error()
 	}

@@ -23,6 +23,8 @@ type Record struct {
 	faults []*span
 	probes map[client][]history.Event
 	starts []history.Event
+	// unsound has the IDs of the programs that were made to fail.
+	unsound map[string]bool
 }
 
 type client struct{ host, service string }
@@ -37,8 +39,9 @@ type span struct {
 func NewRecord(events []history.Event) *Record {
 	r := &Record{
 		Begin: events[0].Begin, Began: events[0].At,
-		nodes:  map[string]scenario.Node{},
-		probes: map[client][]history.Event{},
+		nodes:   map[string]scenario.Node{},
+		probes:  map[client][]history.Event{},
+		unsound: map[string]bool{},
 	}
 	spans := map[int]*span{}
 	for _, e := range events {
@@ -47,6 +50,8 @@ func NewRecord(events []history.Event) *Record {
 			return r
 		case e.Node != nil:
 			r.nodes[e.Node.Name] = *e.Node
+		case e.Program != nil:
+			r.unsound[e.Program.ID] = !e.Program.Behaviour.Sound()
 		case e.Fault != nil && !e.Fault.Undone:
 			spans[e.Fault.ID] = &span{e.Fault, e.Fault.Began, Forever}
 			r.faults = append(r.faults, spans[e.Fault.ID])
@@ -71,6 +76,36 @@ func (r *Record) Exposed(service, build string, from, until time.Duration) []str
 		}
 	}
 	return slices.Sorted(maps.Keys(hosts))
+}
+
+// MeasureHosts fills in what a stream of commits did to a service's hosts, other than its canaries, within a range of time.
+func (r *Record) MeasureHosts(out *Commits, service string, from, until time.Duration) {
+	hosts, switches := 0, 0
+	for c, events := range r.probes {
+		if c.service != service || r.nodes[c.host].CanaryOf != "" {
+			continue
+		}
+		hosts++
+		serving := ""
+		for _, e := range events {
+			if e.Probe.Build == "" || e.Probe.Build == serving {
+				continue
+			}
+			if serving != "" && from <= e.At && e.At <= until {
+				switches++
+			}
+			serving = e.Probe.Build
+		}
+	}
+	onBad := map[string]bool{}
+	for _, e := range r.starts {
+		p := e.Process
+		if p.Service == service && r.nodes[p.Host].CanaryOf == "" && (r.unsound[p.Program] || p.Made != nil) &&
+			from <= e.At && e.At <= until {
+			onBad[p.Host] = true
+		}
+	}
+	out.SwitchesPerHost, out.HostsOnBadBuilds = Of(float64(switches)/float64(hosts)), len(onBad)
 }
 
 // RollbackTime returns the time from an order or a verdict until the last reachable host that served the build answered

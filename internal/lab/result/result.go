@@ -133,6 +133,15 @@ type Commits struct {
 	Rollouts   int   `json:"rollouts"`
 	RolledBack int   `json:"rolled_back"`
 	Culprits   []int `json:"culprits"`
+	// Reverted has the positions of the culprits that Fleetwave reverted, and of the commits that went with them.
+	Reverted []int `json:"reverted"`
+	// NeverSound has those of the commits that could not ship, because the step ended before the fault under them was fixed.
+	NeverSound []int `json:"never_sound,omitempty"`
+	// SwitchesPerHost and HostsOnBadBuilds leave out the canaries.
+	SwitchesPerHost  Number `json:"switches_per_host"`
+	HostsOnBadBuilds int    `json:"hosts_on_bad_builds"`
+	BuiltToReady     Number `json:"built_to_ready_s"`
+	BuilderCopies    Number `json:"builder_copies"`
 	// MostExposed is the most hosts that any one rolled-back build started on.
 	MostExposed    int    `json:"hosts_exposed_max"`
 	MergeToHealthy Spread `json:"merge_to_healthy_s"`
@@ -155,6 +164,14 @@ func SpreadOf(times []time.Duration) Spread {
 	sorted := slices.Sorted(slices.Values(times))
 	rank := func(percent int) Number { return Of(sorted[(len(sorted)*percent+99)/100-1].Seconds()) }
 	return Spread{rank(50), rank(99), rank(100)}
+}
+
+// Median returns the middle one of some values, or nil if there are none.
+func Median(values []float64) Number {
+	if len(values) == 0 {
+		return nil
+	}
+	return Of(slices.Sorted(slices.Values(values))[(len(values)-1)/2])
 }
 
 // Write decides whether the run was ok, and saves the result in its folder.

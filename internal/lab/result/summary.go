@@ -27,6 +27,11 @@ func (r *Result) Summary() string {
 			m := c.MergeToHealthy
 			line("    merge_to_healthy_s p50=%s p99=%s max=%s rollouts=%d culprits=%v",
 				show(m.P50), show(m.P99), show(m.Max), c.Rollouts, c.Culprits)
+			line("    reverted=%v switches_per_host=%s hosts_on_bad_builds=%d built_to_ready_s=%s builder_copies=%s",
+				c.Reverted, show(c.SwitchesPerHost), c.HostsOnBadBuilds, show(c.BuiltToReady), show(c.BuilderCopies))
+			if len(c.NeverSound) > 0 {
+				line("    not counted, since the fault under them was never fixed: %v", c.NeverSound)
+			}
 		}
 		if e := s.Ending; e != nil && (e.HostsExposed > 0 || len(e.MissingHosts) > 0) {
 			line("    hosts_exposed=%d rollback_s=%s missing_hosts=%d", e.HostsExposed, show(e.Rollback), len(e.MissingHosts))

@@ -29,6 +29,7 @@ var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,63}$`)
 func (s *Scenario) Complete() error {
 	c := &completion{Scenario: s}
 	c.fleet()
+	s.Fleet.canaries = nil
 	if len(c.problems) > 0 {
 		return errors.Join(c.problems...)
 	}
@@ -183,6 +184,9 @@ func (c *completion) service(s *Service) {
 	c.within("canary.groups", float64(s.Canary.Groups), maxServers)
 	c.within("canary.hosts_per_group", float64(s.Canary.HostsPerGroup), maxServers)
 	c.need((s.Canary.Groups == 0) == (s.Canary.HostsPerGroup == 0), "canary needs both groups and hosts_per_group")
+	if len(c.problems) == 0 {
+		c.Fleet.dealCanaries(s)
+	}
 }
 
 func (c *completion) step(s Step) {
@@ -331,7 +335,7 @@ func (c *completion) when(f *Fault) {
 		w.After = new(Seconds(0))
 	}
 	if w.On != "" {
-		c.oneOf("on", w.On, OnBuildReady, OnRollbackCommitted, OnTerminal)
+		c.oneOf("on", w.On, OnBuildReady, OnRollbackCommitted, OnTerminal, OnCulpritNamed)
 	}
 	for _, percent := range []*float64{w.HostsWithBuildPercent, w.HostsSwitchedPercent} {
 		if percent != nil {

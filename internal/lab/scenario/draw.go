@@ -40,7 +40,7 @@ func (s *Scenario) Confined(service string, b Behaviour) []string {
 		return nil
 	}
 	var names []string
-	for _, h := range s.HostsOf(service) {
+	for _, h := range append(s.HostsOf(service), s.CanariesOf(service)...) {
 		if b.Regions == nil || slices.Contains(b.Regions, h.Region) {
 			names = append(names, h.Name)
 		}

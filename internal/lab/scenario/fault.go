@@ -32,6 +32,8 @@ const (
 	OnBuildReady        = "build_ready"
 	OnRollbackCommitted = "rollback_committed"
 	OnTerminal          = "terminal"
+	// OnCulpritNamed is when Fleetwave first names one of the step's commits as bad.
+	OnCulpritNamed = "culprit_named"
 )
 
 // In a partition's sides, these stand for the region of the controller that leads at the time, and for all the rest.
@@ -85,6 +87,7 @@ type Target struct {
 	Percent float64 `json:"percent,omitempty"`
 	Leader  *bool   `json:"leader,omitempty"`
 	Busiest bool    `json:"busiest,omitempty"`
+	Canary  *bool   `json:"canary,omitempty"`
 }
 
 // Matches reports whether the node has the target's role and place.
@@ -95,6 +98,7 @@ func (t Target) Matches(n Node) bool {
 	}
 	return (role == "" || role == n.Role) &&
 		(t.Region == "" || t.Region == n.Region) &&
+		(t.Canary == nil || *t.Canary == (n.CanaryOf != "")) &&
 		(t.Rack == nil || n.Role == Host && *t.Rack == n.Rack)
 }
 

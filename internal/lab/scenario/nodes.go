@@ -33,6 +33,8 @@ type Node struct {
 	Region string `json:"region"`
 	// Rack is an index from 0, and means something for hosts only.
 	Rack int `json:"rack"`
+	// CanaryOf names the service whose canary the host is. Such a host runs no other.
+	CanaryOf string `json:"canary_of,omitempty"`
 }
 
 // RackName is the name of a host's rack.
@@ -49,7 +51,7 @@ func (r Region) Joiner(n int) Node {
 	return r.Host(n%racks, r.HostsPerRack+n/racks)
 }
 
-// Nodes lists the machines that the fleet starts with: controllers, stores, relays, builders, hosts.
+// Nodes lists the machines that the fleet starts with: controllers, stores, relays, builders, hosts, canaries.
 func (f *Fleet) Nodes() []Node {
 	var nodes []Node
 	for i, region := range f.Controllers {
@@ -70,10 +72,10 @@ func (f *Fleet) Nodes() []Node {
 	for i := range *f.Builders {
 		nodes = append(nodes, Node{Name: fmt.Sprintf("builder-%d", i), Role: Builder, Region: f.Stores[0]})
 	}
-	return append(nodes, f.Hosts()...)
+	return slices.Concat(nodes, f.Hosts(), f.canaries)
 }
 
-// Hosts lists the hosts that the fleet starts with.
+// Hosts lists the hosts that the fleet starts with, but for canaries.
 func (f *Fleet) Hosts() []Node {
 	var hosts []Node
 	for _, r := range f.Regions {
@@ -115,10 +117,10 @@ func override(field, with *float64) {
 
 // Includes reports whether the node runs the service.
 func (s *Service) Includes(n Node) bool {
-	return n.Role == Host && slices.Contains(s.Regions, n.Region)
+	return n.Role == Host && slices.Contains(s.Regions, n.Region) && (n.CanaryOf == "" || n.CanaryOf == s.Name)
 }
 
-// HostsOf lists the hosts that a service starts with.
+// HostsOf lists the hosts that a service starts with, but for its canaries.
 func (s *Scenario) HostsOf(service string) []Node {
 	svc := s.Service(service)
 	return slices.DeleteFunc(s.Fleet.Hosts(), func(n Node) bool { return !svc.Includes(n) })

@@ -48,6 +48,9 @@ type Fleet struct {
 	DiskMBPerS      float64    `json:"disk_mb_s,omitempty"`
 	// WANCapMbit is what an operator allows between each pair of regions, from the start of the clock.
 	WANCapMbit float64 `json:"wan_cap_mbit,omitempty"`
+
+	// canaries are the extra hosts of the services. Complete deals them.
+	canaries []Node
 }
 
 // A Region is racks of like hosts.
@@ -180,18 +183,6 @@ type Commits struct {
 	Behaviour  Behaviour         `json:"behaviour"`
 	Bad        map[int]Behaviour `json:"bad,omitempty"`
 	FixedAfter int               `json:"fixed_after"`
-}
-
-// BehaviourAt returns the behaviour of the commit at a position, from 1. A bad commit affects FixedAfter commits, starting
-// with itself. Where two overlap, a failing build takes precedence, and otherwise the later one does.
-func (c *Commits) BehaviourAt(position int) Behaviour {
-	shown := c.Behaviour
-	for p := max(1, position-c.FixedAfter+1); p <= position; p++ {
-		if bad, ok := c.Bad[p]; ok && shown.Kind != BuildFails {
-			shown = bad
-		}
-	}
-	return shown
 }
 
 // Rollback is an operator's order.

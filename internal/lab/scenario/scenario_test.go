@@ -71,19 +71,6 @@ func TestMistakesAreNamed(t *testing.T) {
 	}
 }
 
-func TestAFaultStaysInTheSourceUntilItIsFixed(t *testing.T) {
-	c := load(t, "bad-commits").Steps[0].Commits
-	var unsound []int
-	for position := 1; position <= c.Count; position++ {
-		if !c.BehaviourAt(position).Sound() {
-			unsound = append(unsound, position)
-		}
-	}
-	if want := []int{9, 10, 11, 12, 13, 14, 25, 26, 27, 28, 29, 30}; !slices.Equal(unsound, want) {
-		t.Errorf("unsound commits are %v, want %v", unsound, want)
-	}
-}
-
 func TestDraws(t *testing.T) {
 	s := load(t, "stragglers")
 	now := Situation{

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -22,7 +23,7 @@ type builder struct {
 func (w *run) addBuilder(m *machine) {
 	var services []string
 	for _, svc := range w.services {
-		if len(svc.branch) > 0 {
+		if svc.hasSource() {
 			services = append(services, svc.Name)
 		}
 	}
@@ -30,20 +31,34 @@ func (w *run) addBuilder(m *machine) {
 }
 
 func (b *builder) Branch(service string) (merged []string) {
-	for _, c := range b.w.service(service).branch {
-		if c.mergedAt == 0 || c.mergedAt > b.Now()-gitTime {
+	for _, c := range b.w.service(service).branch.Commits[1:] {
+		if c.Began > b.Now()-gitTime {
 			break
 		}
-		merged = append(merged, c.id)
+		merged = append(merged, c.Commit)
 	}
 	return merged
 }
 
+func (b *builder) Reverts(service, commit string) []string {
+	return b.w.service(service).commits[commit].reverts
+}
+
+func (b *builder) PushRevert(by *world.Process, service, culprit, tip string, then func()) {
+	svc := b.w.service(service)
+	push := func() {
+		if svc.branch.Head().Commit == tip {
+			svc.revert(culprit)
+		}
+	}
+	b.w.inDirector(by, push, func() { by.After(gitTime, then) })
+}
+
 func (b *builder) Build(job *world.Job) {
 	svc, began := b.w.service(job.Service), b.Now()
-	c := svc.branch[svc.place(job.Commit)]
+	c := svc.commits[job.Commit]
 	finish := func(done *api.FinishCommitRequest) {
-		done.Service, done.Commit, done.TookMs = svc.Name, c.id, (b.Now() - began).Milliseconds()
+		done.Service, done.Commit, done.TookMs = svc.Name, job.Commit, (b.Now() - began).Milliseconds()
 		cmd := &api.Command{Service: svc.Name, Kind: &api.Command_FinishCommit{FinishCommit: done}}
 		b.Order(cmd, func(state.Result) { job.End() })
 	}
@@ -60,6 +75,7 @@ func (b *builder) Build(job *world.Job) {
 
 // publish reads a job's output, registers it, and uploads it.
 func (b *builder) publish(job *world.Job, output *build, then func()) {
+	output.builtAt = cmp.Or(output.builtAt, b.Now())
 	b.diskFreeAt = max(b.diskFreeAt, b.Now()) + readTime(output.size, b.w.Fleet.DiskMBPerS)
 	b.After(b.diskFreeAt-b.Now(), func() {
 		b.register(output, job.Commit, "", func(r state.Result) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/lab/branch"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/world"
@@ -122,6 +123,11 @@ func (w *run) due(when scenario.When) bool {
 	case when.On == scenario.OnTerminal:
 		return st.ended > 0 || st.Rollback != nil && st.outcome() != unknown ||
 			st.Rollback == nil && slices.ContainsFunc(st.rollouts(), func(r *shown) bool { return r.endedAt > 0 })
+	case when.On == scenario.OnCulpritNamed:
+		record, _ := w.world.Log.Truth.Service(svc.Name)
+		return slices.ContainsFunc(svc.branch.Commits, func(c *branch.Commit) bool {
+			return c.Bad && c.Step == st.number && record.CommitByID(c.Commit).GetCulpritBecause() != ""
+		})
 	case when.On == scenario.OnRollbackCommitted:
 		return slices.ContainsFunc(st.rollouts(), func(r *shown) bool { return r.undoneAt() > 0 })
 	default:

@@ -34,7 +34,9 @@ func (w *run) addHost(m *machine) {
 		h.BuildsChanged()
 	}
 	for _, svc := range w.services {
-		if svc.Includes(m.spec) {
+		if m.spec.CanaryOf == svc.Name {
+			svc.canaries = append(svc.canaries, h)
+		} else if svc.Includes(m.spec) {
 			svc.hosts = append(svc.hosts, h)
 		}
 	}

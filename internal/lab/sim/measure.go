@@ -107,47 +107,15 @@ func (st *step) measureRollback(record *result.Record, out *result.Step) {
 	out.Transfer = st.transfer(size)
 }
 
-func (st *step) measureCommits(record *result.Record, out *result.Step) {
-	out.Floor = result.Of(float64(st.w.CommitsFloor(st.Commits)))
-	out.Commits = &result.Commits{Culprits: []int{}}
-	out.Ending, out.MostExposed = st.endings(record)
-	for _, r := range st.rollouts() {
-		if out.Rollouts++; r.outcome() == scenario.RolledBack {
-			out.RolledBack++
-		}
-		st.sayTrain(r)
-	}
-	known, _ := st.w.world.Log.Truth.Service(st.service.Name)
-	var sound []time.Duration
-	for i, r := range st.carriers() {
-		c := st.commits[i]
-		if known.CommitByID(c.id).GetCulpritBecause() != "" {
-			out.Culprits = append(out.Culprits, i+1)
-		}
-		if out.Each = append(out.Each, nil); r == nil {
-			continue
-		}
-		if out.Each[i] = result.Seconds(r.endedAt - c.mergedAt); c.build.behaviour.Sound() {
-			sound = append(sound, r.endedAt-c.mergedAt)
-		}
-	}
-	// Percentiles over only the commits that shipped would look better than the truth.
-	if lost := st.unshipped(); len(lost) > 0 {
-		st.w.violation("P9: step %d: no successful rollout contains the sound commits %v", st.number, lost)
-	} else {
-		out.MergeToHealthy = result.SpreadOf(sound)
-	}
-}
-
 // sayTrain shows where a commit's time went.
 func (st *step) sayTrain(r *shown) {
-	c := st.service.branch[st.service.place(r.Release.Commit)]
-	since := func(at *api.Stamp) time.Duration { return (world.TimeOf(at) - c.mergedAt).Round(100 * ms) }
+	c := st.service.commits[r.Release.Commit]
+	since := func(at *api.Stamp) time.Duration { return (world.TimeOf(at) - c.Began).Round(100 * ms) }
 	var waves []time.Duration
 	for _, wave := range r.Waves {
 		waves = append(waves, since(wave.Opened))
 	}
-	st.w.log.Info("train", "commit", r.ToSeq, "merged", (c.mergedAt - st.began).Round(100*ms), "then_left", since(r.Accepted),
+	st.w.log.Info("train", "commit", r.ToSeq, "merged", (c.Began - st.began).Round(100*ms), "then_left", since(r.Accepted),
 		"waves", waves, "ended", since(r.Ending.GetEnded()), "outcome", r.outcome(), "because", r.ChosenBecause)
 }
 

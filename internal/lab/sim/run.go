@@ -58,6 +58,8 @@ type run struct {
 type site struct {
 	events []history.Event
 	random *rand.Rand
+	// requests are for the director to carry out at its next turn.
+	requests []func()
 }
 
 // A machine is one of the scenario's nodes.
@@ -148,6 +150,7 @@ func (w *run) checkSetUp(err error) {
 func (w *run) await(limit time.Duration, done func() bool) bool {
 	return w.RunUntil(limit, func() bool {
 		w.fireDue()
+		w.serveRequests()
 		w.world.Tend()
 		for _, st := range w.steps {
 			st.watch()

@@ -14,7 +14,9 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/lab/branch"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
 )
@@ -26,15 +28,19 @@ const deltaOverhead = 0.0006
 // A service is one of the scenario's, with its builds and its branch.
 type service struct {
 	*scenario.Service
-	w     *run
-	hosts []*host
+	w *run
+	// hosts leaves out the canaries.
+	hosts, canaries []*host
 	// offGoal is the index of the host that was last found not to be on its goal.
 	offGoal int
 
-	first   *build
-	payload *payload // the latest
-	branch  []*commit
-	places  map[string]int
+	first *build
+	// latest is the payload of the last build that the scenario plans, and starts has the fresh payloads and the files.
+	latest   program.Payload
+	starts   map[string]*payload
+	payloads int
+	branch   branch.Branch
+	commits  map[string]*commit
 	// shown are the rollouts as people have seen them. They belong to the leader's clock.
 	shown  []*shown
 	orders int
@@ -47,6 +53,8 @@ type payload struct {
 	size            int64
 	partBytes       int
 	rewritten       []int
+	// after has the payloads that follow from this one by one edit.
+	after map[program.Edit]*payload
 }
 
 // A build is one version of a service. If confined lists any hosts, only those show its behaviour.
@@ -58,6 +66,9 @@ type build struct {
 	confined  []string
 	// gains has, by region, when its hosts came to hold the build.
 	gains map[string]*moments
+	// builtAt is when a build command first made it, and readyAt is when it was first shown as ready.
+	builtAt, readyAt time.Duration
+	uploadedBytes    atomic.Int64
 }
 
 // moments is a list of times, which may be added to from any clock.
@@ -74,14 +85,6 @@ func (m *moments) add(at time.Duration) {
 
 func (m *moments) sorted() []time.Duration { return slices.Sorted(slices.Values(m.all)) }
 
-type commit struct {
-	id       string
-	build    *build
-	mergedAt time.Duration
-	// flaked says that the first build of a flaky commit has failed.
-	flaked atomic.Bool
-}
-
 // A shown is a rollout as people have seen it, with the times at which they first could see its start and its ends.
 type shown struct {
 	*api.Rollout
@@ -97,29 +100,58 @@ func (w *run) service(name string) *service {
 
 // next makes the service's next build.
 func (svc *service) next(content scenario.Content, behaviour scenario.Behaviour, step int) (*build, error) {
-	w := svc.w
-	switch content.Kind {
-	case scenario.Fresh:
-		svc.payload = svc.fresh(svc.SizeBytes())
-	case scenario.File:
-		info, err := os.Stat(content.Path)
-		if err != nil {
-			return nil, err
-		}
-		svc.payload = svc.fresh(info.Size())
-		w.note("a file is simulated as that many fresh, random bytes")
-	case scenario.Edit, scenario.Relink:
-		svc.payload = svc.edited(content)
-	}
+	recipe := program.Recipe{Payload: svc.nextPayload(content), Behaviour: behaviour, Hosts: svc.w.Confined(svc.Name, behaviour)}
+	return svc.buildOf(recipe, content, step)
+}
 
-	p := svc.payload
+func (svc *service) nextPayload(content scenario.Content) program.Payload {
+	svc.latest = svc.latest.Next(content)
+	if content.Kind == scenario.Fresh || content.Kind == scenario.File {
+		// A real run's keys are random, and a simulated run must repeat.
+		svc.payloads++
+		svc.latest.Key = fmt.Sprint(svc.payloads)
+	}
+	return svc.latest
+}
+
+// payloadOf returns the model of a real payload.
+func (svc *service) payloadOf(of program.Payload) (*payload, error) {
+	if svc.starts[of.Key] == nil {
+		size := svc.SizeBytes()
+		if of.Path != "" {
+			info, err := os.Stat(of.Path)
+			if err != nil {
+				return nil, err
+			}
+			size = info.Size()
+			svc.w.note("a file is simulated as that many fresh, random bytes")
+		}
+		svc.starts[of.Key] = svc.fresh(size)
+	}
+	p := svc.starts[of.Key]
+	for _, e := range of.AllEdits() {
+		if p.after[e] == nil {
+			p.after[e] = svc.edited(*p, e)
+		}
+		p = p.after[e]
+	}
+	return p, nil
+}
+
+// buildOf returns the build of a recipe, which a step made with some content.
+func (svc *service) buildOf(recipe program.Recipe, content scenario.Content, step int) (*build, error) {
+	w, behaviour := svc.w, recipe.Behaviour
+	p, err := svc.payloadOf(recipe.Payload)
+	if err != nil {
+		return nil, err
+	}
 	sum := sha256.Sum256(fmt.Append(nil, svc.Name, p.number, behaviour))
 	id := hex.EncodeToString(sum[:])
 	if w.builds[id] != nil {
 		return w.builds[id], nil
 	}
 	b := &build{
-		payload: p, service: svc.Name, behaviour: behaviour, confined: w.Confined(svc.Name, behaviour),
+		payload: p, service: svc.Name, behaviour: behaviour, confined: recipe.Hosts,
 		gains: map[string]*moments{},
 	}
 	// The first build is on the disks already.
@@ -138,9 +170,11 @@ func (svc *service) next(content scenario.Content, behaviour scenario.Behaviour,
 }
 
 func (svc *service) fresh(size int64) *payload {
-	number, parts := len(svc.w.builds)+1, min(truePieces(size), svc.w.res.DeltaPieces)
+	svc.payloads++
+	number, parts := svc.payloads, min(truePieces(size), svc.w.res.DeltaPieces)
 	return &payload{
 		number: number, lineage: number, size: size, partBytes: int(max(1, size/int64(parts))), rewritten: make([]int, parts),
+		after: map[program.Edit]*payload{},
 	}
 }
 
@@ -164,10 +198,10 @@ func (w *run) cut(service string, size int64, whole bool) int {
 // segmentSlack is room in a segment for a piece's header.
 const segmentSlack = 64
 
-func (svc *service) edited(c scenario.Content) *payload {
-	p := *svc.payload
-	p.number, p.rewritten = len(svc.w.builds)+1, slices.Clone(p.rewritten)
-	random := svc.w.Rand("edit", svc.Name, p.number)
+func (svc *service) edited(p payload, e program.Edit) *payload {
+	svc.payloads++
+	p.number, p.rewritten, p.after = svc.payloads, slices.Clone(p.rewritten), map[program.Edit]*payload{}
+	c, random := e.Content, svc.w.Rand("edit", svc.Name, p.lineage, e.Number)
 	if c.Files > 0 {
 		svc.w.note("a rewritten file is simulated as a spot of the mean file's size")
 		c.Spots, c.Percent = c.Files, 100*float64(c.Files)/float64(max(svc.Files, 1))
@@ -195,8 +229,10 @@ func (b *build) delta(base *payload, piece int) int {
 func (svc *service) definition(afterWarmUp bool) *api.Command {
 	millis := func(s scenario.Seconds) int64 { return s.Duration().Milliseconds() }
 	var longestStart scenario.Seconds
-	for _, b := range svc.w.builds {
-		longestStart = max(longestStart, b.behaviour.Start)
+	for _, st := range svc.w.Steps {
+		for _, b := range st.Behaviours() {
+			longestStart = max(longestStart, b.Start)
+		}
 	}
 	spec := &api.Service{
 		Name: svc.Name,
@@ -204,14 +240,15 @@ func (svc *service) definition(afterWarmUp bool) *api.Command {
 			Command: []string{"./server"}, DrainMs: millis(min(max(svc.RollbackDeadline/10, 1), 30)),
 			Health: &api.Health{StartTimeoutMs: millis(min(max(svc.Deadline/9, 10), 60) + longestStart)},
 		},
-		Hosts:  &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: svc.Regions}}},
+		Hosts:  program.Selector(&svc.w.Fleet, svc.Service),
 		Policy: &api.Policy{DeadlineMs: millis(svc.Deadline), RollbackDeadlineMs: millis(svc.RollbackDeadline)},
 	}
 	if afterWarmUp {
-		spec.Policy.WavesPercent, spec.Policy.BakeMs = svc.WavesPercent, millis(svc.Bake)
+		spec.Policy = program.Policy(svc.Service)
 	}
-	if len(svc.branch) > 0 {
+	if svc.hasSource() {
 		spec.Source = &api.Source{Repository: "repository", BuildCommand: "make", Output: "server"}
+		program.SetOnCulprit(spec.Source, svc.Service)
 	}
 	return &api.Command{Service: svc.Name, Kind: &api.Command_ApplyService{ApplyService: spec}}
 }
@@ -249,6 +286,11 @@ func (w *run) shippersRead(b *build, shipper scenario.Shipper) time.Duration {
 
 // show notes what people can now see of the service.
 func (svc *service) show(now time.Duration, record *state.Service) {
+	for _, known := range record.Builds {
+		if b := svc.w.builds[known.Id]; known.Ready != nil && b.readyAt == 0 {
+			b.readyAt = now
+		}
+	}
 	for _, r := range record.Rollouts {
 		s := svc.rollout(r.Id)
 		if s == nil {
@@ -295,11 +337,8 @@ func (s *shown) undoneAt() time.Duration {
 	return s.withdrawnAt
 }
 
-// place is a commit's position on the branch, or -1.
-func (svc *service) place(id string) int { return svc.places[id] - 1 }
-
 func (svc *service) machines() (all []*swarmsim.Machine) {
-	for _, h := range svc.hosts {
+	for _, h := range slices.Concat(svc.hosts, svc.canaries) {
 		all = append(all, h.bytes)
 	}
 	return all

@@ -123,6 +123,9 @@ func (w *run) onGoal() bool {
 			}
 			svc.offGoal = (svc.offGoal + 1) % len(svc.hosts)
 		}
+		if slices.ContainsFunc(svc.canaries, func(h *host) bool { return !svc.serves(h, record.Stable().Build) }) {
+			return false
+		}
 	}
 	return true
 }

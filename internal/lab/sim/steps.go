@@ -2,14 +2,13 @@ package sim
 
 import (
 	"cmp"
-	"crypto/sha1"
-	"encoding/hex"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/lab/branch"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
@@ -47,14 +46,20 @@ type step struct {
 	allStaged time.Duration
 	stoppedAt time.Duration
 
-	commits []*commit
-	busyAt  time.Duration
+	// Of commits. The first so many plans have been merged.
+	plans         []*branch.Plan
+	mergeTimes    []time.Duration
+	merged        int
+	busyAt        time.Duration
+	changesSeen   int
+	lastUnshipped []int
 }
 
 // prepare makes the services, and every step's builds.
 func (w *run) prepare() (err error) {
 	for i := range w.Services {
-		svc := &service{Service: &w.Services[i], w: w, places: map[string]int{}}
+		svc := &service{Service: &w.Services[i], w: w, starts: map[string]*payload{}, commits: map[string]*commit{}}
+		svc.branch.Service = svc.Name
 		w.services = append(w.services, svc)
 		svc.first, _ = svc.next(scenario.Content{Kind: scenario.Fresh}, scenario.Behaviour{Kind: scenario.Healthy}, 0)
 	}
@@ -70,21 +75,6 @@ func (w *run) prepare() (err error) {
 		if err != nil {
 			return fmt.Errorf("step %d: %w", st.number, err)
 		}
-	}
-	return nil
-}
-
-func (st *step) prepareCommits() error {
-	svc := st.service
-	for position := 1; position <= st.Commits.Count; position++ {
-		b, err := svc.next(st.Commits.Content, st.Commits.BehaviourAt(position), st.number)
-		if err != nil {
-			return err
-		}
-		id := sha1.Sum(fmt.Append(nil, st.number, position))
-		c := &commit{id: hex.EncodeToString(id[:]), build: b}
-		st.commits, svc.branch = append(st.commits, c), append(svc.branch, c)
-		svc.places[c.id] = len(svc.branch)
 	}
 	return nil
 }
@@ -135,20 +125,15 @@ func (st *step) start() {
 		w.operator.Order(&api.Command{Key: svc.key(), Service: svc.Name, Kind: &api.Command_Rollback{Rollback: order}},
 			func(r state.Result) { answered(r.Rollout, r.Err) })
 	case st.Commits != nil:
-		for i, after := range w.MergeTimes(st.number) {
-			c := st.commits[i]
-			c.mergedAt, st.giveUpAt = st.began+after, st.began+after+svc.Build.Duration()+rolloutsPerWait*(svc.Deadline.Duration()+slack)
-			w.record(history.Event{At: c.mergedAt, Merge: &history.Merge{
-				Began: c.mergedAt, Service: svc.Name, Step: st.number, Position: i + 1, Commit: c.id, Program: c.build.ID,
-				Sound: c.build.behaviour.Sound(),
-			}})
-		}
+		lastMerge := st.began + st.mergeTimes[len(st.mergeTimes)-1]
+		st.giveUpAt = lastMerge + (svc.Build + svc.Every).Duration() + rolloutsPerWait*(svc.Deadline.Duration()+slack)
 	}
 }
 
 // watch ends the step, and its meter, when their time has come.
 func (st *step) watch() {
 	w := st.w
+	st.mergeDue()
 	if st.metering && st.Ship != nil {
 		st.watchStaging()
 	}
@@ -183,23 +168,6 @@ func (st *step) done() bool {
 	return !slices.ContainsFunc(st.service.hosts, func(h *host) bool { return st.service.serves(h, bad) && st.w.reachable(h) })
 }
 
-func (st *step) commitsDone() bool {
-	last, now := st.commits[len(st.commits)-1], st.w.Now()
-	if now < last.mergedAt || len(st.unshipped()) > 0 {
-		st.busyAt = now
-		return false
-	}
-	if last.build.behaviour.Sound() || st.ended > 0 {
-		return true
-	}
-	record, _ := st.w.world.Log.Truth.Service(st.service.Name)
-	known := record.CommitByID(last.id)
-	if record.Running() != nil || known.GetBuilt() == nil || known.Build != "" && record.Barred(known.Build) == nil {
-		st.busyAt = now
-	}
-	return now >= st.busyAt+quiet
-}
-
 func (st *step) rollout() *shown { return st.service.rollout(st.rolloutID) }
 
 // rollouts are those that the step has brought about so far.
@@ -208,7 +176,7 @@ func (st *step) rollouts() (all []*shown) {
 		return nil
 	}
 	for _, r := range st.service.shown {
-		if r.Id == st.rolloutID || slices.ContainsFunc(st.commits, func(c *commit) bool { return c.id == r.Release.Commit }) {
+		if c := st.service.commits[r.Release.Commit]; r.Id == st.rolloutID || c != nil && c.Step == st.number {
 			all = append(all, r)
 		}
 	}
@@ -242,29 +210,6 @@ func (st *step) outcome() string {
 		return scenario.RolledBack
 	}
 	return unknown
-}
-
-// carriers returns, by position from 0, the first success that contained each commit.
-func (st *step) carriers() []*shown {
-	svc, carriers, carried := st.service, make([]*shown, len(st.commits)), 0
-	for _, r := range svc.shown {
-		for r.outcome() == scenario.Succeeded && carried < len(carriers) &&
-			svc.place(st.commits[carried].id) <= svc.place(r.Release.Commit) {
-			carriers[carried] = r
-			carried++
-		}
-	}
-	return carriers
-}
-
-// unshipped lists the positions of the sound commits that no success contains.
-func (st *step) unshipped() (positions []int) {
-	for i, r := range st.carriers() {
-		if r == nil && st.commits[i].build.behaviour.Sound() {
-			positions = append(positions, i+1)
-		}
-	}
-	return positions
 }
 
 func (st *step) figures(record *result.Record) *result.Step {

@@ -94,6 +94,7 @@ func (s *store) receive(from *machine, life int, b *build, first int, done func(
 	bytes := (end - first) * b.ChunkBytes
 	s.After(max(time.Duration(float64(bytes)/rate*float64(time.Second)), s.bytes.Write(bytes)), func() {
 		s.bytes.Put(b.Build, first, end)
+		b.uploadedBytes.Add(int64(bytes))
 		s.receive(from, life, b, end, done)
 	})
 }

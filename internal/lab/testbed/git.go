@@ -1,23 +1,32 @@
 package testbed
 
 import (
+	"archive/zip"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/branch"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 const (
-	branch     = "main"
-	sourceFile = "source.json"
+	branchName = "main"
+	// branchPoll is how often the authors look for commits that they did not make.
+	branchPoll = 50 * time.Millisecond
+	// pushAttempts bounds how often an author tries again after losing a race for the branch.
+	pushAttempts = 10
 )
 
 func (s *Service) repository() string { return s.bed.Scratch(s.Name + ".git") }
@@ -25,65 +34,151 @@ func (s *Service) repository() string { return s.bed.Scratch(s.Name + ".git") }
 func (s *Service) git(input string, args ...string) (string, error) {
 	cmd := exec.Command("git", append([]string{"--git-dir", s.repository()}, args...)...)
 	cmd.Env = append(os.Environ(), "GIT_CONFIG_GLOBAL="+os.DevNull, "GIT_CONFIG_NOSYSTEM=1")
-	cmd.Stdin = strings.NewReader(input)
-	out, err := cmd.CombinedOutput()
+	var complaints strings.Builder
+	cmd.Stdin, cmd.Stderr = strings.NewReader(input), &complaints
+	out, err := cmd.Output()
 	if err != nil {
-		return "", fmt.Errorf("git %s: %w: %s", args[0], err, out)
+		return "", fmt.Errorf("git %s: %w: %s", args[0], err, &complaints)
 	}
-	return strings.TrimSpace(string(out)), nil
+	return string(out), nil
 }
 
+// createRepository merges the first build, which takes no time. The repository accepts any push, even one with force, so
+// that it hides no mistake of Fleetwave's.
 func (s *Service) createRepository(first program.Recipe) error {
-	if _, err := s.git("", "init", "--quiet", "--bare", "--initial-branch", branch); err != nil {
+	_, err1 := s.git("", "init", "--quiet", "--bare", "--initial-branch", branchName)
+	_, err2 := s.git("", "config", "receive.autoGC", "false")
+	if err := errors.Join(err1, err2); err != nil {
 		return err
 	}
-	_, err := s.Merge(first, 0, 1)
+	plan := &branch.Plan{Change: program.Change{Position: 1, Start: &first.Payload, Conduct: program.Conduct{Behaviour: first.Behaviour}}}
+	_, err := s.Merge(plan)
+	s.bed.workers.Go(s.followBranch)
 	return err
 }
 
-// Merge makes a commit of the recipe the head of the service's branch. Step 0 is the first build, which takes no time.
-func (s *Service) Merge(recipe program.Recipe, step, position int) (*history.Merge, error) {
-	source := program.Source{Recipe: recipe, Takes: s.Build}
-	if step == 0 {
-		source.Takes = 0
+// followBranch notices Fleetwave's pushes, and lands again what they took away if no later commit of the scenario will.
+func (s *Service) followBranch() {
+	for wait.Sleep(s.bed.life, branchPoll) {
+		s.merging.Lock()
+		moved, err := s.pull()
+		if moved && err == nil {
+			_, err = s.push(nil)
+		}
+		s.branchErr = err
+		s.merging.Unlock()
+		if err != nil {
+			return
+		}
 	}
-	text, err := json.MarshalIndent(source, "", "  ")
+}
+
+// Merge has an author push a planned commit to the service's branch.
+func (s *Service) Merge(plan *branch.Plan) (*branch.Commit, error) {
+	s.merging.Lock()
+	defer s.merging.Unlock()
+	return s.push(plan)
+}
+
+// push takes its plan as Branch.Compose does. If Fleetwave pushes first, it composes the commit again.
+func (s *Service) push(plan *branch.Plan) (_ *branch.Commit, err error) {
+	began := clock.Boot()
+	for range pushAttempts {
+		tree := s.branch.Compose(plan)
+		if tree == nil {
+			return nil, nil
+		}
+		var id string
+		if id, err = s.git(s.importScript(tree, plan), "fast-import", "--quiet"); err == nil {
+			c := s.branch.Merged(strings.TrimSpace(id), began, tree, plan)
+			s.recordCommit(c)
+			return c, nil
+		}
+		time.Sleep(branchPoll) // The other push may still hold the branch's lock.
+		if _, err := s.pull(); err != nil {
+			return nil, err
+		}
+	}
+	return nil, err
+}
+
+// importScript has one process write the files, the tree and the commit, and move the branch, so that a merge keeps to its
+// schedule. Git refuses it if the branch has moved.
+func (s *Service) importScript(tree program.Tree, plan *branch.Plan) string {
+	head, subject := s.branch.Head(), "Land the reverted commits again"
+	if plan != nil {
+		subject = fmt.Sprintf("Commit %d of step %d", plan.Position, plan.Step)
+	}
+	var script strings.Builder
+	fmt.Fprintf(&script, "commit refs/heads/%s\nmark :1\ncommitter Lab <lab@example.com> %d +0000\ndata %d\n%s\n",
+		branchName, time.Now().Unix(), len(subject), subject)
+	if head.Commit != "" {
+		fmt.Fprintf(&script, "from %s\n", head.Commit)
+	}
+	for i, change := range tree {
+		if i >= len(head.Tree) || head.Tree[i] != change {
+			text, _ := json.Marshal(change)
+			fmt.Fprintf(&script, "M 644 inline %s\ndata %d\n%s\n\n", change.Path(), len(text)+1, text)
+		}
+	}
+	return script.String() + "\nget-mark :1\n"
+}
+
+// pull adds the commits that others have pushed, and reports whether there were any.
+func (s *Service) pull() (moved bool, err error) {
+	since, head := s.pulledAt, s.branch.Head().Commit
+	s.pulledAt = clock.Boot()
+	tip, _ := os.ReadFile(filepath.Join(s.repository(), "refs", "heads", branchName))
+	if strings.TrimSpace(string(tip)) == head {
+		return false, nil
+	}
+	if _, err := s.git("", "merge-base", "--is-ancestor", head, branchName); err != nil {
+		return false, fmt.Errorf("P9: a push has taken commit %s off the branch of %s: %w", head, s.Name, err)
+	}
+	ids, err := s.git("", "rev-list", "--first-parent", "--reverse", head+".."+branchName)
+	if err != nil {
+		return false, err
+	}
+	for _, id := range strings.Fields(ids) {
+		tree, err := s.readTree(id)
+		if err != nil {
+			return false, fmt.Errorf("P9: the tree that Fleetwave pushed as %s cannot be read: %w", id, err)
+		}
+		s.recordCommit(s.branch.Pushed(id, since, tree))
+	}
+	return ids != "", nil
+}
+
+func (s *Service) readTree(commit string) (program.Tree, error) {
+	archive, err := s.git("", "archive", "--format=zip", "-0", commit)
 	if err != nil {
 		return nil, err
 	}
-	s.recordProgram(recipe, step, "")
-	s.merging.Lock()
-	defer s.merging.Unlock()
-
-	// One process writes the file, the tree and the commit, and moves the branch, so a merge keeps to its schedule.
-	var script strings.Builder
-	subject := fmt.Sprintf("Commit %d of step %d", position, step)
-	fmt.Fprintf(&script, "commit refs/heads/%s\nmark :1\ncommitter Lab <lab@example.com> %d +0000\ndata %d\n%s\n",
-		branch, time.Now().Unix(), len(subject), subject)
-	if s.head != "" {
-		fmt.Fprintf(&script, "from %s\n", s.head)
-	}
-	fmt.Fprintf(&script, "M 644 inline %s\ndata %d\n%s\n\nget-mark :1\n", sourceFile, len(text), text)
-	merge := &history.Merge{
-		Began: clock.Boot(), Service: s.Name, Step: step, Position: position,
-		Program: recipe.ID(), Sound: recipe.Behaviour.Sound(),
-	}
-	if merge.Commit, err = s.git(script.String(), "fast-import", "--quiet"); err != nil {
+	files, err := zip.NewReader(strings.NewReader(archive), int64(len(archive)))
+	if err != nil {
 		return nil, err
 	}
-	s.head = merge.Commit
-	s.mu.Lock()
-	s.programs[merge.Commit], s.positions[merge.Commit] = recipe, len(s.positions)+1
-	s.mu.Unlock()
-	s.bed.Recorder.Record(history.Event{Merge: merge})
-	return merge, nil
+	return program.ReadTree(files)
 }
 
-// Position returns a commit's position on the branch, from 1, or 0 if the lab did not merge it.
-func (s *Service) Position(commit string) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.positions[commit]
+func (s *Service) recordCommit(c *branch.Commit) {
+	s.recordProgram(c.Recipe, c.Step, "")
+	s.remember(c.Commit, c.Recipe)
+	s.bed.Recorder.Record(history.Event{Merge: &c.Merge})
+}
+
+// ReadBranch calls read with the service's branch, which stands still meanwhile. It returns what is wrong with the branch.
+func (s *Service) ReadBranch(read func(*branch.Branch)) error {
+	s.merging.Lock()
+	defer s.merging.Unlock()
+	read(&s.branch)
+	return s.branchErr
+}
+
+// Plans returns the commits of a step. Their payloads derive from that of the previous recipe, as in Next.
+func (s *Service) Plans(step int) []*branch.Plan {
+	next := func(content scenario.Content) program.Payload { return s.Next(content, scenario.Behaviour{}).Payload }
+	return branch.Plans(s.bed.Scenario, step, next(scenario.Content{Kind: scenario.Same}), next)
 }
 
 // Commits lists all the commits of the service that the fleet knows, by ID.

@@ -183,6 +183,9 @@ func (n *Node) command() (args, env []string) {
 	}
 	if n.Role == scenario.Host {
 		args = append(args, "--rack", n.RackName(), "--bind", n.Loopback.String())
+		for key, value := range b.Scenario.Fleet.Labels(n.Node) {
+			args = append(args, "--label", key+"="+value)
+		}
 		share := max(minHostCores, hostsPerCore*runtime.NumCPU()/len(b.Nodes(scenario.Host)))
 		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(share, maxHostCores, runtime.NumCPU())))
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/branch"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
@@ -32,13 +33,15 @@ type Service struct {
 	port uint16
 
 	merging sync.Mutex
-	head    string
+	branch  branch.Branch
+	// pulledAt is when the authors last looked at the branch, and branchErr is why they have stopped.
+	pulledAt  time.Duration
+	branchErr error
 
 	mu      sync.Mutex
 	payload program.Payload
 	// programs has what the lab made, by the build's hash if it was shipped and by the commit's if it was merged.
 	programs  map[string]program.Recipe
-	positions map[string]int            // by commit
 	probes    map[string]*history.Probe // the last answer or failure, by host
 	signalled map[string]time.Duration  // when a program last got SIGTERM, by host
 	rollouts  map[string]*Rollout
@@ -55,8 +58,8 @@ func newService(b *Bed, index int) *Service {
 	payload.Files = spec.Files
 	return &Service{
 		following: following, stopFollowing: stopFollowing, Service: spec, bed: b, port: b.Network.Port(firstServicePort + index),
-		payload:  payload,
-		programs: map[string]program.Recipe{}, positions: map[string]int{}, probes: map[string]*history.Probe{},
+		branch: branch.Branch{Service: spec.Name}, payload: payload,
+		programs: map[string]program.Recipe{}, probes: map[string]*history.Probe{},
 		rollouts: map[string]*Rollout{}, holdings: map[string][]Holding{}, signalled: map[string]time.Duration{},
 	}
 }
@@ -64,6 +67,11 @@ func newService(b *Bed, index int) *Service {
 // Hosts lists the nodes that run the service, those that joined included.
 func (s *Service) Hosts() []*Node {
 	return slices.DeleteFunc(s.bed.Nodes(scenario.Host), func(n *Node) bool { return !s.Includes(n.Node) })
+}
+
+// CountedHosts is Hosts without the canaries.
+func (s *Service) CountedHosts() []*Node {
+	return slices.DeleteFunc(s.Hosts(), func(n *Node) bool { return n.CanaryOf != "" })
 }
 
 // Next returns the recipe of the service's next build. Its payload derives from that of the previous recipe, whether or not
@@ -75,7 +83,7 @@ func (s *Service) Next(content scenario.Content, behaviour scenario.Behaviour) p
 	return program.Recipe{Payload: s.payload, Behaviour: behaviour, Hosts: s.bed.Scenario.Confined(s.Name, behaviour)}
 }
 
-// recordProgram adds a program to the history. Call it before the fleet can learn of the program.
+// recordProgram adds a program to the history.
 func (s *Service) recordProgram(r program.Recipe, step int, build string) {
 	s.bed.Recorder.Record(history.Event{Program: &history.Program{
 		ID: r.ID(), Service: s.Name, Step: step, Build: build, Behaviour: r.Behaviour, Hosts: r.Hosts,
@@ -116,18 +124,15 @@ func (s *Service) Spec() *api.Service {
 			Command: []string{program.Command}, Env: env, Front: fronts[s.Front], Listen: fmt.Sprintf(":%d", s.port),
 			DrainMs: millis(s.Drain()), Health: &api.Health{HttpPath: program.HealthPath, StartTimeoutMs: millis(startTimeout)},
 		},
-		Hosts: &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: s.Regions}}},
-		Policy: &api.Policy{
-			WavesPercent: s.WavesPercent, BakeMs: millis(s.Bake),
-			DeadlineMs: millis(s.Deadline), RollbackDeadlineMs: millis(s.RollbackDeadline),
-		},
+		Hosts: program.Selector(&b.Scenario.Fleet, s.Service), Policy: program.Policy(s.Service),
 	}
 	if s.HasSource() {
 		spec.Source = &api.Source{
-			Repository: s.repository(), Branch: branch, Output: "out",
-			BuildCommand:  strings.Join([]string{quote(b.lab), buildCommand, sourceFile, "out", quote(b.Scratch("cache"))}, " "),
+			Repository: s.repository(), Branch: branchName, Output: "out",
+			BuildCommand:  strings.Join([]string{quote(b.lab), buildCommand, ".", "out", quote(b.Scratch("cache"))}, " "),
 			VerifyCommand: strings.Join([]string{quote(b.lab), verifyCommand, "out"}, " "),
 		}
+		program.SetOnCulprit(spec.Source, s.Service)
 	}
 	return spec
 }

@@ -70,7 +70,7 @@ func (f *Fleet) Add(n scenario.Node) *Machine {
 		if f.uplinks[rack] == nil {
 			f.uplinks[rack] = new(newDuplex(m.clock, region.RackUplinkMbit))
 		}
-		m.Node.Role, m.Node.Rack = api.Role_ROLE_HOST, n.RackName()
+		m.Node.Role, m.Node.Rack, m.Node.Labels = api.Role_ROLE_HOST, n.RackName(), f.spec.Labels(n)
 		m.link, m.uplink = newDuplex(m.clock, region.HostMbit), f.uplinks[rack]
 		f.Hosts = append(f.Hosts, m)
 	}

@@ -1,0 +1,214 @@
+// Package branch models a service's git branch, and the authors who merge into it. Real runs and the simulator share it.
+//
+// The authors act only on the tree at the head of the branch. They fix a fault when its time has come, and land again
+// whatever a revert has taken away. They tell Fleetwave nothing, and ask it nothing.
+package branch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+// A Plan is a commit that an author is going to merge.
+type Plan struct {
+	program.Change
+	// FixedAfter is how many commits the change's fault, if it has one, stays in the source.
+	FixedAfter int
+
+	// commit first merged the plan, and number is that of the file in which its change last landed.
+	commit *Commit
+	number int
+	// amends lists the culprits with which its commit conflicts.
+	amends []*Plan
+}
+
+// Plans returns the commits of a step. Before is the payload that the first follows, and next makes each one after it.
+func Plans(s *scenario.Scenario, step int, before program.Payload, next func(scenario.Content) program.Payload) (plans []*Plan) {
+	spec := s.Steps[step-1].Commits
+	conduct := func(b scenario.Behaviour) program.Conduct {
+		return program.Conduct{Behaviour: b, Hosts: s.Confined(spec.Service, b)}
+	}
+	usual := conduct(spec.Behaviour)
+	for position := 1; position <= spec.Count; position++ {
+		p := &Plan{FixedAfter: spec.FixedAfter}
+		p.Step, p.Position, p.Conduct, p.Takes = step, position, usual, s.Service(spec.Service).Build
+		if position == 1 {
+			p.Start = &before // A ship may have come since the last commit.
+		}
+		p.SetContent(spec.Content, next(spec.Content))
+		if bad, isBad := spec.Bad[position]; isBad {
+			p.Fault = new(conduct(bad))
+		}
+		plans = append(plans, p)
+	}
+	return plans
+}
+
+// SetContent has the plan make a payload, which follows by that content from the payload before it.
+func (p *Plan) SetContent(content scenario.Content, payload program.Payload) {
+	switch content.Kind {
+	case scenario.Edit, scenario.Relink:
+		edits := payload.AllEdits()
+		p.Edit = &edits[len(edits)-1]
+	case scenario.Fresh, scenario.File:
+		p.Start = &payload
+	}
+}
+
+// A Commit is one that is on the branch.
+type Commit struct {
+	history.Merge
+	Tree   program.Tree
+	Recipe program.Recipe
+	// index is its place on the branch.
+	index int
+}
+
+// A Branch is a list of commits, to which nothing but a push can add. It is not safe for concurrent use.
+type Branch struct {
+	Service string
+	Commits []*Commit
+
+	byID map[string]*Commit
+	// plans are those that have been merged, in order.
+	plans []*Plan
+	// lastNumber is the highest that any file has had.
+	lastNumber int
+}
+
+// Commit returns the commit with an ID, or nil.
+func (b *Branch) Commit(id string) *Commit { return b.byID[id] }
+
+// Head returns the last commit, or an empty one if there is none.
+func (b *Branch) Head() *Commit {
+	if len(b.Commits) == 0 {
+		return &Commit{}
+	}
+	return b.Commits[len(b.Commits)-1]
+}
+
+// Compose returns the tree that an author would push now. With a nil plan it only lands again what is overdue, and is nil
+// if nothing is.
+func (b *Branch) Compose(plan *Plan) program.Tree {
+	head, latest := b.Head().Tree, plan
+	if plan == nil {
+		latest = b.plans[len(b.plans)-1]
+	}
+	tree, number := slices.Clone(head), b.lastNumber
+	for _, p := range b.plans {
+		if head.Find(p.number) < 0 && p.mayLandAgain(latest) {
+			number++
+			tree = append(tree, p.withoutFault(number))
+		}
+	}
+	if plan == nil && len(tree) == len(head) {
+		return nil
+	}
+	if plan != nil {
+		own := plan.Change
+		own.Number = number + 1
+		tree = append(tree, &own)
+	}
+
+	last, faults := tree[len(tree)-1], head.Faults()
+	for _, p := range b.plans {
+		if faults.Find(p.number) < 0 {
+			continue
+		}
+		if p.isFixedBy(latest) {
+			last.Fixes = append(last.Fixes, p.number)
+		}
+	}
+	for _, p := range b.conflictsOf(plan) {
+		amended := *head[head.Find(p.number)]
+		amended.Amendments++
+		tree[head.Find(p.number)] = &amended
+	}
+	return tree
+}
+
+// conflictsOf lists the culprits whose lines a plan changes, if it is merged now.
+func (b *Branch) conflictsOf(plan *Plan) (culprits []*Plan) {
+	for _, p := range b.plans {
+		if plan != nil && p.Fault != nil && p.Step == plan.Step && plan.Position <= p.Position+p.Fault.Behaviour.Conflicts &&
+			b.Head().Tree.Find(p.number) >= 0 {
+			culprits = append(culprits, p)
+		}
+	}
+	return culprits
+}
+
+// isFixedBy reports whether the fix of the plan's fault is due in another plan's commit. No fault outlasts its step.
+func (p *Plan) isFixedBy(later *Plan) bool {
+	return later.Step != p.Step || later.Position >= p.Position+p.FixedAfter
+}
+
+// mayLandAgain reports whether a reverted change is due to come back in another plan's commit. A culprit waits for its
+// fix, and so do the commits that conflicted with it.
+func (p *Plan) mayLandAgain(later *Plan) bool {
+	return (p.Fault == nil || p.isFixedBy(later)) &&
+		!slices.ContainsFunc(p.amends, func(culprit *Plan) bool { return !culprit.isFixedBy(later) })
+}
+
+func (p *Plan) withoutFault(number int) *program.Change {
+	again := p.Change
+	again.Number, again.Fault = number, nil
+	if again.Edit != nil {
+		again.Start = nil
+	}
+	return &again
+}
+
+// Merged adds the commit in which the authors pushed what Compose returned for a plan.
+func (b *Branch) Merged(id string, began time.Duration, tree program.Tree, plan *Plan) *Commit {
+	head := b.Head()
+	if plan != nil {
+		plan.amends = b.conflictsOf(plan)
+	}
+	c := b.add(id, began, tree)
+	for _, p := range b.plans {
+		if i := slices.IndexFunc(tree[len(head.Tree):], p.made); i >= 0 {
+			p.number, c.Restores = tree[len(head.Tree)+i].Number, append(c.Restores, p.commit.Commit)
+		}
+	}
+	b.lastNumber = tree[len(tree)-1].Number
+	if plan != nil {
+		plan.commit, plan.number, b.plans = c, b.lastNumber, append(b.plans, plan)
+		c.Step, c.Position, c.Bad = plan.Step, plan.Position, plan.Fault != nil && !plan.Fault.Behaviour.Sound()
+		for _, culprit := range plan.amends {
+			c.ConflictsWith = append(c.ConflictsWith, culprit.commit.Commit)
+		}
+	}
+	return c
+}
+
+func (p *Plan) made(c *program.Change) bool { return c.Step == p.Step && c.Position == p.Position }
+
+// Pushed adds a commit that no author made, which is to say one of Fleetwave's.
+func (b *Branch) Pushed(id string, began time.Duration, tree program.Tree) *Commit {
+	head := b.Head()
+	c := b.add(id, began, tree)
+	c.ByFleetwave = true
+	for _, p := range b.plans {
+		if head.Tree.Find(p.number) >= 0 && tree.Find(p.number) < 0 {
+			c.Removes = append(c.Removes, p.commit.Commit)
+		}
+	}
+	return c
+}
+
+func (b *Branch) add(id string, began time.Duration, tree program.Tree) *Commit {
+	c := &Commit{Tree: tree, Recipe: tree.Recipe(), index: len(b.Commits)}
+	c.Merge = history.Merge{
+		Began: began, Service: b.Service, Step: b.Head().Step, Commit: id, Program: c.Recipe.ID(), Sound: c.Recipe.Behaviour.Sound(),
+	}
+	if b.byID == nil {
+		b.byID = map[string]*Commit{}
+	}
+	b.Commits, b.byID[id] = append(b.Commits, c), c
+	return c
+}

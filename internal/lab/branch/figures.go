@@ -1,0 +1,100 @@
+package branch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/lab/result"
+)
+
+// A Success says that the fleet was shown to be healthy on the build of a commit.
+type Success struct {
+	Commit string
+	At     time.Duration
+}
+
+// An arrival is how one of a step's commits has fared.
+type arrival struct {
+	*Plan
+	// at is when a success first contained its change, or zero. That is worked out from the trees, so that the product is
+	// not trusted for it.
+	at time.Duration
+	// canShip is false while no sound tree has contained its change.
+	canShip bool
+}
+
+func (b *Branch) arrivals(step int, successes []Success) (all []arrival) {
+	first := slices.IndexFunc(b.plans, func(p *Plan) bool { return p.Step == step })
+	if first < 0 {
+		return nil
+	}
+	for _, p := range b.plans[first:] {
+		if p.Step == step {
+			all = append(all, arrival{Plan: p})
+		}
+	}
+	forChangesOf := func(c *Commit, do func(*arrival)) {
+		for _, change := range c.Tree {
+			if change.Step == step {
+				do(&all[change.Position-1])
+			}
+		}
+	}
+	for _, s := range slices.Backward(successes) {
+		if c := b.Commit(s.Commit); c != nil {
+			forChangesOf(c, func(a *arrival) { a.at = s.At })
+		}
+	}
+	for i, c := range b.Commits {
+		// An author's commit only adds to the tree, so the last of a run of sound ones stands for them all.
+		if c.Sound && c.Step == step && (c == b.Head() || !b.Commits[i+1].Sound || b.Commits[i+1].Position == 0 || b.Commits[i+1].Step != step) {
+			forChangesOf(c, func(a *arrival) { a.canShip = true })
+		}
+	}
+	return all
+}
+
+// Unshipped lists the positions of a step's commits that could have shipped, and that no success contains.
+func (b *Branch) Unshipped(step int, successes []Success) (positions []int) {
+	for _, a := range b.arrivals(step, successes) {
+		if a.canShip && a.at == 0 {
+			positions = append(positions, a.Position)
+		}
+	}
+	return positions
+}
+
+// Figures measures a step's commits. The successes are in order of time.
+func (b *Branch) Figures(step int, successes []Success, isCulprit func(id string) bool) *result.Commits {
+	out := &result.Commits{Culprits: []int{}, Reverted: []int{}}
+	var removed []string
+	for _, c := range b.Commits {
+		removed = append(removed, c.Removes...)
+	}
+	var times []time.Duration
+	for _, a := range b.arrivals(step, successes) {
+		if isCulprit(a.commit.Commit) {
+			out.Culprits = append(out.Culprits, a.Position)
+		}
+		if slices.Contains(removed, a.commit.Commit) {
+			out.Reverted = append(out.Reverted, a.Position)
+		}
+		if a.at == 0 {
+			out.Each = append(out.Each, nil)
+			if !a.canShip && a.Fault == nil {
+				out.NeverSound = append(out.NeverSound, a.Position)
+			}
+			continue
+		}
+		took := a.at - a.commit.Began
+		out.Each = append(out.Each, result.Seconds(took))
+		if !a.commit.Bad {
+			times = append(times, took)
+		}
+	}
+	// Percentiles that left out the commits that never shipped would look better than the truth.
+	if len(b.Unshipped(step, successes)) == 0 {
+		out.MergeToHealthy = result.SpreadOf(times)
+	}
+	return out
+}
