@@ -62,15 +62,23 @@ func (b *builder) Build(job *world.Job) {
 		cmd := &api.Command{Service: svc.Name, Kind: &api.Command_FinishCommit{FinishCommit: done}}
 		b.Order(cmd, func(state.Result) { job.End() })
 	}
-	b.After(gitTime+svc.Build.Duration(), func() {
-		switch kind := c.build.behaviour.Kind; {
+	output := c.build
+	run := func() {
+		switch {
 		case job.Over:
-		case kind == scenario.BuildFails || kind == scenario.BuildFlaky && !c.flaked.Swap(true):
+		case output == nil:
+			finish(&api.FinishCommitRequest{Failure: "it conflicts with the reverted commits", Attempt: job.Attempt})
+		case output.behaviour.Kind == scenario.BuildFails || output.behaviour.Kind == scenario.BuildFlaky && !c.flaked.Swap(true):
 			finish(&api.FinishCommitRequest{Failure: "exit status 1", Attempt: job.Attempt})
 		default:
-			b.publish(job, c.build, func() { finish(&api.FinishCommitRequest{Build: c.build.ID}) })
+			b.publish(job, output, func() { finish(&api.FinishCommitRequest{Build: output.ID, Attempt: job.Attempt}) })
 		}
-	})
+	}
+	if len(job.Without) == 0 {
+		b.After(gitTime+svc.Build.Duration(), run)
+		return
+	}
+	b.w.inDirector(b.Process, func() { output = svc.buildWithout(c, job.Without) }, func() { b.After(svc.Build.Duration(), run) })
 }
 
 // publish reads a job's output, registers it, and uploads it.
