@@ -19,6 +19,10 @@ func ProofKey(fleetSecret []byte, host *api.Node) []byte {
 // Prove returns the proof with which a host attests that it meets a challenge. It is a MAC rather than a signature
 // because the leader checks one for every host in the fleet while the rollout waits.
 func Prove(proofKey []byte, c *api.Challenge) []byte {
+	if c.GetFailedIn() != "" {
+		// It has more fields than a proof of health, so neither can pass for the other.
+		return mac(proofKey, []byte(c.Service), []byte(c.Release), c.Nonce, []byte("failed"), []byte(c.FailedIn))[:ProofBytes]
+	}
 	healthyFor := binary.BigEndian.AppendUint64(nil, uint64(c.GetHealthyForMs()))
 	return mac(proofKey, []byte(c.GetService()), []byte(c.GetRelease()), c.GetNonce(), healthyFor)[:ProofBytes]
 }

@@ -80,7 +80,8 @@ type job struct {
 type priority int
 
 const (
-	branchHead     priority = iota // the newest commit of a branch, unless it has failed to build
+	suspect        priority = iota // a commit whose result would help to name a culprit, in a service with canaries
+	branchHead                     // the newest commit of a branch, unless it has failed to build
 	unshipped                      // any other commit that has yet to ship
 	alreadyShipped                 // a commit that is live as part of a later build
 )
@@ -108,7 +109,7 @@ func (q *Queue) Claim(at *api.Stamp, builder string) (*state.Service, *api.Commi
 	delete(q.idle, builder)
 	q.lastServed[j.svc.Name()] = now
 	q.claims[claimKey{j.svc.Name(), j.commit.Id}] = &Claim{
-		Builder: builder, Since: now, expires: now + claimLife, preemptible: j.priority != branchHead, rebuilds: j.commit.Rebuilds,
+		Builder: builder, Since: now, expires: now + claimLife, preemptible: j.priority > branchHead, rebuilds: j.commit.Rebuilds,
 	}
 	return j.svc, j.commit
 }
@@ -185,15 +186,25 @@ func (q *Queue) nextJob(now time.Duration, builder string) (job, bool) {
 	}), true
 }
 
-// newestJob returns the newest commit of a service that this builder may take.
+// newestJob returns the commit of a service that this builder should take: a suspect, or else the newest.
 func (q *Queue) newestJob(now time.Duration, svc *state.Service, builder string) (job, bool) {
 	if svc.Spec.Source == nil {
 		return job{}, false
 	}
-	for _, c := range slices.Backward(svc.Commits) {
+	available := func(c *api.Commit) bool {
 		mayBeReclaimed := fleet.Millis(c.Seen.FleetMs) < q.termBegan && now < q.termBegan+reclaimTime
-		if !q.needsBuilding(now, svc, c) || mayBeReclaimed || q.ClaimOn(now, svc, c) != nil ||
-			q.reservedForAnother(now, svc, c, builder) {
+		return q.needsBuilding(now, svc, c) && !mayBeReclaimed && q.ClaimOn(now, svc, c) == nil &&
+			!q.reservedForAnother(now, svc, c, builder)
+	}
+	if len(svc.CanaryGroups) > 0 {
+		for _, c := range svc.Suspects() {
+			if available(c) {
+				return job{svc, c, suspect}, true
+			}
+		}
+	}
+	for _, c := range slices.Backward(svc.Commits) {
+		if !available(c) {
 			continue
 		}
 		if q.leftForWarmBuilder(now, svc, c, builder) {
@@ -259,5 +270,5 @@ func (q *Queue) leftForWarmBuilder(now time.Duration, svc *state.Service, c *api
 // headIsWaiting reports whether the head of some branch has waited long enough to preempt this builder's commit.
 func (q *Queue) headIsWaiting(now time.Duration, builder string) bool {
 	j, ok := q.nextJob(now, builder)
-	return ok && j.priority == branchHead && now > max(fleet.Millis(j.commit.Seen.FleetMs), q.lastPreempted)+preemptAfter
+	return ok && j.priority <= branchHead && now > max(fleet.Millis(j.commit.Seen.FleetMs), q.lastPreempted)+preemptAfter
 }

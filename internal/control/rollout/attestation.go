@@ -1,9 +1,6 @@
 package rollout
 
 import (
-	"bytes"
-	"crypto/hmac"
-	"io"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -29,10 +26,8 @@ const (
 
 // An attestation is one challenge and the answers to it. Proofs for an earlier challenge do not count.
 type attestation struct {
-	challenge *api.Challenge
-	issued    time.Duration
-	// answered includes the hosts that declined to give a proof.
-	answered, proven *roaring.Bitmap
+	*proofs
+	issued time.Duration
 }
 
 // attest returns the next step for a rollout whose last wave has baked: a challenge, a wait for proofs, or the success.
@@ -56,13 +51,9 @@ func (p *progress) attest() decision {
 }
 
 func (p *progress) newChallenge() decision {
-	nonce := make([]byte, fleet.NonceBytes)
-	if _, err := io.ReadFull(p.cfg.Entropy, nonce); err != nil {
-		panic("rollout: no entropy: " + err.Error())
-	}
-	challenge := &api.Challenge{Service: p.Service, Release: p.Release.Id, Nonce: nonce, HealthyForMs: p.Policy.BakeMs}
-	p.attestation = &attestation{challenge: challenge, issued: p.now(), answered: roaring.New(), proven: roaring.New()}
-	return decision{challenge: challenge, wait: waitf("hosts to prove that they were healthy throughout the last bake")}
+	challenge := &api.Challenge{Service: p.Service, Release: p.Release.Id, HealthyForMs: p.Policy.BakeMs}
+	p.attestation = &attestation{proofs: p.newProofs(challenge), issued: p.now()}
+	return decision{challenges: []*api.Challenge{challenge}, wait: waitf("hosts to prove that they were healthy throughout the last bake")}
 }
 
 func (p *progress) succeedCommand(proven *roaring.Bitmap) *api.Command {
@@ -75,26 +66,27 @@ func (p *progress) succeedCommand(proven *roaring.Bitmap) *api.Command {
 	return &api.Command{Decided: p.stamp, Kind: &api.Command_Succeed{Succeed: success}}
 }
 
-// takeProofs records the answers in a batch, if they are for this rollout's current challenge. An empty MAC means that the
-// host declines. A MAC that does not verify is ignored.
 func (p *progress) takeProofs(batch *api.ProofBatch) {
-	a := p.attestation
-	if a == nil || !bytes.Equal(a.challenge.Nonce, batch.Nonce) || len(batch.Hosts) != len(batch.Macs) {
-		return
+	if p.attestation != nil {
+		p.attestation.take(p.term, batch)
 	}
-	for i, number := range batch.Hosts {
-		host := p.state.Host(number)
-		verifies := func(secret []byte) bool {
-			return hmac.Equal(batch.Macs[i], fleet.Prove(fleet.ProofKey(secret, host), a.challenge))
-		}
-		switch {
-		case host == nil || a.proven.Contains(number):
-		case len(batch.Macs[i]) == 0:
-			a.answered.Add(number)
-		case p.state.Revoked(host.PublicKey):
-		case verifies(p.cfg.Secret) || p.cfg.FormerSecret != nil && verifies(p.cfg.FormerSecret):
-			a.answered.Add(number)
-			a.proven.Add(number)
-		}
+	p.failureProofs.take(p.term, batch)
+}
+
+// withFailureProofs has a few of the hosts behind a verdict prove their failures while the rollback waits for its permits.
+// The rollback never waits for the proofs, but a revert cannot do without them.
+func (p *progress) withFailureProofs(d decision) decision {
+	if p.svc.Spec.Source.GetOnCulprit() != api.Source_ON_CULPRIT_REVERT || p.evidence.failed.IsEmpty() {
+		return d
 	}
+	if p.failureProofs == nil {
+		p.failureProofs = p.newProofs(&api.Challenge{Service: p.Service, Release: p.Release.Id, FailedIn: p.Id})
+	}
+	suspicious := roaring.AndNot(p.evidence.failed, p.evidence.stableFails)
+	p.failureProofs.want(p.hostsNamed(p.someNames(suspicious)))
+	d.challenges = append(d.challenges, p.failureProofs.due(p.now())...)
+	if fail := d.command.GetFail(); fail.GetCause() == api.Cause_CAUSE_VERDICT {
+		fail.FailedHosts = fleet.EncodeHosts(roaring.And(suspicious, p.failureProofs.proven))
+	}
+	return d
 }

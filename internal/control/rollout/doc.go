@@ -24,6 +24,8 @@
 //
 //	permits.go      which permits are granted, and when they have all expired
 //	train.go        when the next rollout starts, and when its build is staged; search.go chooses the commit
+//	departure.go    which commit a train with canaries will take, and whether it should wait for a later one
+//	canaries.go     the groups of canaries; canaryqueue.go says which builds need them, and canaryrun.go judges a run
 //	overdue.go      which hosts have missed a rollback's deadline
 //
 // Once for each running rollout (progress.go):

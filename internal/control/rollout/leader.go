@@ -122,7 +122,7 @@ func (l *Leader) Resolved(p *Proposal, applied bool) {
 	if p.slot != nil {
 		p.slot.inFlight = false
 		if s := l.services[p.Command.Service]; s != nil {
-			s.permits.resume()
+			s.permits.resolved()
 		}
 	}
 	if applied && p.Command.GetBeginTerm() != nil {
@@ -148,6 +148,7 @@ func (l *Leader) Proofs(batch *api.ProofBatch) {
 		if s.progress != nil {
 			s.progress.takeProofs(batch)
 		}
+		s.canaries.takeProofs(batch)
 	}
 }
 

@@ -22,6 +22,8 @@ type permits struct {
 	expiries map[fleet.Scope]time.Duration
 	// suspended are the scopes that get no new permits, because a command that revokes them is waiting or in flight.
 	suspended []fleet.Scope
+	// waiting are those of them that stay suspended when the command in flight has been applied, for the sake of others.
+	waiting []fleet.Scope
 }
 
 // publish notes that a goal is being sent to the hosts.
@@ -38,14 +40,20 @@ func (p *permits) publish(goal *api.Goal) {
 // suspend stops granting permits in these scopes, and returns when the last of their permits will have expired. An
 // earlier leader may have granted any permit that the goal allows, up to the moment when this term began.
 func (p *permits) suspend(goal *api.Goal, scopes []fleet.Scope) (expired time.Duration) {
-	p.suspended = scopes
+	p.suspended = append(p.suspended, scopes...)
 	for _, scope := range scopes {
 		expired = max(expired, p.began+drainTime(fleet.MayExtend(goal, scope)), p.expiries[scope])
 	}
 	return expired
 }
 
-func (p *permits) resume() { p.suspended = nil }
+func (p *permits) resume() { p.suspended, p.waiting = nil, nil }
+
+// keepSuspended makes the suspension of these scopes outlast the command that is proposed next.
+func (p *permits) keepSuspended(scopes []fleet.Scope) { p.waiting = append(p.waiting, scopes...) }
+
+// resolved says that the command in flight has been applied, or never will be.
+func (p *permits) resolved() { p.suspended = p.waiting }
 
 // drainTime is how long after its grant a permit has surely expired.
 func drainTime(extended bool) time.Duration {

@@ -47,6 +47,8 @@ type progress struct {
 	trial       trial
 	comparisons []comparisonState // one for each of the policy's comparisons
 	attestation *attestation
+	// failureProofs is nil until a host has failed, and for a service that does not revert its culprits.
+	failureProofs *proofs
 
 	// failure is the command that will roll the rollout back, once the permits for its release have expired.
 	failure *api.Command
@@ -95,14 +97,14 @@ func count(set *roaring.Bitmap) int { return int(set.GetCardinality()) }
 // waitingFor is what the service was last waiting for, which a rollback at the deadline gives as its reason.
 func (p *progress) decide(waitingFor string) decision {
 	if p.checkForFailure(waitingFor); p.failure != nil {
-		return decision{command: p.failure}
+		return p.withFailureProofs(decision{command: p.failure})
 	}
 	d := p.nextWaveStep()
 	d.analyses = p.dueAnalyses()
 	if d.wait.what != "" && d.wait.ends == 0 {
 		d.wait.ends = state.GiveUpAt(p.Rollout)
 	}
-	return d
+	return p.withFailureProofs(d)
 }
 
 // checkForFailure sets p.failure if the rollout must be rolled back.

@@ -19,6 +19,7 @@ type service struct {
 	*term
 	permits   permits
 	train     train
+	canaries  *canaries
 	rollbacks rollbackTracker
 	progress  *progress // of the running rollout, or else of the last one; nil if this leader has seen none
 
@@ -30,18 +31,19 @@ type service struct {
 }
 
 func newService(t *term) *service {
+	canaries := newCanaries(t)
 	return &service{
-		term: t, train: train{term: t}, rollbacks: rollbackTracker{term: t},
+		term: t, canaries: canaries, train: train{term: t, canaries: canaries}, rollbacks: rollbackTracker{term: t},
 		permits: permits{term: t, expiries: map[fleet.Scope]time.Duration{}},
 	}
 }
 
 // A decision is a command, or else the reason why there is none yet. Either may come with work for the driver.
 type decision struct {
-	command   *api.Command
-	wait      wait
-	challenge *api.Challenge
-	analyses  []*Analysis
+	command    *api.Command
+	wait       wait
+	challenges []*api.Challenge
+	analyses   []*Analysis
 }
 
 // A wait says what a service is waiting for.
@@ -101,38 +103,44 @@ func (s *service) step(out *Effects, svc *state.Service) {
 
 func (s *service) goalPublished(svc *state.Service) bool { return s.permits.published == svc.Goal }
 
-// proposeNext proposes the service's next command, once every permit that the command revokes has expired. It decides
-// afresh at each step of that wait, so a more urgent command can take the place of a waiting one.
+// proposeNext proposes the first of the service's next commands whose revoked permits have all expired. The others go on
+// waiting for theirs meanwhile. It decides afresh at each step, so a more urgent command can take the place of a waiting one.
 func (s *service) proposeNext(out *Effects, svc *state.Service) {
+	s.canaries.observe(svc)
 	own := s.decide(svc)
+	forCanaries, challenges := s.canaries.decide(svc)
 	s.waiting = own.wait
-	if own.challenge != nil {
-		out.Challenges = append(out.Challenges, own.challenge)
-	}
+	out.Challenges = slices.Concat(out.Challenges, own.challenges, challenges)
 	out.Analyses = append(out.Analyses, own.analyses...)
 
 	s.permits.resume()
-	p := s.chooseProposal(out, svc, own.command)
-	if p == nil {
-		return
+	early := s.canaries.scopesBeforeSuccess(svc)
+	s.permits.suspend(svc.Goal, early)
+	s.permits.keepSuspended(early)
+	proposals, mayPropose := s.chooseProposals(out, svc, own.command, forCanaries)
+	for _, p := range proposals {
+		p.Command.Service, p.Command.At = svc.Name(), s.stamp
+		revoked := s.state.Revokes(p.Command)
+		expired := s.permits.suspend(svc.Goal, revoked)
+		if s.now() < expired && !slices.Contains(forCanaries, p.Command) {
+			s.waiting = waitf("permits to run out, before the goal changes").until(expired)
+		}
+		if s.now() < expired || !mayPropose || s.slot.inFlight {
+			s.permits.keepSuspended(revoked)
+			continue
+		}
+		s.orders = slices.DeleteFunc(s.orders, func(order *Proposal) bool { return order == p })
+		state.MarkDrained(p.Command, revoked)
+		s.slot.propose(out, s.stamp, p)
 	}
-	p.Command.Service, p.Command.At = svc.Name(), s.stamp
-	revoked := s.state.Revokes(p.Command)
-	if expired := s.permits.suspend(svc.Goal, revoked); s.now() < expired {
-		s.waiting = waitf("permits to run out, before the goal changes").until(expired)
-		return
-	}
-	s.orders = slices.DeleteFunc(s.orders, func(order *Proposal) bool { return order == p })
-	state.MarkDrained(p.Command, revoked)
-	s.slot.propose(out, s.stamp, p)
 }
 
-// chooseProposal returns what goes to the log next, or nil. A rollback at the deadline comes first, then the operators'
-// orders, and then the leader's own command.
-func (s *service) chooseProposal(out *Effects, svc *state.Service, own *api.Command) *Proposal {
+// chooseProposals returns what may go to the log next, most urgent first, and whether the log is ready for it. A rollback at
+// the deadline goes alone, and so does an operator's order. The leader's other commands come after those.
+func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Command, forCanaries []*api.Command) ([]*Proposal, bool) {
 	switch {
 	case own.GetFail() != nil && s.now() >= state.GiveUpAt(svc.Running()):
-		return &Proposal{Command: own}
+		return []*Proposal{{Command: own}}, true
 	case len(s.orders) > 0 && s.orders[0].Command.GetStartRollout() != nil && !s.goalPublished(svc):
 		// Do not start a rollout until earlier entries are durable. Its rollback at the deadline would be shown without
 		// waiting for that, and would expose them.
@@ -140,16 +148,25 @@ func (s *service) chooseProposal(out *Effects, svc *state.Service, own *api.Comm
 			out.Refused = append(out.Refused, s.orders[0])
 			s.orders = s.orders[1:]
 		}
-		return nil
+		return nil, false
 	case len(s.orders) > 0:
-		return s.orders[0]
-	case own == nil:
-		return nil
-	case !s.durability.mayDecide() || !s.goalPublished(svc):
-		s.waiting = waitf("the last decision to be copied to one more controller, or to a store")
-		return nil
+		return []*Proposal{s.orders[0]}, true
 	}
-	return &Proposal{Command: own}
+
+	var proposals []*Proposal
+	for _, cmd := range append([]*api.Command{own}, forCanaries...) {
+		if cmd != nil {
+			proposals = append(proposals, &Proposal{Command: cmd})
+		}
+	}
+	mayPropose := s.durability.mayDecide() && s.goalPublished(svc)
+	if own != nil && !mayPropose {
+		s.waiting = waitf("the last decision to be copied to one more controller, or to a store")
+	}
+	if !s.durability.mayDecide() {
+		return nil, false
+	}
+	return proposals, mayPropose
 }
 
 // decide returns the leader's own next move. Each source of commands gets a turn only if those before it have none.

@@ -16,6 +16,8 @@ import (
 // success can have 600 of them.
 const maxMissingInStatus = 20
 
+const maxCulpritsInStatus = 10
+
 // A statusReader answers questions about services, hosts and commits. It decides nothing.
 type statusReader struct{ *term }
 
@@ -25,6 +27,7 @@ type StatusMark struct {
 	waiting                                                wait
 	overdue                                                *roaring.Bitmap
 	sourceProblem, hostShortage                            string
+	liveCanaryGroups                                       int
 }
 
 // Mark returns the current StatusMark of a service.
@@ -34,6 +37,7 @@ func (s statusReader) Mark(svc *state.Service) StatusMark {
 		changedIndex: svc.ChangedIndex, reportsVersion: s.reports.versions[svc.Name()], presenceVersion: s.reports.versions[""],
 		members: s.state.Members(svc).GetCardinality(), waiting: live.waiting, overdue: live.rollbacks.overdue,
 		sourceProblem: s.builds.SourceProblem(s.now(), svc), hostShortage: live.train.hostShortage(svc),
+		liveCanaryGroups: live.canaries.liveGroups(),
 	}
 }
 
@@ -54,14 +58,21 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Flow: s.reports.flow(svc.Name(), subject.GetBuild(), ""),
 
 		PendingSettings: svc.PendingSettings(), Overdue: live.rollbacks.overdueHosts(), LacksHosts: live.train.hostShortage(svc),
+		Canaries: live.canaries.status(svc),
 	}
 	if status.Rollout != nil {
-		status.Rollout.CountedHosts = nil
+		status.Rollout.CountedHosts, status.Rollout.CanaryHosts = nil, nil
 	}
 	if ending := status.Rollout.GetEnding(); len(ending.GetMissing()) > maxMissingInStatus {
 		ending.Missing = slices.Clone(ending.Missing[:maxMissingInStatus])
 	}
+	if ending := status.Rollout.GetEnding(); len(ending.GetCanaries()) > maxMissingInStatus {
+		ending.Canaries = slices.Clone(ending.Canaries[:maxMissingInStatus])
+	}
 	for _, c := range svc.Queue() {
+		if c.CulpritBecause != "" && !c.Dropped && len(status.Culprits) < maxCulpritsInStatus {
+			status.Culprits = append(status.Culprits, proto.CloneOf(c))
+		}
 		if !state.Skipped(c) {
 			status.QueuedCommits++
 		}
@@ -87,11 +98,11 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	return status
 }
 
-// hostSets sorts the members of a service by how far they have come with one release.
+// hostSets sorts the members of a service, other than its canaries, by how far they have come with one release.
 type hostSets struct{ hosts, present, holding, assigned, serving, healthy, failed *roaring.Bitmap }
 
 func (s statusReader) hostSets(svc *state.Service, release *api.Release) hostSets {
-	members := s.state.Members(svc)
+	members := roaring.AndNot(s.state.Members(svc), s.state.Canaries(svc))
 	of := func(kind api.Fact_Kind, subject string) *roaring.Bitmap {
 		return roaring.And(members, s.reports.hosts(svc.Name(), kind, subject))
 	}
@@ -147,7 +158,7 @@ func (s statusReader) HostStatus(host *api.Node, services []*state.Service) *api
 			Failures:    s.reports.failuresOn(host.Number, svc.Name(), goal.GetRollout()),
 			OverdueFrom: s.service(svc.Name()).rollbacks.overdueFrom(svc, host.Number),
 		}
-		for _, release := range append([]*api.Release{svc.Latest().GetRelease()}, svc.Good...) {
+		for _, release := range append([]*api.Release{svc.Latest().GetRelease(), goal}, svc.Good...) {
 			if release != nil && reported(api.Fact_KIND_SERVES, release.Id) {
 				hs.ServingBuild, hs.Healthy = release.Build, reported(api.Fact_KIND_HEALTHY, release.Id)
 			}

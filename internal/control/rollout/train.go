@@ -30,6 +30,7 @@ const (
 // (stage) the next build, so that the next rollout can start at once. search.go chooses among the waiting commits.
 type train struct {
 	*term
+	canaries *canaries
 	// stagingTakes is a moving average of how long hosts need to fetch a build, or zero before the first measurement.
 	stagingTakes time.Duration
 	// inTransit is the staged pick, if it had not reached the hosts and the stores when it was last checked.
@@ -50,16 +51,26 @@ func (t *train) depart(svc *state.Service) decision {
 		return decision{wait: waitf("a host to match the service")}
 	}
 
-	pick := chooseCommit(svc, waiting)
+	gated, free := t.canaries.gateTrain(svc), max(t.now(), gapEnds(svc))
+	if t.now() < free {
+		return decision{
+			command: t.stageAfter(svc, 0, free),
+			wait:    waitf("the least time between rollouts (rollout.every is %v)", fleet.Millis(svc.Spec.Policy.EveryMs)).until(free),
+		}
+	}
+	if planned, ok := t.plan(svc, 0, free); gated && ok && planned.at > free {
+		return decision{command: t.stagePlanned(svc, planned, free), wait: whyNoCommitIsReady(svc, planned.commit, gated)}
+	}
+	pick := t.choose(svc, waiting, gated)
 	if pick == nil {
-		return decision{wait: whyNoCommitIsReady(svc, waiting)}
+		return decision{wait: whyNoCommitIsReady(svc, waiting[len(waiting)-1], gated)}
 	}
 	// Without enough hosts for a success, the others would only switch, wait for the deadline, and switch back.
 	if shortage := t.hostShortage(svc); shortage != "" {
 		return decision{wait: waitf("hosts to return or be excluded: %s", shortage)}
 	}
 	// Prefer the staged build, even to a newer one: it can start at once, and a newer one would have to be fetched first.
-	if staged := svc.Commit(svc.Next.GetSeq()); svc.Stageable(staged) {
+	if staged := svc.Commit(svc.Next.GetSeq()); svc.Stageable(staged) && (!gated || t.canaries.queue.cleared[staged.Seq]) {
 		switch until := t.preferStagedUntil(svc); {
 		case t.now() >= until:
 		case svc.Shippable(staged):
@@ -72,7 +83,21 @@ func (t *train) depart(svc *state.Service) decision {
 	if pause := pauseBeforeRetry(svc, svc.Commit(pick.Seq).Build); t.now() < pause.ends {
 		return decision{wait: pause}
 	}
+	if svc.Spec.Policy.Canary != nil && !svc.CanaryResults(svc.Commit(pick.Seq).Build).PassedIn("") {
+		pick = &api.Pick{Seq: pick.Seq, Because: pick.Because + "; no live canary could try it, so only its waves will"}
+	}
 	return decision{command: &api.Command{Kind: &api.Command_Depart{Depart: pick}}}
+}
+
+// choose returns the commit to take now, or nil. If the canaries gate the train, it must be one that they have cleared.
+func (t *train) choose(svc *state.Service, waiting []*api.Commit, gated bool) *api.Pick {
+	if gated {
+		waiting = t.canaries.queue.eligible(svc, waiting)
+	}
+	if len(waiting) == 0 {
+		return nil
+	}
+	return chooseCommit(svc, waiting)
 }
 
 // pauseBeforeRetry returns the wait that must be over before a build that has been tried is rolled out again.
@@ -111,6 +136,8 @@ func whyNoCommitIsReady(svc *state.Service, waiting []*api.Commit) wait {
 		return waitf("a builder to revert commit %s (%s)", fleet.Short(waiting[i].Id), waiting[i].Subject)
 	case head.Built == nil:
 		return waitf("commit %s to be built", fleet.Short(head.Id))
+	case gated && svc.Shippable(head):
+		return waitf("commit %s to pass the canaries", fleet.Short(head.Id))
 	case head.BuildFailure == "" && svc.Barred(head.Build) == nil:
 		return waitf("the build of commit %s to be in stores of %d regions", fleet.Short(head.Id), state.ReadyRegions)
 	}
@@ -137,25 +164,39 @@ func culpritBefore(svc *state.Service, c *api.Commit) *api.Commit {
 func (t *train) stageNext(running *progress) *api.Command {
 	svc, r := running.svc, running.Rollout
 	stillFetching := !running.staged && !state.InLastWave(r)
-	if svc.FrozenBecause != "" || stillFetching || t.leastTimeLeft(r) > t.headStart() {
+	if svc.FrozenBecause != "" || stillFetching {
 		return nil
 	}
+	return t.stageAfter(svc, r.ToSeq, max(t.now()+t.leastTimeLeft(r), gapEnds(svc)))
+}
+
+// stageAfter stages a commit after the given seq, for a train that will be free at the given time.
+func (t *train) stageAfter(svc *state.Service, after uint64, free time.Duration) *api.Command {
+	if free > t.now()+t.headStart(svc) {
+		return nil
+	}
+	age := t.now() - fleet.Millis(svc.Next.GetAt().GetFleetMs())
 	if svc.Next != nil {
-		age := t.now() - fleet.Millis(svc.Next.At.FleetMs)
-		t.trackStaged(svc, r, age)
-		// A staged build is replaced only if it has arrived, and the rollout has taken much longer than expected.
-		if t.inTransit != nil || age < 2*t.headStart() {
-			return nil
+		t.trackStaged(svc, age)
+	}
+	if t.canaries.gateTrain(svc) {
+		if planned, ok := t.plan(svc, after, free); ok {
+			return t.stagePlanned(svc, planned, free)
 		}
+		return nil
+	}
+	// A staged build is replaced only if it has arrived, and the rollout has taken much longer than expected.
+	if svc.Next != nil && (t.inTransit != nil || age < 2*t.headStart(svc)) {
+		return nil
 	}
 
 	queue := svc.Queue()
 	// If a later commit is barred, the next choice depends on how this rollout ends.
-	if slices.ContainsFunc(queue, func(c *api.Commit) bool { return c.Seq > r.ToSeq && !state.Skipped(c) && barOn(svc, c) != nil }) {
+	if slices.ContainsFunc(queue, func(c *api.Commit) bool { return c.Seq > after && !state.Skipped(c) && barOn(svc, c) != nil }) {
 		return nil
 	}
 	for _, c := range slices.Backward(queue) {
-		if c.Seq > max(r.ToSeq, svc.Next.GetSeq()) && svc.Stageable(c) && t.builds.BuiltOrUploading(t.now(), svc, c) {
+		if c.Seq > max(after, svc.Next.GetSeq()) && svc.Stageable(c) && t.builds.BuiltOrUploading(t.now(), svc, c) {
 			return &api.Command{Kind: &api.Command_StageNext{
 				StageNext: &api.Pick{Seq: c.Seq, Because: "the newest commit that was built in time to be staged"},
 			}}
@@ -165,10 +206,10 @@ func (t *train) stageNext(running *progress) *api.Command {
 }
 
 // trackStaged notes whether the build that was staged age ago has now reached the hosts and the stores.
-func (t *train) trackStaged(svc *state.Service, running *api.Rollout, age time.Duration) {
+func (t *train) trackStaged(svc *state.Service, age time.Duration) {
 	next := svc.Next
 	holding := t.reports.hosts(svc.Name(), api.Fact_KIND_HOLDS, svc.NextBuild().GetId())
-	if t.arrivedSeq != next.Seq && count(holding) >= state.Needed(running) && svc.Shippable(svc.Commit(next.Seq)) {
+	if t.arrivedSeq != next.Seq && count(holding) >= state.Needed(svc.Latest()) && svc.Shippable(svc.Commit(next.Seq)) {
 		t.arrivedSeq = next.Seq
 		t.measureStaging(age)
 	}
@@ -196,8 +237,15 @@ func (t *train) measureStaging(took time.Duration) {
 	}
 }
 
-// headStart is how long before the end of a rollout the next build is staged.
-func (t *train) headStart() time.Duration { return cmp.Or(t.stagingTakes, firstStagingGuess) * 5 / 4 }
+// headStart is how long before the end of a rollout the next build is staged. With canaries the choice is known half
+// a bake ahead at no cost, which also leaves the hosts time to verify the build.
+func (t *train) headStart(svc *state.Service) time.Duration {
+	needed := cmp.Or(t.stagingTakes, firstStagingGuess) * 5 / 4
+	if len(svc.CanaryGroups) > 0 {
+		return max(needed, fleet.Millis(svc.Spec.Policy.BakeMs)/2)
+	}
+	return needed
+}
 
 // leastTimeLeft is the baking time that a rollout still has to serve.
 func (t *train) leastTimeLeft(r *api.Rollout) time.Duration {
@@ -215,7 +263,7 @@ func (t *train) leastTimeLeft(r *api.Rollout) time.Duration {
 // length of the last rollout. To leave without it would mean fetching another build, and its commits would wait for a
 // whole rollout more.
 func (t *train) preferStagedUntil(svc *state.Service) time.Duration {
-	until := fleet.Millis(svc.Next.At.FleetMs) + 3*t.headStart()
+	until := fleet.Millis(svc.Next.At.FleetMs) + 3*t.headStart(svc)
 	if last := svc.Latest(); t.inTransit != nil && last != nil {
 		ended := last.Ending.Ended.FleetMs
 		return max(until, fleet.Millis(ended+(ended-last.Accepted.FleetMs)/2))

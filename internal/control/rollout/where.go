@@ -166,6 +166,8 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 		return "failed", "it does not build, and ships with the first later commit that does" + onNewLine(c.BuildFailure)
 	case svc.Barred(c.Build) != nil:
 		return "held", "its build was rejected, and it ships with the fix: " + svc.Barred(c.Build).Reason
+	case c.Canary != nil && c.Canary.Ended == nil && svc.Next.GetSeq() <= c.Seq:
+		return "canary", fmt.Sprintf("group %d of the canaries is trying its build", c.Canary.Group)
 	case svc.Next.GetSeq() >= c.Seq && s.service(svc.Name()).train.hostShortage(svc) == "":
 		return "staged", "hosts are fetching the build that will carry it, for the next rollout"
 	case claim != nil && c.Built == nil:

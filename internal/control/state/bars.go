@@ -69,9 +69,10 @@ func (s *State) liftBar(svc *Service, by, build, reason string) {
 		}
 	}
 	svc.Bars = slices.DeleteFunc(svc.Bars, ofBuild)
+	svc.forgetCanaryRuns(build)
 	for _, c := range svc.Commits {
 		if c.Build == build {
-			c.CulpritBecause = ""
+			c.CulpritBecause, c.CulpritProvedBy = "", nil
 		}
 	}
 	s.record(by, "lifted the bar on build %s of %s, which was not at fault: %s", fleet.Short(build), svc.Name(), reason)

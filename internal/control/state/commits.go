@@ -172,7 +172,7 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 			continue
 		}
 		if parent := svc.neighbour(suspect, -1); parent == nil || parent.Build != "" {
-			suspect.CulpritBecause = "it broke the build"
+			svc.blame(suspect, "it broke the build", suspect.FailedOn)
 		}
 	}
 	return nil
@@ -182,6 +182,7 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 func (svc *Service) requeue(c *api.Commit) {
 	c.Build, c.BuildFailure, c.CulpritBecause, c.Storing = "", "", "", ""
 	c.Builder, c.BuildTookMs, c.Built = "", 0, nil
+	c.Canary, c.CulpritProvedBy = nil, nil
 	c.Rebuilds++
 	if svc.Next.GetSeq() == c.Seq {
 		svc.Next = nil
@@ -265,8 +266,8 @@ func (svc *Service) nameCulprit() {
 		if Skipped(c) {
 			continue
 		}
-		if bar := svc.Barred(c.Build); bar.GetCause() == api.Cause_CAUSE_VERDICT {
-			c.CulpritBecause = cmp.Or(c.CulpritBecause, bar.Reason)
+		if bar := svc.Barred(c.Build); bar.GetCause() == api.Cause_CAUSE_VERDICT && !bar.ByCanaries {
+			svc.blame(c, bar.Reason, bar.ProvedBy)
 		}
 		return
 	}

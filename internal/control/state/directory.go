@@ -139,14 +139,16 @@ func (s *State) HostsSince(version uint64) []*api.Node {
 func (s *State) Members(svc *Service) *roaring.Bitmap {
 	for _, n := range s.nodesSince(svc.membersVersion) {
 		if n.Role == api.Role_ROLE_HOST {
-			mark(svc.members, n.Number, !n.Retired && fleet.Selects(svc.Spec.Hosts, n))
+			member, canary := !n.Retired && fleet.Selects(svc.Spec.Hosts, n), svc.Spec.Policy.GetCanary()
+			mark(svc.members, n.Number, member)
+			mark(svc.canaries, n.Number, member && canary != nil && fleet.Selects(canary.Hosts, n))
 		}
 		svc.membersVersion = n.Version
 	}
 	return svc.members
 }
 
-// Counted returns the members that no operator has taken out of the count.
+// Counted returns the members that no operator has taken out of the count, and that are not canaries.
 func (s *State) Counted(svc *Service) *roaring.Bitmap {
-	return roaring.AndNot(s.Members(svc), s.excluded)
+	return roaring.AndNot(s.Members(svc), roaring.Or(s.excluded, s.outOfCountAsCanaries(svc)))
 }

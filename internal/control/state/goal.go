@@ -17,6 +17,8 @@ import (
 func (s *State) refresh(svc *Service) {
 	svc.ChangedIndex = s.data.Index
 	svc.passIgnored()
+	s.cancelBarredRuns(svc)
+	svc.reviewCanaryResults()
 	svc.nameCulprit()
 	s.decideReverts(svc)
 	s.forgetOld(svc)
@@ -24,6 +26,10 @@ func (s *State) refresh(svc *Service) {
 	goal := svc.deriveGoal()
 	goal.Epoch = svc.Goal.GetEpoch()
 	goal.UnchangedSince = svc.Goal.GetUnchangedSince()
+	goal.Reissued = svc.Goal.GetReissued()
+	if svc.Goal == nil {
+		goal.Reissued = s.data.Serial
+	}
 	if !proto.Equal(goal, svc.Goal) {
 		goal.Epoch = s.data.Serial
 		goal.UnchangedSince = fleet.UnchangedSince(svc.Goal, goal)
@@ -43,11 +49,12 @@ func (svc *Service) deriveGoal() *api.Goal {
 // assignments lists the hosts that are to run something other than the stable release. Every policy that moves hosts
 // adds its assignments here. Which permits must run out first, and which hosts are sent the goal, follows from the list.
 func (svc *Service) assignments() []*api.Assignment {
-	r := svc.Running()
-	if len(r.GetWaves()) == 0 {
-		return nil
+	assignments := svc.canaryAssignments()
+	if r := svc.Running(); len(r.GetWaves()) > 0 {
+		wave := &api.Assignment{Hosts: svc.WaveHosts, AllHosts: InLastWave(r), Release: r.Release, Fallback: svc.Stable()}
+		assignments = append(assignments, wave)
 	}
-	return []*api.Assignment{{Hosts: svc.WaveHosts, AllHosts: InLastWave(r), Release: r.Release, Fallback: svc.Stable()}}
+	return assignments
 }
 
 // stages lists the builds that every member should fetch, most urgent first. The base of each is the build that hosts
@@ -128,13 +135,13 @@ func (svc *Service) copyFor(cmd *api.Command) *Service {
 		shallow.ProtoReflect().Set(field, value)
 		return true
 	})
-	shallow.Rollouts = nil
+	shallow.Rollouts, shallow.CanaryRuns = nil, nil
 	if cmd.GetStartRollout().GetCommit() == "" {
 		shallow.Commits = svc.Queue()
 	}
 	record := proto.CloneOf(shallow)
 
-	record.Rollouts = slices.Clone(svc.Rollouts)
+	record.Rollouts, record.CanaryRuns = slices.Clone(svc.Rollouts), slices.Clip(svc.CanaryRuns)
 	latest, stable := svc.Latest(), svc.Stable().GetRollout()
 	for i, r := range svc.Rollouts {
 		if r == latest || r.Id == stable {
@@ -143,6 +150,7 @@ func (svc *Service) copyFor(cmd *api.Command) *Service {
 	}
 	return &Service{
 		ServiceRecord: record, members: svc.members.Clone(), membersVersion: svc.membersVersion, bars: maps.Clone(svc.bars),
+		canaries: svc.canaries.Clone(), canaryRuns: svc.canaryRuns,
 	}
 }
 

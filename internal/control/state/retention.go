@@ -24,6 +24,9 @@ const (
 	keptSpareBuilds = 10
 	// keptQueuedBuilds is how many of the newest unshipped commits keep their builds.
 	keptQueuedBuilds = 200
+	// keptShippedForCanaries is how many of the newest shipped commits may still be tried on the canaries.
+	keptShippedForCanaries = 50
+	keptCanaryRuns         = 1000
 	// keptUploads limits the builds that are kept because they are still being published: no store has them yet, or
 	// their builder has not finished the commit. Each is kept for as long as a rollout could wait for it.
 	keptUploads = 100
@@ -61,7 +64,10 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 	}
 	queue := svc.Queue()
 	for _, c := range queue[max(0, len(queue)-keptQueuedBuilds):] {
-		needed[c.Build] = true
+		needed[c.Build] = needed[c.Build] || !svc.neverShips(c)
+	}
+	for _, build := range svc.buildsForCanaries() {
+		needed[build] = true
 	}
 	uploads := 0
 	for i, b := range slices.Backward(svc.Builds) {
@@ -96,7 +102,7 @@ func (s *State) latestOfBuilders(svc *Service) map[string]string {
 
 // awaitsCommit reports whether a build's builder has yet to finish. The stores can report the build before it does.
 func (s *State) awaitsCommit(svc *Service, b *api.Build) bool {
-	if s.Node(b.RegisteredBy).GetRole() != api.Role_ROLE_BUILDER {
+	if s.Node(b.RegisteredBy).GetRole() != api.Role_ROLE_BUILDER || len(svc.canaryRuns[b.Id]) > 0 {
 		return false
 	}
 	for _, c := range slices.Backward(svc.Commits) {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -61,6 +62,9 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 		s.recall(svc, success, cmd.Decided)
 		svc.markWithdrawn(success.Release)
 		svc.notify(success, "rollout.withdrawn")
+	}
+	for _, g := range svc.CanaryGroups {
+		s.cancelCanaryRun(svc, g, fmt.Sprintf("rollout %s was %s", undone.Id, reason))
 	}
 	svc.stopTrain(undone, reason)
 	s.record(cmd.By, "rolled back rollout %s of %s%s", undone.Id, svc.Name(), suffix(": ", req.Reason))

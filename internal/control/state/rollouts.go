@@ -144,13 +144,17 @@ func (s *State) newRollout(svc *Service, by string, build *api.Build, commit *ap
 
 	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", build.Id, s.data.Serial, s.data.Now.WallUnixMs))
 	id := hex.EncodeToString(sum[:6])
+	var canaries []byte
+	if hosts := s.outOfCountAsCanaries(svc); !hosts.IsEmpty() {
+		canaries = fleet.EncodeHosts(hosts)
+	}
 	return &api.Rollout{
 		Id: id, Service: svc.Name(), Previous: svc.Stable(), Policy: svc.Spec.Policy, OrderedBy: by, Accepted: s.data.Now,
 		Release: &api.Release{
 			Id: fleet.ReleaseID(build.Id, svc.settings()), Build: build.Id, Run: svc.settings(),
 			SizeBytes: build.SizeBytes, Rollout: id, Commit: commit.GetId(),
 		},
-		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()),
+		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()), CanaryHosts: canaries,
 		FromSeq: min(svc.ShippedSeq, commit.GetSeq()), ToSeq: commit.GetSeq(),
 		SettingsRevision: svc.SettingsRevision, SettingsWithheld: svc.SettingsWithdrawnWith != "",
 	}, nil
@@ -263,6 +267,11 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 
 	ending := &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, Decided: cmd.Decided, HealthyCount: uint32(healthy)}
 	ending.Reason = fmt.Sprintf("%d of %d hosts proved healthy through the last bake", healthy, r.HostCount)
+	if ending.Canaries = s.hostNames(Hosts(r.CanaryHosts)); len(ending.Canaries) > 0 {
+		all := int(r.HostCount) + len(ending.Canaries)
+		ending.Reason += fmt.Sprintf(" (%.1f%% of %d, with the %d canaries that are out of the count)",
+			100*float64(healthy)/float64(all), all, len(ending.Canaries))
+	}
 	for _, number := range roaring.AndNot(counted, proven).ToArray() {
 		ending.Missing = append(ending.Missing, &api.MissingHost{
 			Name: s.Host(number).Name, Reason: cmp.Or(success.Reasons[number], "gave no proof of health"),
@@ -293,6 +302,9 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		return reject(Conflict, "rollout %s has given no grounds for %v", r.Id, failure.Cause)
 	}
 	s.rollBack(svc, cmd.Decided, failure.Cause, failure.Reason)
+	if proven, err := fleet.DecodeHosts(failure.FailedHosts); err == nil && svc.Barred(r.Release.Build) != nil {
+		svc.Barred(r.Release.Build).ProvedBy = s.hostNames(proven)
+	}
 	// A verdict blames the settings only if the build is the stable one. A new build may be at fault itself, and its fix
 	// may need the new settings.
 	sameBuild := r.Release.Build == svc.Stable().GetBuild()
@@ -320,7 +332,7 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 	r := svc.Running()
 	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)
 	r.Ending = ending
-	r.CountedHosts, svc.WaveHosts = nil, nil
+	r.CountedHosts, r.CanaryHosts, svc.WaveHosts = nil, nil, nil
 	svc.EndedIndex = s.data.Index
 	if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
 		svc.notify(r, "rollout.succeeded")
@@ -331,10 +343,7 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 
 // notify queues an event's webhooks in the same command as the event, so that a change of leader cannot lose them.
 func (svc *Service) notify(r *api.Rollout, event string) {
-	for i, url := range svc.Spec.Notify {
-		id := fmt.Sprintf("%s-%s-%d", r.Id, strings.TrimPrefix(event, "rollout."), i)
-		svc.Outbox = newest(append(svc.Outbox, &api.Notice{Id: id, Url: url, Type: event, Rollout: r.Id}), keptNotices)
-	}
+	svc.announce(r.Id+"-"+strings.TrimPrefix(event, "rollout."), &api.Notice{Type: event, Rollout: r.Id})
 }
 
 // stopTrain freezes a service that ships from a branch, so that the next train does not bring back what an operator has

@@ -19,13 +19,19 @@ const maxServices = 1000
 type Service struct {
 	*api.ServiceRecord
 
-	members        *roaring.Bitmap
-	membersVersion uint64
-	bars           map[barKey]*api.Bar
+	// members, and the canaries among them, are up to date with the directory as of membersVersion.
+	members, canaries *roaring.Bitmap
+	membersVersion    uint64
+	bars              map[barKey]*api.Bar
+	canaryRuns        map[string][]*api.CanaryRun // those that have ended, by build
+	// digest is that of the settings in digested.
+	digested *api.Run
+	digest   string
 }
 
 func newService(record *api.ServiceRecord) *Service {
-	svc := &Service{ServiceRecord: record, members: roaring.New(), bars: map[barKey]*api.Bar{}}
+	svc := &Service{ServiceRecord: record, members: roaring.New(), canaries: roaring.New(), bars: map[barKey]*api.Bar{}}
+	svc.setCanaryRuns(record.CanaryRuns)
 	for _, bar := range record.Bars {
 		svc.bars[barKey{bar.Build, bar.OnlyRelease}] = bar
 	}
@@ -109,8 +115,8 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 			return nil, reject(Conflict, "the hosts of %s cannot change while rollout %s is counting them: "+
 				"freeze the service, and wait for it or abort it", spec.Name, r.Id)
 		}
-		svc.members, svc.membersVersion = roaring.New(), 0
 	}
+	svc.members, svc.canaries, svc.membersVersion = roaring.New(), roaring.New(), 0
 	if !proto.Equal(svc.Spec.Source, spec.Source) {
 		svc.sourceChanged()
 	}
@@ -133,7 +139,8 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	svc.Deleted, svc.Good, svc.Builds, svc.FrozenBecause = true, nil, nil, ""
 	svc.Commits, svc.Head, svc.Next = nil, "", nil
 	svc.ShippedSeq, svc.ThawedSeq = 0, 0
-	svc.Outbox = nil
+	svc.Outbox, svc.CanaryGroups = nil, nil
+	svc.setCanaryRuns(nil)
 	svc.SettingsWithdrawnWith, svc.Recalls = "", nil
 	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
 }

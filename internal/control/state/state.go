@@ -8,6 +8,8 @@
 //   - a success follows every wave and the whole last bake, comes before the deadline, and names every host that is
 //     not among the 99.5% proven healthy;
 //   - no wave opens on a build that is not ready, and no rollout starts on one that is barred;
+//   - a canary run ends once, runs only a ready build that is not barred, passes only after a whole bake, and fails only
+//     on two hosts;
 //   - a goal follows from its service's record, and every different goal has a higher epoch;
 //   - no release is taken from a host until the leader has seen the permits for it run out.
 //
@@ -244,6 +246,14 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.liftBarOnOrder(svc, cmd.By, kind.LiftBar)
 	case *api.Command_Steer:
 		return s.steer(svc, cmd, kind.Steer)
+	case *api.Command_GroupCanaries:
+		return nil, s.groupCanaries(svc, kind.GroupCanaries)
+	case *api.Command_StartCanaryRun:
+		return nil, s.startCanaryRun(svc, kind.StartCanaryRun)
+	case *api.Command_OpenCanaryRun:
+		return nil, s.openCanaryRun(svc, kind.OpenCanaryRun)
+	case *api.Command_EndCanaryRun:
+		return nil, s.endCanaryRun(svc, cmd, kind.EndCanaryRun)
 	case *api.Command_Notified:
 		svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return n.Id == kind.Notified })
 		return nil, nil

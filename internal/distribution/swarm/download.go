@@ -19,10 +19,12 @@ const (
 // A download is the fetching of one build.
 type download struct {
 	*build
-	service   *service
-	urgent    bool
-	slot      uint32  // stands for this build in messages
-	lastWatch Message // the latest Watch message that was sent to the peers
+	service *service
+	urgent  bool
+	// fromStores means that no neighbour is expected to fetch the build, so the download acts as if it had stalled.
+	fromStores bool
+	slot       uint32  // stands for this build in messages
+	lastWatch  Message // the latest Watch message that was sent to the peers
 
 	sources   []*source // one for each peer, nearest first
 	requested pieceSet  // pieces with an outstanding request that has not timed out
@@ -92,6 +94,7 @@ func (n *Node) replan(now Time) {
 				b.download = &download{build: b, slot: n.lastSlot, startedAt: now, lastPieceAt: now, lastRegularPieceAt: now}
 			}
 			b.download.service, b.download.urgent = s, stage.Urgent
+			b.download.fromStores = stage.FromStores && !n.isStore()
 			n.downloads = append(n.downloads, b.download)
 		}
 	}
@@ -242,9 +245,9 @@ func (n *Node) review(now Time) {
 			}
 			s.trusted, s.quiet = trusted, n.isQuiet(d, s)
 		}
-		d.starving = now-d.lastRegularPieceAt > n.est.starvedAfter()
+		d.starving = d.fromStores || now-d.lastRegularPieceAt > n.est.starvedAfter()
 		jitter := uint64(stallJitterPerHost) * uint64(max(1, d.service.place.GetRegionHosts()))
-		d.stalled = d.stalled && d.starving ||
+		d.stalled = d.fromStores || d.stalled && d.starving ||
 			now-d.lastPieceAt > stalledAfter+Time(hashName(n.self.Name+d.id)%jitter) && d.pausedUntil == 0
 		if d.pausedUntil != 0 && now >= d.pausedUntil {
 			d.pausedUntil, resumed = 0, true

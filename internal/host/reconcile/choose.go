@@ -89,6 +89,9 @@ func (m *Machine) finishingRollback() bool {
 	if stable == nil || !m.hasCandidate() || m.record(candidate).GetStarted() || runs(serving, candidate) {
 		return false
 	}
+	if serving.GetHealthy() && serving.Release.GetId() == m.assigned.Follows {
+		return false
+	}
 	rolledBack := serving != nil && !includes(m.good(), serving.Release)
 	switch {
 	case m.lacks(stable):

@@ -123,6 +123,10 @@ func (m *Machine) answer(c *api.Challenge) {
 	healthyFor := time.Duration(m.supervisor.AtNs - p.GetHealthySinceNs())
 	var why string
 	switch {
+	case c.FailedIn != "" && m.record(&api.Release{Rollout: c.FailedIn}).GetFailed():
+		proof.Mac, why = fleet.Prove(m.ProofKey, c), "prove that the release has failed here"
+	case c.FailedIn != "":
+		why = "decline a challenge: that release has not failed here"
 	case p == nil || p.GetRelease().GetId() != c.Release:
 		why = "decline a challenge: that release does not serve"
 	case p.HealthySinceNs == 0:

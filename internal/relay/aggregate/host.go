@@ -26,6 +26,7 @@ type Host struct {
 	sentMemberList *api.Signed
 	asks           int // how many of its asks are waiting, in a batch, or answered in permits
 	permits        []*api.Permit
+	challenges     []*challenge // those that name this host, and have yet to be sent
 }
 
 // A part is the state of one host in one service: a service that selects the host, or that the host has reported on.

@@ -26,16 +26,32 @@ func (r *Relay) takeChallenge(now time.Duration, l *Leader, m *api.Challenge) {
 	if s == nil {
 		return
 	}
-	s.challenge = &challenge{message: m, leader: l, at: now, owed: roaring.New()}
-	r.challenges = append(r.challenges, s.challenge)
+	c := &challenge{message: m, leader: l, at: now, owed: roaring.New()}
+	asked, err := fleet.DecodeHosts(m.Hosts)
+	if err != nil {
+		return
+	}
+	r.challenges = append(r.challenges, c)
+	if asked.IsEmpty() {
+		s.challenge = c
+	}
 	for h := range r.eachHost {
-		if h.part(s) != nil {
+		if asked.Contains(h.node.Number) {
+			h.challenges = append(slices.DeleteFunc(h.challenges, func(old *challenge) bool { return old.expired(now) }), c)
+			r.wake(h)
+		} else if asked.IsEmpty() && h.part(s) != nil {
 			r.wake(h)
 		}
 	}
 }
 
 func (h *Host) nextChallenge(now time.Duration) *api.Challenge {
+	if len(h.challenges) > 0 {
+		c := h.challenges[0]
+		h.challenges = h.challenges[1:]
+		c.owed.Add(h.node.Number)
+		return c.message
+	}
 	for _, p := range h.parts {
 		if c := p.service.challenge; c != p.sentChallenge && p.reported != nil && !c.expired(now) {
 			p.sentChallenge = c

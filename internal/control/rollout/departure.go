@@ -1,0 +1,100 @@
+package rollout
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file plans the next departure of a train that has canaries. A run's end is known a whole bake ahead, so the train can
+// tell which build it will take, and have the hosts fetch and verify it in the meantime.
+
+// gapEnds is when rollout.every lets the next train leave. A rollout that moved no host does not count.
+func gapEnds(svc *state.Service) time.Duration {
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if svc.Spec.Policy.EveryMs == 0 {
+			break
+		}
+		if len(r.Waves) > 0 || r.Ending == nil {
+			return fleet.Millis(r.Accepted.FleetMs + svc.Spec.Policy.EveryMs)
+		}
+	}
+	return 0
+}
+
+// plan returns the commit that a train which is free from the given time should take, or false if none is in sight. Only
+// commits after the given seq count.
+func (t *train) plan(svc *state.Service, after uint64, free time.Duration) (prospect, bool) {
+	prospects := slices.DeleteFunc(slices.Clone(t.canaries.queue.prospects), func(p prospect) bool { return p.commit.Seq <= after })
+	rejected := func(c *api.Commit) bool {
+		return c.Seq > after && !c.Dropped && barOn(svc, c) != nil && !barOn(svc, c).ByCanaries
+	}
+	// After a rollout has failed, search.go chooses.
+	if len(prospects) == 0 || slices.ContainsFunc(svc.Queue(), rejected) || len(timeouts(svc)) > 0 {
+		return prospect{}, false
+	}
+	soonest := func(a, b prospect) int { return cmp.Compare(a.at, b.at) }
+	leaves := max(free, slices.MinFunc(prospects, soonest).at)
+
+	chosen := 0
+	for i, p := range prospects {
+		// It is quicker to wait a little for the build that hosts hold than to fetch another.
+		if p.at <= leaves || p.commit.Seq == svc.Next.GetSeq() && p.at <= leaves+t.stagingTakes {
+			chosen = i
+		}
+	}
+	if later := prospects[chosen+1:]; len(later) > 0 {
+		if next := slices.MinFunc(later, soonest); t.worthWaiting(svc, after, prospects[chosen], next, leaves) {
+			return next, true
+		}
+	}
+	return prospects[chosen], true
+}
+
+// worthWaiting reports whether to let a train that could leave with one commit wait for a later one. Usually it should not.
+// But commits that were held up behind a culprit are already late, and missing this train would cost them a whole rollout.
+// So it waits if that shortens the longest time from a merge to its success.
+func (t *train) worthWaiting(svc *state.Service, after uint64, ready, later prospect, leaves time.Duration) bool {
+	oldest, leftBehind := firstSoundAfter(svc, after), firstSoundAfter(svc, ready.commit.Seq)
+	if oldest == nil || leftBehind == nil || leftBehind.Seq > later.commit.Seq {
+		return false
+	}
+	age := func(c *api.Commit, at time.Duration) time.Duration { return at - fleet.Millis(c.Seen.FleetMs) }
+	if age(leftBehind, later.at) <= t.canaries.usualDelay*5/4 {
+		return false
+	}
+	policy := svc.Spec.Policy
+	cycle := fleet.Millis(max(policy.BakeMs*int64(len(policy.WavesPercent)), policy.EveryMs))
+	return age(oldest, later.at) < age(leftBehind, leaves+cycle)
+}
+
+// firstSoundAfter returns the oldest waiting commit after a seq that has not been blamed or reverted, or nil.
+func firstSoundAfter(svc *state.Service, seq uint64) *api.Commit {
+	for _, c := range svc.Queue() {
+		if c.Seq > seq && !c.Dropped && !c.Ignored && c.CulpritBecause == "" && c.RevertedBy == "" {
+			return c
+		}
+	}
+	return nil
+}
+
+// stagePlanned returns the command that has hosts fetch the planned commit's build, once its departure is near, or nil.
+func (t *train) stagePlanned(svc *state.Service, planned prospect, free time.Duration) *api.Command {
+	lead := t.headStart(svc)
+	if max(planned.at, free) > t.now()+lead || !svc.Stageable(planned.commit) || planned.commit.Seq == svc.Next.GetSeq() {
+		return nil
+	}
+	// Every change makes each host write a whole build, so one that is still likely to pass gives way only to a build that is
+	// worth waiting for, or when it has become old.
+	stillLikely := slices.ContainsFunc(t.canaries.queue.prospects, func(p prospect) bool { return p.commit.Seq == svc.Next.GetSeq() })
+	if stillLikely && planned.at <= free && t.now() < fleet.Millis(svc.Next.At.FleetMs)+2*lead {
+		return nil
+	}
+	return &api.Command{Kind: &api.Command_StageNext{
+		StageNext: &api.Pick{Seq: planned.commit.Seq, Because: "the newest commit that passed the canaries in time to be staged"},
+	}}
+}

@@ -1,0 +1,84 @@
+package rollout
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"io"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// askAgainAfter is how long a few hosts have to answer a challenge before they are sent it again.
+const askAgainAfter = 500 * time.Millisecond
+
+// proofs is one challenge and the answers to it.
+type proofs struct {
+	challenge *api.Challenge
+	// answered includes the hosts that declined to give a proof.
+	answered, proven *roaring.Bitmap
+
+	// For a challenge to a few hosts: those whose proofs are wanted, and those that were last sent it, and when.
+	wanted, asked *roaring.Bitmap
+	askedAt       time.Duration
+}
+
+// newProofs gives a challenge a new nonce, so that no earlier proof answers it.
+func (t *term) newProofs(challenge *api.Challenge) *proofs {
+	challenge.Nonce = make([]byte, fleet.NonceBytes)
+	if _, err := io.ReadFull(t.cfg.Entropy, challenge.Nonce); err != nil {
+		panic("rollout: no entropy: " + err.Error())
+	}
+	return &proofs{challenge: challenge, answered: roaring.New(), proven: roaring.New(), wanted: roaring.New(), asked: roaring.New()}
+}
+
+// want says whose proofs are wanted now.
+func (p *proofs) want(hosts *roaring.Bitmap) { p.wanted = hosts.Clone() }
+
+// due returns the challenge for the wanted hosts that have given no proof, unless they have just been sent it.
+func (p *proofs) due(now time.Duration) []*api.Challenge {
+	if p == nil {
+		return nil
+	}
+	owing := roaring.AndNot(p.wanted, p.proven)
+	if now < p.askedAt+askAgainAfter {
+		owing.AndNot(p.asked)
+	} else {
+		p.asked.Clear()
+	}
+	if owing.IsEmpty() {
+		return nil
+	}
+	p.asked.Or(owing)
+	p.askedAt = now
+	challenge := proto.CloneOf(p.challenge)
+	challenge.Hosts = fleet.EncodeHosts(owing)
+	return []*api.Challenge{challenge}
+}
+
+// take records the answers in a batch, if they are for this challenge. An empty MAC means that the host declines. A MAC that
+// does not verify is ignored.
+func (p *proofs) take(t *term, batch *api.ProofBatch) {
+	if p == nil || !bytes.Equal(p.challenge.Nonce, batch.Nonce) || len(batch.Hosts) != len(batch.Macs) {
+		return
+	}
+	for i, number := range batch.Hosts {
+		host := t.state.Host(number)
+		verifies := func(secret []byte) bool {
+			return hmac.Equal(batch.Macs[i], fleet.Prove(fleet.ProofKey(secret, host), p.challenge))
+		}
+		switch {
+		case host == nil || p.proven.Contains(number):
+		case len(batch.Macs[i]) == 0:
+			p.answered.Add(number)
+		case t.state.Revoked(host.PublicKey):
+		case verifies(t.cfg.Secret) || t.cfg.FormerSecret != nil && verifies(t.cfg.FormerSecret):
+			p.answered.Add(number)
+			p.proven.Add(number)
+		}
+	}
+}
