@@ -35,6 +35,17 @@ func Selects(s *api.Selector, host *api.Node) bool {
 // MayBeMissing is how many of the counted hosts a success can do without: 0.5%, rounded down.
 func MayBeMissing(counted int) int { return counted / 200 }
 
+// MaxCanaryGroups limits the assignments that canaries add to a goal.
+const MaxCanaryGroups = 64
+
+// CanaryGroups is how many groups so many canaries form. The hosts that are left over join the others' groups.
+func CanaryGroups(policy *api.Canaries, hosts int) int {
+	if hosts == 0 {
+		return 0
+	}
+	return min(max(1, hosts/int(policy.GroupSize)), MaxCanaryGroups)
+}
+
 // MaxFailuresReported is the highest count of a release's failures that a host reports. The cap is needed because
 // relays keep a set of hosts for each count.
 const MaxFailuresReported = 20

@@ -91,7 +91,9 @@ func (t *term) notification(svc *state.Service, notice *api.Notice) (body []byte
 		}
 		_, rollout, _ := t.state.FindRollout(notice.Rollout)
 		message := &api.Notification{Type: notice.Type, Rollout: rollout}
-		if notice.Commit != "" {
+		if notice.Canary != nil {
+			message.Service, message.Canary = svc.Name(), notice.Canary
+		} else if notice.Commit != "" {
 			message.Service, message.Culprit = svc.Name(), svc.CommitByID(notice.Commit)
 			message.LandAgain = svc.RevertedWith(notice.Commit)
 		}

@@ -219,10 +219,7 @@ func (k *canaries) newLayout(svc *state.Service) *api.GroupCanaries {
 	if r := svc.Running(); r != nil && !hosts.Equals(grouped) {
 		hosts.AndNot(state.Hosts(r.CountedHosts)) // They become canaries when the rollout ends.
 	}
-	groups := 0
-	if !hosts.IsEmpty() {
-		groups = min(max(1, count(hosts)/int(svc.Spec.Policy.Canary.GroupSize)), state.MaxCanaryGroups)
-	}
+	groups := fleet.CanaryGroups(svc.Spec.Policy.Canary, count(hosts))
 	if hosts.Equals(grouped) && groups == len(k.groups) {
 		return nil
 	}

@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -45,8 +44,8 @@ type history struct {
 	// region is where the latest fault that may be confined to one region showed. A later build may still have that fault,
 	// so it must pass there.
 	region string
-	// brokenUntil is the seq of the first commit that is not known to contain a fault.
-	brokenUntil uint64
+	// broken means that a commit has failed, has not been reverted, and no later one has passed.
+	broken bool
 }
 
 // review goes through the recent commits in order.
@@ -59,16 +58,16 @@ func (k *canaries) review(svc *state.Service) canaryQueue {
 	var past history
 	first := firstToTry(svc, svc.Queue())
 	for _, c := range svc.CanaryWindow() {
-		if c.Dropped || c.Ignored {
+		if state.Skipped(c) {
 			continue
 		}
 		results := svc.CanaryResults(cmp.Or(c.Build, c.Storing))
 		if failure := results.Failure(); failure != nil || c.BuildFailure != "" {
-			past.noteFailure(svc, c, failure)
+			past.noteFailure(failure)
 			suspects = append(suspects, k.runForParent(svc, c, failure)...)
 			continue
 		}
-		if results.PassedIn(past.region) && len(c.Without) == 0 {
+		if results.PassedIn(past.region) {
 			past = history{}
 		}
 
@@ -95,14 +94,10 @@ func (k *canaries) review(svc *state.Service) canaryQueue {
 	return queue
 }
 
-func (h *history) noteFailure(svc *state.Service, c *api.Commit, failure *api.CanaryRun) {
+func (h *history) noteFailure(failure *api.CanaryRun) {
+	h.broken = true
 	if failure != nil {
 		h.region = cmp.Or(state.ConfinedTo(failure), h.region)
-	}
-	if revert := svc.CommitByID(c.RevertedBy); c.RevertedBy != "" && revert != nil {
-		h.brokenUntil = max(h.brokenUntil, revert.Seq)
-	} else {
-		h.brokenUntil = math.MaxUint64
 	}
 }
 
@@ -163,7 +158,7 @@ func (k *canaries) expect(svc *state.Service, c *api.Commit, results state.Canar
 		return 0, false // It has been passed over for newer commits.
 	}
 	// A commit on top of a fault may be its fix, but that is not likely until it has survived most of its bake.
-	return at, c.Seq >= past.brokenUntil || at <= k.now()+bake/3
+	return at, !past.broken || at <= k.now()+bake/3
 }
 
 // eligible returns the waiting commits that the train's search may consider: those that are cleared, and those that a

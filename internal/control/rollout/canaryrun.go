@@ -214,7 +214,7 @@ func (r *canaryRun) whyCancel(svc *state.Service) string {
 	run := r.group.Run
 	limit := canaryPatience + fleet.Millis(svc.Spec.Policy.BakeMs) + r.stragglerPatience(svc, true)
 	switch c := svc.CommitByID(run.Commit); {
-	case c == nil || c.Dropped || cmp.Or(c.Build, c.Storing) != run.Build:
+	case c == nil || state.Skipped(c) || cmp.Or(c.Build, c.Storing) != run.Build:
 		return "its commit has left the branch, or is being built again"
 	case r.group.live.IsEmpty() && r.hadTimeForReports():
 		return "no host of its group is reporting and able to run the stable build"

@@ -31,7 +31,7 @@ func gapEnds(svc *state.Service) time.Duration {
 func (t *train) plan(svc *state.Service, after uint64, free time.Duration) (prospect, bool) {
 	prospects := slices.DeleteFunc(slices.Clone(t.canaries.queue.prospects), func(p prospect) bool { return p.commit.Seq <= after })
 	rejected := func(c *api.Commit) bool {
-		return c.Seq > after && !c.Dropped && barOn(svc, c) != nil && !barOn(svc, c).ByCanaries
+		return c.Seq > after && !state.Skipped(c) && barOn(svc, c) != nil && !barOn(svc, c).ByCanaries
 	}
 	// After a rollout has failed, search.go chooses.
 	if len(prospects) == 0 || slices.ContainsFunc(svc.Queue(), rejected) || len(timeouts(svc)) > 0 {
@@ -75,7 +75,7 @@ func (t *train) worthWaiting(svc *state.Service, after uint64, ready, later pros
 // firstSoundAfter returns the oldest waiting commit after a seq that has not been blamed or reverted, or nil.
 func firstSoundAfter(svc *state.Service, seq uint64) *api.Commit {
 	for _, c := range svc.Queue() {
-		if c.Seq > seq && !c.Dropped && !c.Ignored && c.CulpritBecause == "" && c.RevertedBy == "" {
+		if c.Seq > seq && !state.Skipped(c) && c.CulpritBecause == "" {
 			return c
 		}
 	}

@@ -59,11 +59,11 @@ func (t *train) depart(svc *state.Service) decision {
 		}
 	}
 	if planned, ok := t.plan(svc, 0, free); gated && ok && planned.at > free {
-		return decision{command: t.stagePlanned(svc, planned, free), wait: whyNoCommitIsReady(svc, planned.commit, gated)}
+		return decision{command: t.stagePlanned(svc, planned, free), wait: whyNoCommitIsReady(svc, waiting, planned.commit, gated)}
 	}
 	pick := t.choose(svc, waiting, gated)
 	if pick == nil {
-		return decision{wait: whyNoCommitIsReady(svc, waiting[len(waiting)-1], gated)}
+		return decision{wait: whyNoCommitIsReady(svc, waiting, waiting[len(waiting)-1], gated)}
 	}
 	// Without enough hosts for a success, the others would only switch, wait for the deadline, and switch back.
 	if shortage := t.hostShortage(svc); shortage != "" {
@@ -129,8 +129,7 @@ func (t *train) hostShortage(svc *state.Service) string {
 		count(counted)-spare, count(counted), count(counted)-count(silent), strings.Join(names, ", "))
 }
 
-func whyNoCommitIsReady(svc *state.Service, waiting []*api.Commit) wait {
-	head := waiting[len(waiting)-1]
+func whyNoCommitIsReady(svc *state.Service, waiting []*api.Commit, head *api.Commit, gated bool) wait {
 	switch i := slices.IndexFunc(waiting, svc.RevertPending); {
 	case i >= 0:
 		return waitf("a builder to revert commit %s (%s)", fleet.Short(waiting[i].Id), waiting[i].Subject)

@@ -18,9 +18,6 @@ import (
 // This file holds the groups of canaries, and the life of a canary run. A run is replaced and never changed, because
 // its group, its commits and its webhooks share it.
 
-// MaxCanaryGroups limits the assignments that canaries add to a goal.
-const MaxCanaryGroups = 64
-
 // CanaryPermitGroup names a group of canaries, numbered from 1, in assignments and permits.
 func CanaryPermitGroup(number uint32) string { return fmt.Sprint("canary-", number) }
 
@@ -58,8 +55,8 @@ func (svc *Service) canaryAssignments() (assignments []*api.Assignment) {
 }
 
 func (s *State) groupCanaries(svc *Service, layout *api.GroupCanaries) error {
-	if len(layout.Groups) > MaxCanaryGroups {
-		return reject(Invalid, "a service may have %d groups of canaries at most", MaxCanaryGroups)
+	if len(layout.Groups) > fleet.MaxCanaryGroups {
+		return reject(Invalid, "a service may have %d groups of canaries at most", fleet.MaxCanaryGroups)
 	}
 	counted := Hosts(svc.Running().GetCountedHosts())
 	groups := make([]*api.CanaryGroup, len(layout.Groups))
@@ -184,7 +181,8 @@ func (s *State) rejectBuild(svc *Service, cmd *api.Command, run *api.CanaryRun, 
 	} else {
 		svc.bar(&api.Rollout{Release: release, SettingsRevision: svc.SettingsRevision}, api.Cause_CAUSE_VERDICT, run.Reason)
 	}
-	svc.Barred(run.Build).ByCanaries = true
+	bar := svc.Barred(run.Build)
+	bar.ByCanaries, bar.ProvedBy = true, run.FailedOn
 	if svc.NextBuild().GetId() == run.Build {
 		svc.Next = nil
 	}

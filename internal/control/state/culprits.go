@@ -108,7 +108,7 @@ func (svc *Service) CanaryWindow() []*api.Commit {
 // Parent returns the commit whose build has all that this commit's build has, except its own change. It may be nil.
 func (svc *Service) Parent(c *api.Commit) *api.Commit {
 	parent := svc.neighbour(c, -1)
-	for parent != nil && (parent.Ignored || slices.Contains(c.Without, parent.Id)) {
+	for parent != nil && slices.Contains(c.Without, parent.Id) {
 		parent = svc.neighbour(parent, -1)
 	}
 	return parent
@@ -126,7 +126,7 @@ func (svc *Service) reviewCanaryResults() {
 			c.Canary = ended[len(ended)-1]
 		}
 		failure := results.Failure()
-		if failure == nil || c.Dropped || c.Build == "" || c.CulpritBecause != "" {
+		if failure == nil || Skipped(c) || c.Build == "" || c.CulpritBecause != "" {
 			continue
 		}
 		if parent := svc.Parent(c); parent.GetBuild() != "" && svc.CanaryResults(parent.Build).PassedIn(ConfinedTo(failure)) {
@@ -150,7 +150,7 @@ func (svc *Service) Suspects() (suspects []*api.Commit) {
 		return len(c.GetFailedOn()) > 0 || c.GetCanary().GetResult() == api.CanaryRun_RESULT_FAILED
 	}
 	for _, c := range svc.CanaryWindow() {
-		if c.Dropped || c.CulpritBecause != "" || !failed(c) {
+		if Skipped(c) || c.CulpritBecause != "" || !failed(c) {
 			continue
 		}
 		if parent := svc.Parent(c); parent != nil && !failed(parent) {
@@ -170,7 +170,7 @@ func (svc *Service) buildsForCanaries() (builds []string) {
 	}
 	for _, c := range svc.CanaryWindow() {
 		result := c.Canary.GetResult()
-		if result != api.CanaryRun_RESULT_PASSED && result != api.CanaryRun_RESULT_FAILED && !c.Dropped && c.Build != "" {
+		if result != api.CanaryRun_RESULT_PASSED && result != api.CanaryRun_RESULT_FAILED && !Skipped(c) && c.Build != "" {
 			builds = append(builds, c.Build, svc.Parent(c).GetBuild())
 		}
 	}

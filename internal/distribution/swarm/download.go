@@ -247,7 +247,7 @@ func (n *Node) review(now Time) {
 		}
 		d.starving = d.fromStores || now-d.lastRegularPieceAt > n.est.starvedAfter()
 		jitter := uint64(stallJitterPerHost) * uint64(max(1, d.service.place.GetRegionHosts()))
-		d.stalled = d.fromStores || d.stalled && d.starving ||
+		d.stalled = d.stalled && d.starving ||
 			now-d.lastPieceAt > stalledAfter+Time(hashName(n.self.Name+d.id)%jitter) && d.pausedUntil == 0
 		if d.pausedUntil != 0 && now >= d.pausedUntil {
 			d.pausedUntil, resumed = 0, true

@@ -160,7 +160,7 @@ func (n *Node) Neighbours() []*api.Node {
 
 // Stalled reports whether some download has made no progress for so long that the node should connect to the stores.
 func (n *Node) Stalled() bool {
-	return slices.ContainsFunc(n.downloads, func(d *download) bool { return d.stalled })
+	return slices.ContainsFunc(n.downloads, func(d *download) bool { return d.stalled || d.fromStores })
 }
 
 // Described records that this node has a build's manifest, and can serve it.

@@ -51,7 +51,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "skip-the-permit-wait", Promise: "P5", What: "a rollback commits while permits are still good",
-		Edits: []Edit{{"internal/control/rollout/service.go", "s.now() < expired {", "false {"}},
+		Edits: []Edit{{"internal/control/rollout/service.go", "if s.now() < expired || !mayPropose", "if !mayPropose"}},
 		Check: []string{"explore", "--seeds", "200"},
 	},
 	{

@@ -94,6 +94,12 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 		t.add(label, line)
 		label = ""
 	}
+	if run := commit.GetCanary(); run != nil {
+		t.add("Canaries", describeCanaryRun(run))
+	}
+	if commit.GetCulpritBecause() != "" && found.Stage == "live" {
+		t.add("Culprit", "it shipped with its fix: "+commit.CulpritBecause)
+	}
 	if found.Rollout != "" {
 		t.add("Rollout", found.Rollout)
 	}
@@ -174,6 +180,8 @@ func commitState(c *api.Commit) string {
 		return "waiting to ship with the revert of " + short(c.Without[0])
 	case c.BuildFailure != "":
 		return "did not build"
+	case c.Canary != nil:
+		return "canary run " + canaryResult(c.Canary)
 	case c.Build != "":
 		return "built"
 	case len(c.FailedOn) > 0:
@@ -181,4 +189,22 @@ func commitState(c *api.Commit) string {
 	default:
 		return "not built yet"
 	}
+}
+
+func canaryResult(run *api.CanaryRun) string {
+	switch {
+	case run.Ended != nil:
+		return strings.ToLower(strings.TrimPrefix(run.Result.String(), "RESULT_"))
+	case run.Opened != nil:
+		return "under way"
+	}
+	return "fetching the build"
+}
+
+func describeCanaryRun(run *api.CanaryRun) string {
+	text := fmt.Sprintf("run %s on group %d: %s", run.Id, run.Group, canaryResult(run))
+	if run.Reason != "" {
+		text += ": " + run.Reason
+	}
+	return text
 }

@@ -33,6 +33,10 @@ type plan struct {
 	ExpectedMs int64 `json:"expected_ms"`
 	DeadlineMs int64 `json:"deadline_ms"`
 	StopFirst  bool  `json:"stop_first"`
+	// Canaries are not among Hosts.
+	Canaries     int   `json:"canaries"`
+	CanaryGroups int   `json:"canary_groups"`
+	EveryMs      int64 `json:"every_ms"`
 }
 
 func (a *app) planCommand() *cobra.Command {
@@ -76,6 +80,7 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		HostsByRegion: map[string]int{},
 		BuildBytes:    current.GetGoal().GetStable().GetSizeBytes(),
 		DeadlineMs:    next.Policy.DeadlineMs,
+		EveryMs:       next.Policy.EveryMs,
 		StopFirst:     next.Run.Replace == api.Run_REPLACE_STOP_FIRST,
 	}
 	if now := current.GetService(); now != nil {
@@ -87,7 +92,10 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		slices.Sort(p.Changes)
 	}
 	for _, h := range hosts {
-		if h.Node.ExcludedBecause == "" {
+		if canary := next.Policy.Canary; h.Node.ExcludedBecause == "" && canary != nil && fleet.Selects(canary.Hosts, h.Node) {
+			p.Canaries++
+			p.CanaryGroups = fleet.CanaryGroups(canary, p.Canaries)
+		} else if h.Node.ExcludedBecause == "" {
 			p.Hosts++
 			p.HostsByRegion[h.Node.Region]++
 			if !h.Present {
@@ -131,6 +139,12 @@ func (a *app) printPlan(p *plan) {
 	}
 	for i, hosts := range p.Waves {
 		t.addf("", "wave %d reaches %s", i+1, count(hosts, "host"))
+	}
+	if p.Canaries > 0 {
+		t.addf("Canaries", "%d more, out of the count, in %s", p.Canaries, count(p.CanaryGroups, "group"))
+	}
+	if p.EveryMs > 0 {
+		t.addf("Train", "at most one rollout every %s", millis(p.EveryMs))
 	}
 	if p.BuildBytes > 0 {
 		t.addf("Bytes", "%s for each host, %s in all, and about %s between regions; less if it goes as a delta",

@@ -69,6 +69,9 @@ func serviceState(s *api.ServiceStatus) string {
 	if waiting := waitingFor(s); waiting != "" && !strings.Contains(waiting, "("+s.FrozenBecause+")") {
 		parts = append(parts, waiting)
 	}
+	if s.Canaries != nil && s.Canaries.LiveGroups == 0 {
+		parts = append(parts, "no canary is alive, so the train goes on by its waves alone")
+	}
 	if s.SourceTrouble != "" {
 		parts = append(parts, s.SourceTrouble)
 	}
@@ -117,6 +120,16 @@ func (a *app) printService(s *api.ServiceStatus) {
 	}
 	if s.QueuedCommits > 0 {
 		t.add("Queued", count(s.QueuedCommits, "commit"))
+	}
+	if canaries := s.Canaries; canaries != nil {
+		t.addf("Canaries", "%s, out of the count; %d of %s alive", count(canaries.Hosts, "host"),
+			canaries.LiveGroups, count(canaries.Groups, "group"))
+		for _, run := range canaries.Running {
+			t.addf("", "commit %s, %s", short(run.Commit), describeCanaryRun(run))
+		}
+	}
+	for _, c := range s.Culprits {
+		t.addf("Culprit", "%s (%s): %s", short(c.Id), c.Subject, c.CulpritBecause)
 	}
 	a.printf("%s\n\n%s", t, regionTable(s, false))
 	if flow := describeFlow(s.Flow); flow != "" {
