@@ -22,6 +22,7 @@ type Event struct {
 	Step        *Step          `json:"step,omitempty"`
 	Program     *Program       `json:"program,omitempty"`
 	Merge       *Merge         `json:"merge,omitempty"`
+	Commit      *Commit        `json:"commit,omitempty"`
 	Call        *Call          `json:"call,omitempty"`
 	Reading     *Reading       `json:"reading,omitempty"`
 	Fault       *Fault         `json:"fault,omitempty"`
@@ -95,6 +96,15 @@ type Merge struct {
 	Removes     []string `json:"removes,omitempty"`
 	// Restores lists the reverted commits whose changes it lands again.
 	Restores []string `json:"restores,omitempty"`
+}
+
+// A Commit is what Fleetwave showed of a commit, recorded when that changes. Only services with canaries or reverts have any.
+type Commit struct {
+	Invoked time.Duration `json:"invoked"`
+	Service string        `json:"service"`
+	// Shown is an api.Commit, as protojson. If FromStatus is set it has only a canary run, and may be out of date.
+	Shown      json.RawMessage `json:"shown"`
+	FromStatus bool            `json:"from_status,omitempty"`
 }
 
 // A Fate is what a caller knows, after a call, about whether it took effect.

@@ -67,7 +67,7 @@ func (b *builder) Build(job *world.Job) {
 		switch {
 		case job.Over:
 		case output == nil:
-			finish(&api.FinishCommitRequest{Failure: "it conflicts with the reverted commits", Attempt: job.Attempt})
+			finish(&api.FinishCommitRequest{Conflicts: true, Attempt: job.Attempt})
 		case output.behaviour.Kind == scenario.BuildFails || output.behaviour.Kind == scenario.BuildFlaky && !c.flaked.Swap(true):
 			finish(&api.FinishCommitRequest{Failure: "exit status 1", Attempt: job.Attempt})
 		default:

@@ -54,6 +54,9 @@ func (s *Service) createRepository(first program.Recipe) error {
 	plan := &branch.Plan{Change: program.Change{Position: 1, Start: &first.Payload, Conduct: program.Conduct{Behaviour: first.Behaviour}}}
 	_, err := s.Merge(plan)
 	s.bed.workers.Go(s.followBranch)
+	if s.Canary.Groups > 0 || s.OnCulprit == scenario.OnCulpritRevert {
+		s.bed.workers.Go(s.watchCommits)
+	}
 	return err
 }
 

@@ -46,6 +46,8 @@ type Service struct {
 	signalled map[string]time.Duration  // when a program last got SIGTERM, by host
 	rollouts  map[string]*Rollout
 	holdings  map[string][]Holding // by build
+	// canaryRuns are those in the last status.
+	canaryRuns []*api.CanaryRun
 	// following is cancelled by Forget, which ends the goroutines that wait for rollouts.
 	following     context.Context
 	stopFollowing context.CancelFunc

@@ -202,6 +202,9 @@ func (w *watcher) stream(c *client.Client, from *Node) {
 		silence.Reset(streamSilence)
 		for _, status := range stream.Msg().Services {
 			s, epoch := w.bed.Service(status.Service), w.last[status.Service].Epoch
+			if s != nil {
+				s.recordCanaryRuns(invoked, status)
+			}
 			if s != nil && w.record(invoked, from, stream.Msg().AgeMs, status, nil) {
 				s.observe(status)
 				if status.Epoch != epoch {
