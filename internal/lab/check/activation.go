@@ -59,6 +59,9 @@ func (r *record) onlyGoalsAreActivated() {
 					break
 				}
 			}
+			if why != "" {
+				promise, why = r.canaryForbids(h, a, promise, why)
+			}
 			if why != "" && !r.ofLostGoal(h, a) {
 				r.violation(promise, "%s %s build %s of %s between %v and %v, %s",
 					h.Name, a.verb, short(a.Build), h.service, a.from, a.until, why)
@@ -175,7 +178,7 @@ func (r *record) knewOfWithdrawal(h *instance, o *rollout, by moment) bool {
 // P4: while a rollout runs, a host leaves its candidate only if that fails, and then does not come back to it.
 func (r *record) hostsDoNotFlip() {
 	for _, o := range r.rollouts {
-		for _, h := range r.hostsOf(o.Service) {
+		for _, h := range r.countedHostsOf(o.Service) {
 			var tried, left *process
 			for _, p := range h.processes {
 				switch {

@@ -25,6 +25,11 @@ func (r *record) bytesAreRight() {
 			r.violation("P2", "rollout %s is of build %s, which nobody made", o.Id, short(o.build()))
 		}
 	}
+	for _, c := range r.commits {
+		if i := r.position(c.Id); i >= 0 && c.Build != "" && len(c.Without) == 0 {
+			made[c.Build] = r.merges[i].Program
+		}
+	}
 	for _, h := range r.instances {
 		for _, p := range h.processes {
 			switch want, known := made[p.Build]; {

@@ -33,22 +33,24 @@ type record struct {
 	*history.Begin
 	began, healed, finished moment
 
-	nodes     map[string]node
-	programs  map[string]*history.Program // by ID
-	shipped   map[string]string           // a program's ID, by build
-	merges    []merge
-	faults    []*fault
-	tasks     []task
-	lost      []window // to restores
-	calls     []*call  // in order of return
-	readings  []reading
-	copies    []history.Event
-	exits     []history.Event
-	instances []*instance
-	rollouts  []*rollout // in order of acceptance
-	goals     map[string][]goal
-	numbers   map[string]uint32 // by host
-	ticks     []tick
+	nodes      map[string]node
+	programs   map[string]*history.Program // by ID
+	shipped    map[string]string           // a program's ID, by build
+	merges     []merge
+	commits    []shownCommit
+	canaryRuns []*canaryRun
+	faults     []*fault
+	tasks      []task
+	lost       []window // to restores
+	calls      []*call  // in order of return
+	readings   []reading
+	copies     []history.Event
+	exits      []history.Event
+	instances  []*instance
+	rollouts   []*rollout // in order of acceptance
+	goals      map[string][]goal
+	numbers    map[string]uint32 // by host
+	ticks      []tick
 
 	result *result.Result
 	counts map[string]int
@@ -169,6 +171,8 @@ func newRecord(events []history.Event) *record {
 			r.programs[e.Program.ID], r.shipped[e.Program.Build] = e.Program, e.Program.ID
 		case e.Merge != nil:
 			r.merges = append(r.merges, merge{e.Merge, at})
+		case e.Commit != nil:
+			r.addCommit(e.Commit, at)
 		case e.Call != nil:
 			r.addCall(e.Call, at)
 		case e.Reading != nil && e.Reading.Error == "":

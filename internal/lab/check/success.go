@@ -37,7 +37,7 @@ func (r *record) successesAreExact() {
 		}
 		// A host that was joining as the rollout began may or may not count.
 		var least, most, proven int
-		for _, h := range r.hostsOf(o.Service) {
+		for _, h := range r.countedHostsOf(o.Service) {
 			counts := !r.affected(h.Name, 0, never, scenario.Join) || len(h.processes) > 0 && h.processes[0].started < o.ordered
 			mayBeOut, isOut := r.excluded(h.Name, o.ordered, o.ended)
 			counts, mayCount := counts && !mayBeOut, h.booted < o.seen && !isOut
@@ -107,7 +107,7 @@ func (r *record) frozenHostsAreNotHealthy() {
 			continue
 		}
 		for _, service := range r.Scenario.Services {
-			hosts := r.hostsOf(service.Name)
+			hosts := r.countedHostsOf(service.Name)
 			counts := slices.DeleteFunc(slices.Clone(r.readings), func(s reading) bool {
 				return s.Service != service.Name || s.Hosts == 0
 			})
@@ -321,7 +321,7 @@ func (r *record) commitsArrive() {
 		toCome[m.Service] -= count(known[m.Commit])
 		arrived, rejected := never, false
 		for _, o := range r.rolloutsOf(m.Service) {
-			if r.position(o.Release.GetCommit()) >= i && o.succeeded() {
+			if r.contains(r.position(o.Release.GetCommit()), i) && o.succeeded() {
 				arrived = min(arrived, o.ended)
 			} else if r.position(o.Release.GetCommit()) >= i && o.Ending.GetCause() == api.Cause_CAUSE_OPERATOR {
 				rejected = true
@@ -333,7 +333,8 @@ func (r *record) commitsArrive() {
 		if !m.Sound || m.Step == 0 || rejected && arrived == never {
 			continue
 		}
-		limit := moment(r.Scenario.Service(m.Service).Deadline.Duration()) * 2 / 3
+		service := r.Scenario.Service(m.Service)
+		limit := moment(service.Deadline.Duration())*2/3 + moment(service.Every.Duration())
 		held := r.heldByOperators(m.Service)
 		due := r.heldFor(m.at, arrived, limit, func(t moment) bool {
 			return !held(t) && !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool {

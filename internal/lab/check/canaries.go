@@ -1,0 +1,271 @@
+package check
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+// canaryMemory is how long after a fault the train may still believe that it has no canary alive.
+const canaryMemory = 15 * second
+
+// A shownCommit is what one answer said about a commit.
+type shownCommit struct {
+	*api.Commit
+	service     string
+	invoked, at moment
+	// fromStatus is true if the answer may have been out of date.
+	fromStatus bool
+}
+
+// A canaryRun gathers all the answers about one run. The embedded message is the most complete one.
+type canaryRun struct {
+	*api.CanaryRun
+	service   string
+	sightings []shownCommit
+	// ended is when its ending was first shown.
+	ended moment
+}
+
+func (r *record) addCommit(e *history.Commit, at moment) {
+	shown := shownCommit{parse(e.Shown, &api.Commit{}).(*api.Commit), e.Service, moment(e.Invoked), at, e.FromStatus}
+	r.commits = append(r.commits, shown)
+	m := shown.Canary
+	if m == nil {
+		return
+	}
+	i := slices.IndexFunc(r.canaryRuns, func(run *canaryRun) bool { return run.Id == m.Id && run.service == e.Service })
+	if i < 0 {
+		i, r.canaryRuns = len(r.canaryRuns), append(r.canaryRuns, &canaryRun{CanaryRun: m, service: e.Service, ended: never})
+	}
+	run := r.canaryRuns[i]
+	run.sightings = append(run.sightings, shown)
+	if run.Ended == nil && (m.Ended != nil || m.Opened != nil) {
+		run.CanaryRun = m
+	}
+	if m.Ended != nil {
+		run.ended = min(run.ended, at)
+	}
+}
+
+// countedHostsOf is hostsOf without the canaries.
+func (r *record) countedHostsOf(service string) []*instance {
+	return slices.DeleteFunc(r.hostsOf(service), func(h *instance) bool { return h.CanaryOf != "" })
+}
+
+func (r *record) canariesOf(service string) []*instance {
+	return slices.DeleteFunc(r.hostsOf(service), func(h *instance) bool { return h.CanaryOf == "" })
+}
+
+// momentOf returns the time of a leader's stamp, and whether that can be trusted.
+func (r *record) momentOf(stamp *api.Stamp) (moment, bool) {
+	trusted := stamp != nil && !r.roleAffected(scenario.Controller, 0, never, scenario.ClockSkew)
+	return r.began + millis(stamp.GetWallUnixMs()-r.WallUnixMs), trusted
+}
+
+// stampError allows for stamps being in whole milliseconds.
+const stampError = second / 100
+
+// endedBy returns a moment by which the run had ended.
+func (r *record) endedBy(run *canaryRun) moment {
+	if at, trusted := r.momentOf(run.Ended); trusted {
+		return min(at+stampError, run.ended)
+	}
+	return run.ended
+}
+
+// canaryForbids returns why no canary run justifies an activation, or "" if one does. If the build had no run, it returns
+// the reason that it was given.
+func (r *record) canaryForbids(h *instance, a activation, promise, why string) (_, _ string) {
+	for _, run := range r.canaryRuns {
+		if h.CanaryOf != run.service || run.Build != a.Build {
+			continue
+		}
+		switch opened, trusted := r.momentOf(run.Opened); {
+		case run.Opened == nil && run.Ended != nil, trusted && opened > a.until+stampError:
+			promise, why = "P4", "before canary run "+run.Id+" was opened"
+		case a.from > run.ended:
+			return r.unlessUnseenRun(h, a, run)
+		default:
+			return "", ""
+		}
+	}
+	if promise == "P4" && h.CanaryOf != "" && r.mayHaveMissedARun(a) {
+		return "", ""
+	}
+	return promise, why
+}
+
+// unlessUnseenRun judges an activation that came after the end of a run of its build.
+func (r *record) unlessUnseenRun(h *instance, a activation, run *canaryRun) (promise, why string) {
+	for _, later := range r.canaryRuns[slices.Index(r.canaryRuns, run)+1:] {
+		if opened, trusted := r.momentOf(later.Opened); later.Build == a.Build && later.service == h.service &&
+			a.from <= later.ended && (!trusted || opened <= a.until+stampError) {
+			return "", ""
+		}
+	}
+	if run.Result != api.CanaryRun_RESULT_FAILED && r.mayHaveMissedARun(a) {
+		return "", ""
+	}
+	return "P5", "after canary run " + run.Id + " had ended"
+}
+
+// mayHaveMissedARun reports whether the lab may have been unable to hear the leader around an activation.
+func (r *record) mayHaveMissedARun(a activation) bool {
+	return slices.ContainsFunc(r.faults, func(f *fault) bool {
+		return f.during(a.from-failover, a.until) &&
+			(f.Spec.Do == scenario.Partition || f.is(harmsNodes) && f.Spec.Target.Role == scenario.Controller)
+	})
+}
+
+// P1: a canary run ends once, with a result and a reason, and every client is shown the same ending.
+func (r *record) canaryRunsEndOnce() {
+	for _, run := range r.canaryRuns {
+		if run.Ended != nil && (run.Result == api.CanaryRun_RESULT_UNSPECIFIED || run.Reason == "") {
+			r.violation("P1", "canary run %s ended with no result, or no reason: %v", run.Id, run.CanaryRun)
+		}
+		for _, s := range run.sightings {
+			changed := s.Canary.Ended != nil && (s.Canary.Result != run.Result || !proto.Equal(s.Canary.Ended, run.Ended))
+			if changed || s.Canary.Ended == nil && !s.fromStatus && s.invoked > run.ended {
+				r.violation("P1", "canary run %s was shown as {%v} at %v, and as {%v} at %v", run.Id, run.CanaryRun, run.ended, s.Canary, s.at)
+				break
+			}
+		}
+	}
+}
+
+// P6: a run passes only if, in each region that it names, a canary was healthy on the build for a whole bake.
+func (r *record) canaryBakesAreServed() {
+	for _, run := range r.canaryRuns {
+		if run.Result != api.CanaryRun_RESULT_PASSED {
+			continue
+		}
+		bake := moment(r.Scenario.Service(run.service).Bake.Duration())
+		var regions []string
+		for _, h := range r.canariesOf(run.service) {
+			if slices.ContainsFunc(h.processes, func(p *process) bool {
+				return p.Build == run.Build && p.ready+bake <= min(r.endedBy(run), p.failed+detectionTime, p.signalled)
+			}) {
+				regions = append(regions, h.Region)
+			}
+		}
+		if len(regions) == 0 || slices.ContainsFunc(run.Regions, func(region string) bool { return !slices.Contains(regions, region) }) {
+			r.violation("P6", "canary run %s passed in %v by %v, but canaries served its whole bake only in %v",
+				run.Id, run.Regions, run.ended, regions)
+		}
+	}
+}
+
+// P6: canaries do not shorten a rollout's bakes, and its success names them all.
+func (r *record) canariesAreNamedAndTrimNoBake() {
+	for _, o := range r.rollouts {
+		canaries := r.canariesOf(o.Service)
+		if !o.succeeded() || o.Policy.GetCanary() == nil {
+			continue
+		}
+		for _, h := range canaries {
+			if mayBeOut, _ := r.excluded(h.Name, o.ordered, o.ended); !mayBeOut && !slices.Contains(o.Ending.Canaries, h.Name) {
+				r.violation("P6", "rollout %s left the canary %s out of its count, and does not name it", o.Id, h.Name)
+			}
+		}
+		promoted := slices.ContainsFunc(r.orders("Steer"), func(order *order) bool {
+			return order.attempts[0].request.(*api.SteerRequest).Rollout == o.Id
+		})
+		if promoted || o.build() == o.Previous.GetBuild() {
+			continue
+		}
+		for i, wave := range o.Waves {
+			next := o.Ending.Decided
+			if i+1 < len(o.Waves) {
+				next = o.Waves[i+1].Opened
+			}
+			if lasted := next.GetFleetMs() - wave.Opened.GetFleetMs(); lasted < o.Policy.BakeMs {
+				r.violation("P6", "wave %d of rollout %s lasted %d ms, and its bake is %d ms", i+1, o.Id, lasted, o.Policy.BakeMs)
+			}
+		}
+	}
+}
+
+// P5, P10: only a bad build fails a canary run. It is then barred, and connected canaries leave it within the deadline.
+func (r *record) failedCanaryRunsAreFinal() {
+	for _, run := range r.canaryRuns {
+		if run.Result != api.CanaryRun_RESULT_FAILED {
+			continue
+		}
+		canaries, isBad := r.canariesOf(run.service), false
+		limit := moment(r.Scenario.Service(run.service).RollbackDeadline.Duration())
+		for _, h := range canaries {
+			isBad = isBad || slices.ContainsFunc(h.processes, func(p *process) bool {
+				return p.Build == run.Build && badOn(r.programs[p.Program], h)
+			})
+			back := h.leaves(run.Build, never)
+			able := func(t moment) bool { return r.connected(h, t) && len(r.tickAt(t).faults) == 0 }
+			if due := r.heldFor(run.ended, back, limit, able); due != never {
+				r.violation("P5", "canary run %s failed by %v, and %s was due to leave its build by %v, but did so at %v",
+					run.Id, run.ended, h.Name, due, back)
+			}
+		}
+		if !isBad && !r.canariesWereFramed(run.service, run.ended) {
+			r.violation("P10", "canary run %s failed a sound build at %v: %s", run.Id, run.ended, run.Reason)
+		}
+		for _, o := range r.rolloutsOf(run.service) {
+			if o.build() == run.Build && o.Accepted.GetFleetMs() > run.Ended.FleetMs && len(r.orders("LiftBar")) == 0 {
+				r.violation("P5", "build %s failed canary run %s, and was then accepted as rollout %s", short(run.Build), run.Id, o.Id)
+			}
+		}
+	}
+}
+
+// canariesWereFramed is framedBySupervisors for canaries, over the deadline before some moment.
+func (r *record) canariesWereFramed(service string, by moment) bool {
+	struck, since := map[string]bool{}, by-moment(r.Scenario.Service(service).Deadline.Duration())
+	for _, f := range r.faults {
+		for _, h := range r.canariesOf(service) {
+			if f.ofSupervisors() && f.on(h.Name) && f.during(since, by) {
+				struck[h.Name] = true
+			}
+		}
+	}
+	return len(struck) >= 2
+}
+
+// showsOnCanaries reports whether a program's fault is sure to show in one bake on any group of a service's canaries.
+func (r *record) showsOnCanaries(p *history.Program, service *scenario.Service) bool {
+	b := p.Behaviour
+	inTime := b.S == 0 && b.Kind != scenario.UnhealthyAfter || moment(b.S.Duration())+detectionTime < moment(service.Bake.Duration())
+	everywhere := b.HostsPercent == 0 && (b.Regions == nil || service.Canary.HostsPerGroup >= 2*len(service.Regions))
+	return !b.Sound() && inTime && everywhere
+}
+
+// P9: while nothing is wrong with the fleet, the train takes no build whose fault the canaries would have shown.
+func (r *record) badBuildsStopAtTheCanaries() {
+	for _, o := range r.rollouts {
+		made := r.programOf(o.Release)
+		if o.Policy.GetCanary() == nil || o.Release.GetCommit() == "" || made == nil ||
+			!r.showsOnCanaries(made, r.Scenario.Service(o.Service)) {
+			continue
+		}
+		if !slices.ContainsFunc(r.faults, func(f *fault) bool { return f.during(o.ordered-canaryMemory, o.seen) }) {
+			r.violation("P9", "rollout %s took a bad build beyond the canaries at %v: %s", o.Id, o.seen, o.ChosenBecause)
+		}
+	}
+}
+
+// P9: a service's rollouts of commits are no closer together than it asks for.
+func (r *record) rolloutsKeepTheirDistance() {
+	for _, service := range r.Scenario.Services {
+		all := r.rolloutsOf(service.Name)
+		for i := 1; i < len(all); i++ {
+			gap := all[i].Accepted.GetFleetMs() - all[i-1].Accepted.GetFleetMs()
+			if all[i].Release.GetCommit() != "" && all[i].build() != all[i].Previous.GetBuild() &&
+				all[i-1].build() != all[i-1].Previous.GetBuild() && gap < all[i].Policy.GetEveryMs() {
+				r.violation("P9", "rollout %s began %d ms after the one before, and %s asks for %d ms",
+					all[i].Id, gap, service.Name, all[i].Policy.EveryMs)
+			}
+		}
+	}
+}
