@@ -25,9 +25,13 @@ func chaosCommand() *cobra.Command {
 	controllers := c.Flags().Int("controllers", 3, "how many controllers, spread over the regions")
 	tasks := c.Flags().StringSlice("chores", nil, "maintenance tasks to perform meanwhile: all, or some of "+strings.Join(chaos.TaskNames(), ","))
 	slowShippers := c.Flags().Bool("slow-shippers", false, "make the shippers read their programs slowly, and kill some meanwhile")
+	canaries := c.Flags().Bool("canaries", false, "add a service with canaries, whose culprits are reverted")
 	upgrade := c.Flags().String("upgrade-to", "", "the `binary` that the upgrade task installs (default: the one under test)")
 	c.RunE = func(*cobra.Command, []string) error {
 		s, err := chaos.Scenario(*seed, *hosts, *controllers)
+		if err == nil && *canaries {
+			err = chaos.AddCanaries(s)
+		}
 		if err != nil {
 			return err
 		}

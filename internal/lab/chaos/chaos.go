@@ -41,6 +41,17 @@ func Scenario(seed uint64, hostsPerRegion, controllers int) (*scenario.Scenario,
 	return s, s.Complete()
 }
 
+// AddCanaries adds a service whose commits are tried on canaries, and whose culprits are reverted.
+func AddCanaries(s *scenario.Scenario) error {
+	s.Services = append(s.Services, scenario.Service{
+		Name: "feed", SizeMB: 1, Build: 0.5, WavesPercent: []float64{25, 100}, Bake: 2.5, Deadline: 90, RollbackDeadline: 20,
+		Canary: scenario.Canary{Groups: 2, HostsPerGroup: 3}, OnCulprit: scenario.OnCulpritRevert,
+	})
+	// This step is never played either.
+	s.Steps = append(s.Steps, scenario.Step{Commits: &scenario.Commits{Service: "feed", Count: 1}})
+	return s.Complete()
+}
+
 // Run injects faults for the given length of time, while the named maintenance tasks are performed. With slowShippers,
 // shippers take seconds to read their programs and some are killed meanwhile. Whatever goes wrong once the network is up is
 // a violation in the result.
@@ -71,7 +82,7 @@ func act(ctx context.Context, e *play.Experiment, length time.Duration, tasks []
 	healed := make(chan struct{})
 	var orders sync.RWMutex
 	for i, s := range bed.Scenario.Services {
-		o := &operator{Service: bed.Service(s.Name), bed: bed, orders: orders.RLocker(), rng: bed.Scenario.Rand("operator", s.Name)}
+		o := &operator{step: 1, Service: bed.Service(s.Name), bed: bed, orders: orders.RLocker(), rng: bed.Scenario.Rand("operator", s.Name)}
 		if slowShippers {
 			o.shippers = bed.Scenario.Rand("shippers", s.Name)
 		}

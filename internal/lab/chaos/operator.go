@@ -30,7 +30,8 @@ type operator struct {
 
 	recipes   []program.Recipe
 	shipments []*testbed.Shipment
-	head      string
+	// step is the one that its commits are said to belong to. No fault in the source outlasts its step.
+	step int
 }
 
 var (
@@ -107,10 +108,7 @@ func (o *operator) running() string {
 func (o *operator) deliver(recipe program.Recipe) error {
 	o.recipes = append(o.recipes, recipe)
 	if o.HasSource() {
-		merge, err := o.Merge(o.plan(recipe))
-		if err == nil {
-			o.head = merge.Commit
-		}
+		_, err := o.Merge(o.plan(recipe))
 		return err
 	}
 	bundle, err := o.Pack(recipe, len(o.recipes))
@@ -121,13 +119,17 @@ func (o *operator) deliver(recipe program.Recipe) error {
 	return err
 }
 
-// plan returns the commit of a recipe. Its fault, if it has one, is fixed by the next commit.
+// plan returns the commit of a recipe. Its fault, if it has one, is fixed by the next commit. Where culprits are reverted,
+// the fix may take longer, and the commits before it may conflict.
 func (o *operator) plan(recipe program.Recipe) *branch.Plan {
 	p := &branch.Plan{FixedAfter: 1}
-	p.Step, p.Position, p.Start, p.Takes = 1, len(o.recipes), &recipe.Payload, o.Build
+	p.Step, p.Position, p.Start, p.Takes = o.step, len(o.recipes), &recipe.Payload, o.Build
 	p.Conduct = program.Conduct{Behaviour: recipe.Behaviour, Hosts: recipe.Hosts}
 	if !recipe.Behaviour.Sound() {
 		p.Fault, p.Conduct = new(p.Conduct), program.Conduct{Behaviour: sound[0]}
+	}
+	if p.Fault != nil && o.OnCulprit == scenario.OnCulpritRevert {
+		p.FixedAfter, p.Fault.Behaviour.Conflicts = 1+o.rng.IntN(6), o.rng.IntN(2)
 	}
 	return p
 }
@@ -204,12 +206,13 @@ func (o *operator) finish(ctx context.Context) error {
 		return fmt.Errorf("P6: %w", err)
 	}
 	o.shippers = nil
+	o.step++
 	if err := o.deliver(o.Next(contents[0], sound[0])); err != nil {
 		return err
 	}
 	err = testbed.Retry(ctx, recoveryTimeout, "a sound build of "+o.Name+" to succeed after the healing", func() error {
 		last := o.Rollouts(0)[len(o.Rollouts(0))-1]
-		isOurs := o.HasSource() && last.Release.Commit == o.head ||
+		isOurs := o.HasSource() && o.isHead(last.Release.Commit) ||
 			!o.HasSource() && last.Id == o.shipments[len(o.shipments)-1].State().Rollout
 		if !isOurs || testbed.Outcome(last.Rollout) != scenario.Succeeded {
 			return fmt.Errorf("the last rollout is %s, and its ending {%v}", last.Id, last.Ending)
@@ -222,5 +225,10 @@ func (o *operator) finish(ctx context.Context) error {
 	if o.HasSource() {
 		_, err = o.Commits(ctx) // The checker reads the recorded answers.
 	}
-	return err
+	return errors.Join(err, o.ReadBranch(func(*branch.Branch) {}))
+}
+
+func (o *operator) isHead(commit string) (is bool) {
+	o.ReadBranch(func(b *branch.Branch) { is = b.Head().Commit == commit })
+	return is
 }
