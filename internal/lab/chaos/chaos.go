@@ -47,8 +47,6 @@ func AddCanaries(s *scenario.Scenario) error {
 		Name: "feed", SizeMB: 1, Build: 0.5, WavesPercent: []float64{25, 100}, Bake: 2.5, Deadline: 90, RollbackDeadline: 20,
 		Canary: scenario.Canary{Groups: 2, HostsPerGroup: 3}, OnCulprit: scenario.OnCulpritRevert,
 	})
-	// This step is never played either.
-	s.Steps = append(s.Steps, scenario.Step{Commits: &scenario.Commits{Service: "feed", Count: 1}})
 	return s.Complete()
 }
 

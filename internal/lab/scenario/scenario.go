@@ -273,6 +273,12 @@ func (s *Scenario) Service(name string) *Service {
 	return nil
 }
 
+// HasSource reports whether a service has a repository, which it does if it has canaries or a step merges commits into it.
+func (s *Scenario) HasSource(service *Service) bool {
+	return service.Canary.Groups > 0 ||
+		slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Commits != nil && step.Commits.Service == service.Name })
+}
+
 // Load reads a file. A payload's relative path is looked for beside the file, then in the working directory.
 func Load(path string) (*Scenario, error) {
 	text, err := os.ReadFile(path)

@@ -23,7 +23,7 @@ type builder struct {
 func (w *run) addBuilder(m *machine) {
 	var services []string
 	for _, svc := range w.services {
-		if svc.hasSource() {
+		if w.HasSource(svc.Service) {
 			services = append(services, svc.Name)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"crypto/sha1"
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,17 +27,16 @@ type commit struct {
 	flaked atomic.Bool
 }
 
-func (svc *service) hasSource() bool {
-	return slices.ContainsFunc(svc.w.Steps, func(st scenario.Step) bool { return st.Commits != nil && st.Commits.Service == svc.Name })
+// startBranch adds the commit of the first build. That is shipped by hand, so Fleetwave never hears of the commit.
+func (svc *service) startBranch() {
+	root := &branch.Plan{}
+	root.Position, root.Start, root.Conduct.Behaviour = 1, new(svc.latest), svc.first.behaviour
+	svc.branch.Service = svc.Name
+	svc.branch.Merged("root", 0, svc.branch.Compose(root), root)
 }
 
 func (st *step) prepareCommits() error {
 	svc := st.service
-	if len(svc.branch.Commits) == 0 {
-		// The first build is shipped by hand, so Fleetwave never hears of this commit. It keeps every tree from being empty.
-		root := &branch.Plan{Change: program.Change{Position: 1, Start: new(svc.latest), Conduct: program.Conduct{Behaviour: svc.first.behaviour}}}
-		svc.branch.Merged("root", 0, svc.branch.Compose(root), root)
-	}
 	st.mergeTimes = st.w.MergeTimes(st.number)
 	st.plans = branch.Plans(st.w.Scenario, st.number, svc.latest, svc.nextPayload)
 	// The size of the network's segments depends on that of the pieces, and must be known before any time passes.

@@ -246,7 +246,7 @@ func (svc *service) definition(afterWarmUp bool) *api.Command {
 	if afterWarmUp {
 		spec.Policy = program.Policy(svc.Service)
 	}
-	if svc.hasSource() {
+	if svc.w.HasSource(svc.Service) {
 		spec.Source = &api.Source{Repository: "repository", BuildCommand: "make", Output: "server"}
 		program.SetOnCulprit(spec.Source, svc.Service)
 	}

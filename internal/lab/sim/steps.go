@@ -59,9 +59,9 @@ type step struct {
 func (w *run) prepare() (err error) {
 	for i := range w.Services {
 		svc := &service{Service: &w.Services[i], w: w, starts: map[string]*payload{}, commits: map[string]*commit{}}
-		svc.branch.Service = svc.Name
 		w.services = append(w.services, svc)
 		svc.first, _ = svc.next(scenario.Content{Kind: scenario.Fresh}, scenario.Behaviour{Kind: scenario.Healthy}, 0)
+		svc.startBranch()
 	}
 	for i, spec := range w.Steps {
 		_, name, _ := spec.Head()

@@ -98,12 +98,8 @@ func (s *Service) remember(buildOrCommit string, r program.Recipe) {
 	s.programs[buildOrCommit] = r
 }
 
-// HasSource reports whether the service has a repository, which it does if a step merges commits into it.
-func (s *Service) HasSource() bool {
-	return slices.ContainsFunc(s.bed.Scenario.Steps, func(step scenario.Step) bool {
-		return step.Commits != nil && step.Commits.Service == s.Name
-	})
-}
+// HasSource reports whether the service has a repository.
+func (s *Service) HasSource() bool { return s.bed.Scenario.HasSource(s.Service) }
 
 // Spec returns the service's definition for ApplyService.
 func (s *Service) Spec() *api.Service {
@@ -165,7 +161,7 @@ func (s *Service) apply(ctx context.Context, spec *api.Service) error {
 func (s *Service) start(ctx context.Context) error {
 	// A policy that the product refuses should fail the run now, and not after the first build.
 	first := s.Spec()
-	first.Source = nil
+	first.Source, first.Policy.Canary = nil, nil // Canaries need a source.
 	if err := s.apply(ctx, first); err != nil {
 		return err
 	}
