@@ -2,7 +2,11 @@ package builder
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/cgi"
+	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -192,5 +196,49 @@ func TestCommitsOutsideThePathsAreIgnored(t *testing.T) {
 	}
 	if want := []bool{false, false, true, true, false, true}; !slices.Equal(got, want) {
 		t.Errorf("ignored: %v, want %v", got, want)
+	}
+}
+
+func TestARevertIsPushedWithACredentialThatNoBuildCanRead(t *testing.T) {
+	w := newRevertWorld(t)
+	git, _ := exec.LookPath("git")
+	backend := cgi.Handler{Path: git, Args: []string{"http-backend"}, Env: []string{
+		"GIT_PROJECT_ROOT=" + w.origin, "GIT_HTTP_EXPORT_ALL=1", "REMOTE_USER=fleetwave",
+	}}
+	server := httptest.NewServer(http.HandlerFunc(func(answer http.ResponseWriter, req *http.Request) {
+		if _, token, _ := req.BasicAuth(); strings.Contains(req.URL.String(), "receive-pack") && token != "s3cret" {
+			answer.Header().Set("WWW-Authenticate", `Basic realm="git"`)
+			answer.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		backend.ServeHTTP(answer, req)
+	}))
+	defer server.Close()
+	data := t.TempDir()
+	b, src := w.isolatingBuilder(data), w.service.Source
+	src.Repository = server.URL
+	job := w.job(w.change("b.txt", "bad"))
+	revert := func() *api.FinishRevertRequest {
+		if err := b.runRevert(t.Context(), job); err != nil {
+			t.Fatal(err)
+		}
+		return w.reverts[len(w.reverts)-1]
+	}
+	if result := revert(); !strings.Contains(result.Refusal, "set source.push_credential") {
+		t.Errorf("without a credential: %v", result)
+	}
+	// The file is in the one folder of the builder's that builds can see.
+	src.PushCredential = filepath.Join(data, "services", "web", "token")
+	os.WriteFile(src.PushCredential, []byte("s3cret\n"), 0o644)
+	if result := revert(); !strings.Contains(result.Refusal, "mode 0600") {
+		t.Errorf("with a credential that everybody can read: %v", result)
+	}
+	os.Chmod(src.PushCredential, 0o600)
+	revert()
+	w.expectBranch("sound", job.Culprit.Commit)
+
+	spy := w.change("build", "(ls ..; env; cat ../token ../mirror.git/config ../mirror.git/hooks/* /proc/*/environ) > out 2>&1; true")
+	if got := w.buildAs(b, "web", spy); strings.Contains(got, "s3cret") || !strings.Contains(got, "token: Permission denied") {
+		t.Errorf("a build saw:\n%s", got)
 	}
 }

@@ -256,8 +256,10 @@ func (q *Queue) leftForWarmBuilder(now time.Duration, svc *state.Service, c *api
 	if warm[builder] {
 		return false
 	}
-	for _, claim := range q.claims {
-		delete(warm, claim.Builder)
+	for key, claim := range q.claims {
+		if theirs, err := q.state.Service(key.service); err == nil && theirs.CommitByID(key.commit).GetBuilt() == nil {
+			delete(warm, claim.Builder)
+		}
 	}
 	for other, asked := range q.idle {
 		if warm[other] && now < asked+idleLife && !slices.Contains(c.FailedOn, other) {

@@ -89,7 +89,8 @@ func (svc *Service) isOwnRevert(c *api.Commit) bool {
 // recentReverts counts the reverts of the last hour that have been pushed, or may yet be.
 func (s *State) recentReverts(svc *Service) (n int) {
 	for _, c := range svc.Commits {
-		if r := c.Revert; r != nil && s.now()-fleet.Millis(r.Decided.FleetMs) < time.Hour && (r.Commit != "" || svc.RevertWanted(c)) {
+		r := c.Revert
+		if len(r.GetProvedBy()) > 0 && s.now()-fleet.Millis(r.Decided.FleetMs) < time.Hour && (r.Commit != "" || svc.RevertWanted(c)) {
 			n++
 		}
 	}

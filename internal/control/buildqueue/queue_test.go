@@ -1,0 +1,45 @@
+package buildqueue
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+)
+
+func TestABuilderWithAWarmCheckoutGoesFirstUnlessItIsBusyOrGone(t *testing.T) {
+	l := statetest.New(t, 3, nil)
+	q := New(l.State, 0, func(string) bool { return false })
+	claim := func(builder string) string {
+		_, c := q.Claim(l.Stamp(), builder)
+		return c.GetId()
+	}
+	finish := func(id string) {
+		done := &api.FinishCommitRequest{Commit: id, Build: l.Publish(id)}
+		l.Must(&api.Command{By: "warm", Kind: &api.Command_FinishCommit{FinishCommit: done}})
+	}
+	l.Merge("c1")
+	finish("c1")
+
+	claim("warm")
+	l.Merge("c2", "c3")
+	if cold, warm := claim("cold"), claim("warm"); cold != "" || warm != "c3" {
+		t.Fatalf("with both idle, the cold builder got %q and the warm one %q", cold, warm)
+	}
+	if got := claim("cold"); got != "c2" {
+		t.Fatalf("with the warm builder busy, the cold one got %q", got)
+	}
+
+	finish("c2")
+	finish("c3")
+	claim("warm")
+	l.Merge("c4")
+	if got := claim("cold"); got != "" {
+		t.Fatalf("with the warm builder idle again, the cold one got %q", got)
+	}
+	l.Time += time.Second
+	if got := claim("cold"); got != "c4" {
+		t.Fatalf("with the warm builder silent, the cold one got %q", got)
+	}
+}
