@@ -46,6 +46,7 @@ day and a 10 GB program.
 | [builders](builders.md) | Racing to report a commit, and whose fault a failed build is. |
 | [trains](trains.md) | When the next build is chosen, and what follows a bad one. |
 | [several-faults](several-faults.md) | Finding the sound commits among bad ones, and when a failed build is blamed. |
+| [reverts](reverts.md) | Reverting a culprit exactly once, with git as the only record; what goes with it; and building the rest without it. |
 | [slowest-commit](slowest-commit.md) | What a slow commit waits for: reading ahead, and staging a build while it is stored. |
 | [chunks](chunks.md) | How a build is named and cut. |
 | [upload](upload.md) | Which store gets a build first, and in what order the second fetches. |
