@@ -43,7 +43,8 @@ func (a *aligner) align() {
 			continue
 		}
 		score := a.likeness(at, at+shift)
-		if score >= goodEnough {
+		// In the chunk's last bytes no score can be good enough, and a search is not worth the gramTable.
+		if score >= goodEnough || len(a.plain)-at < lookahead && !a.grams.built && current.at < at-lookahead {
 			at++
 			continue
 		}
@@ -152,6 +153,12 @@ func (a *aligner) exact(at, from int) int {
 
 func commonPrefix(a, b []byte) (n int) {
 	limit := min(len(a), len(b))
+	for ; n+32 <= limit; n += 32 {
+		x, y := (*[32]byte)(a[n:])[:], (*[32]byte)(b[n:])[:]
+		if (load(x, 0)^load(y, 0))|(load(x, 8)^load(y, 8))|(load(x, 16)^load(y, 16))|(load(x, 24)^load(y, 24)) != 0 {
+			break
+		}
+	}
 	for ; n+8 <= limit; n += 8 {
 		if x := load(a, n) ^ load(b, n); x != 0 {
 			return n + bits.TrailingZeros64(x)/8

@@ -30,28 +30,57 @@ type Index struct {
 	base    Base
 	stretch int
 	slots   []atomic.Uint64
+	added   []atomic.Bool // by chunk
 }
 
 // NewIndex indexes a base, on up to workers goroutines.
 func NewIndex(base Base, workers int) (*Index, error) {
-	m := base.Manifest
-	x := &Index{base: base, stretch: int(max(m.Size()/maxStretches, minStretchBytes))}
-	x.slots = make([]atomic.Uint64, 2<<bits.Len64(uint64(m.Size())/uint64(x.stretch)))
-	err := m.EachChunk(workers, func(i int, buf []byte) error {
-		if _, err := base.Stream.ReadAt(buf, m.ChunkOffset(i)); err != nil {
-			return err
-		}
-		for start := 0; start < len(buf); start += x.stretch {
-			if at, ok := nextAnchor(buf, start, start+x.stretch); ok {
-				x.insert(anchorHash(buf[at:]), m.ChunkOffset(i)+int64(at))
-			}
-		}
-		return nil
-	})
-	if err != nil {
+	x := EmptyIndex(base)
+	if err := x.Complete(workers); err != nil {
 		return nil, err
 	}
 	return x, nil
+}
+
+// EmptyIndex starts an index to which chunks can be added as they pass, which saves reading them again.
+func EmptyIndex(base Base) *Index {
+	m := base.Manifest
+	x := &Index{base: base, stretch: int(max(m.Size()/maxStretches, minStretchBytes))}
+	x.added = make([]atomic.Bool, m.NumChunks())
+	x.slots = make([]atomic.Uint64, 2<<bits.Len64(uint64(m.Size())/uint64(x.stretch)))
+	// A fresh page that is read before it is written faults twice, and the second fault interrupts every core.
+	const slotsPerPage = 512
+	for i := 0; i < len(x.slots); i += slotsPerPage {
+		x.slots[i].Store(0)
+	}
+	return x
+}
+
+// Add indexes chunk i of the base, unless that has been done.
+func (x *Index) Add(i int, plain []byte) {
+	if x.added[i].Swap(true) {
+		return
+	}
+	for start := 0; start < len(plain); start += x.stretch {
+		if at, ok := nextAnchor(plain, start, start+x.stretch); ok {
+			x.insert(anchorHash(plain[at:]), x.base.Manifest.ChunkOffset(i)+int64(at))
+		}
+	}
+}
+
+// Complete reads and adds the chunks that have not been added.
+func (x *Index) Complete(workers int) error {
+	m := x.base.Manifest
+	return m.EachChunk(workers, func(i int, buf []byte) error {
+		if x.added[i].Load() {
+			return nil
+		}
+		if _, err := x.base.Stream.ReadAt(buf, m.ChunkOffset(i)); err != nil {
+			return err
+		}
+		x.Add(i, buf)
+		return nil
+	})
 }
 
 // Size is the memory that the index takes, in bytes.

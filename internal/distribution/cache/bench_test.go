@@ -48,6 +48,15 @@ func BenchmarkHost(b *testing.B) {
 			}
 		})
 	}
+	index := store.awaitIndex(old.Manifest.ID())
+	run("encode deltas", func(b *testing.B) {
+		spare := make([]byte, m.ChunkBytes())
+		check(b, m.EachChunk(1, func(i int, buf []byte) error {
+			plain, err := seed.ReadChunk(i, buf)
+			index.Delta(plain, m.ChunkOffset(i), spare)
+			return err
+		}))
+	})
 	run("serve", func(b *testing.B) {
 		check(b, old.Manifest.EachChunk(1, func(i int, buf []byte) error {
 			_, err := base.Piece(i, "", buf)

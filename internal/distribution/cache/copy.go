@@ -22,6 +22,7 @@ type Copy struct {
 	writer  writer
 	bases   baseList
 	encoder encoder
+	growing growingIndex
 
 	beginning sync.Mutex // held by begin, so that two callers do not do the same work
 	scanned   sync.Once
@@ -106,6 +107,7 @@ func (c *Copy) reuseChunksOf(other *Copy) error {
 		if err != nil {
 			return nil // The chunk will be fetched from a peer.
 		}
+		c.addToIndex(i, plain)
 		if c.cloneChunk(i, other, j, artifact.Sum(plain)) {
 			return nil
 		}
@@ -115,6 +117,7 @@ func (c *Copy) reuseChunksOf(other *Copy) error {
 
 // store writes a chunk that the caller has verified. The call that stores the last one also syncs the build.
 func (c *Copy) store(i int, plain []byte) error {
+	c.addToIndex(i, plain)
 	sum := artifact.Sum(plain)
 	err := c.writer.write(i, plain, sum)
 	if errors.Is(err, ErrNoSpace) {
@@ -131,7 +134,7 @@ func (c *Copy) store(i int, plain []byte) error {
 func (c *Copy) settle() error {
 	err := c.writer.syncIfDue()
 	if c.IsWhole() {
-		c.cache.startIndex(c) // The newest build is the likeliest base of the next, and is still in the page cache.
+		c.cache.startIndex(c) // The newest build is the likeliest base of the next.
 	}
 	return err
 }

@@ -118,6 +118,7 @@ func (c *Copy) checkTwins(t twins, base *Copy) chunkSums {
 	_ = c.manifest.EachChunk(c.cache.workers, func(i int, buf []byte) error {
 		if j, ok := t.chunks[i]; ok {
 			if plain, err := base.ReadChunk(j, buf); err == nil {
+				c.addToIndex(i, plain)
 				sums[i] = new(artifact.Sum(plain))
 			}
 		}

@@ -19,6 +19,11 @@ var Bugs = []Bug{
 		Check: scenario("liars"),
 	},
 	{
+		Name: "trust-the-early-reading", Promise: "P2", What: "a large build that was written to after it was read is started",
+		Edits: []Edit{{"internal/distribution/cache/verify.go", "if slices.Equal(now, *verified) {", "if true {"}},
+		Check: scenario("damage-after-an-early-reading"),
+	},
+	{
 		Name: "break-before-make", Promise: "P3", What: "the old program is stopped before the new one is ready",
 		Edits: []Edit{{
 			"internal/host/reconcile/advance.go", "case p.Phase == api.Program_PHASE_SERVING || p.Phase",
