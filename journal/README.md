@@ -63,7 +63,8 @@ day and a 10 GB program.
 | [swarm-depth](swarm-depth.md) | Where the swarm lost time as regions grew, and why gateways form groups. |
 | [deltas](deltas.md) | Sending about 1% of a relinked program, chunk by chunk. |
 | [cache](cache.md) | What is read before a start, and why nothing on disk says what is held. |
-| [one-port](one-port.md) | Optimisations under TLS, since removed, and how thousands of connections are admitted. |
+| [fast-links](fast-links.md) | Filling links of 5 Gbit/s without a sysctl, and what waking threads costs. |
+| [one-port](one-port.md) | Early optimisations under TLS, and how thousands of connections are admitted. |
 
 ## From a goal to a switch
 

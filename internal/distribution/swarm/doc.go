@@ -31,7 +31,7 @@
 //
 //   - The layout only says who goes first. Nodes need not agree on it: disagreement costs a duplicate piece, and a dead
 //     or slow importer costs a delay.
-//   - A peer answers requests in order, each with a piece or a refusal. Requests are never cancelled.
+//   - A peer answers each request with a piece or a refusal, roughly in order. Requests are never cancelled.
 //   - A piece has at most one outstanding request that has not timed out.
 //   - Request windows and timeouts follow from measured delays and rates, so nothing needs tuning to a network.
 //   - The same calls in the same order give the same effects.

@@ -22,8 +22,9 @@ const (
 // A request is one that we have sent, and the peer has not yet answered.
 type request struct {
 	download   *download
-	piece      int32 // or Manifest
-	bytes      int32 // the expected size of the answer
+	number     uint32 // how many requests were sent to the peer before it
+	piece      int32  // or Manifest
+	bytes      int32  // the expected size of the answer
 	at         Time
 	received   int64 // estimator.received when the request was sent
 	timedOut   bool  // it has timed out, so the piece may be requested from others
@@ -41,19 +42,29 @@ const (
 	Unstorable                 // this node's disk failed
 )
 
-// Expected names the peer's oldest unanswered request, if it has one.
-func (p *Peer) Expected() (build string, piece int, ok bool) {
-	if len(p.requests) == 0 {
+// Expected says what an unanswered request asked for. Both ends number the requests of a link from zero, one number for
+// each piece or manifest.
+func (p *Peer) Expected(number uint32) (build string, piece int, ok bool) {
+	i := p.indexOf(number)
+	if i < 0 {
 		return "", 0, false
 	}
-	return p.requests[0].download.id, int(p.requests[0].piece), true
+	return p.requests[i].download.id, int(p.requests[i].piece), true
 }
 
-// Answered completes the peer's oldest request. If the answer held a manifest or a piece, call Described or Holds
-// first.
-func (n *Node) Answered(now Time, p *Peer, outcome Outcome, bytes int) {
-	full := p.requestedBytes+int(p.requests[0].bytes) > p.window
-	a := n.popRequest(p)
+func (p *Peer) indexOf(number uint32) int {
+	return slices.IndexFunc(p.requests, func(a request) bool { return a.number == number })
+}
+
+// Answered completes a request, and ignores a second answer to it. If the answer held a manifest or a piece, call
+// Described or Holds first.
+func (n *Node) Answered(now Time, p *Peer, number uint32, outcome Outcome, bytes int) {
+	i := p.indexOf(number)
+	if i < 0 {
+		return
+	}
+	full := p.requestedBytes+int(p.requests[i].bytes) > p.window
+	a := n.removeRequest(p, i)
 	d := a.download
 	n.count(d.build, p, bytes)
 	n.spend(now, d, p, bytes-int(a.bytes))
@@ -111,10 +122,10 @@ func (n *Node) count(b *build, from *Peer, bytes int) {
 	*counter += int64(bytes)
 }
 
-// popRequest removes and returns the peer's oldest request.
-func (n *Node) popRequest(p *Peer) request {
-	a := p.requests[0]
-	p.requests = p.requests[:copy(p.requests, p.requests[1:])]
+// removeRequest removes and returns one of the peer's requests.
+func (n *Node) removeRequest(p *Peer, i int) request {
+	a := p.requests[i]
+	p.requests = slices.Delete(p.requests, i, i+1)
 	p.requestedBytes -= int(a.bytes)
 	if !a.timedOut {
 		n.release(p, a)
@@ -258,7 +269,8 @@ func (n *Node) requestManifest(now Time, d *download) {
 
 // addRequest records a request that has been sent.
 func (n *Node) addRequest(p *Peer, a request) {
-	a.received = n.est.received
+	a.number, a.received = p.requestsSent, n.est.received
+	p.requestsSent++
 	p.requests = append(p.requests, a)
 	p.requestedBytes += int(a.bytes)
 	n.est.requestedBytes[p.tier] += int(a.bytes)

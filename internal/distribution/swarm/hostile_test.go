@@ -74,12 +74,12 @@ func FuzzAHostilePeerCannotStopADownload(f *testing.F) {
 				}
 			}
 			n.Step(now)
-			for _, _, ok := hostile.Expected(); ok && outcome%4 != 0; _, _, ok = hostile.Expected() {
-				n.Answered(now, hostile, []Outcome{Refused, Wrong, Undecodable}[outcome%4-1], 1)
+			for len(hostile.requests) > 0 && outcome%4 != 0 {
+				n.Answered(now, hostile, hostile.requests[0].number, []Outcome{Refused, Wrong, Undecodable}[outcome%4-1], 1)
 			}
-			for _, piece, ok := store.Expected(); ok; _, piece, ok = store.Expected() {
-				n.Holds(now, someBuild, piece, true)
-				n.Answered(now+time.Millisecond, store, Stored, 1<<16)
+			for len(store.requests) > 0 {
+				n.Holds(now, someBuild, int(store.requests[0].piece), true)
+				n.Answered(now+time.Millisecond, store, store.requests[0].number, Stored, 1<<16)
 			}
 			if len(n.builds) > 1+maxWatches {
 				t.Fatalf("it remembers %d builds", len(n.builds))

@@ -18,7 +18,7 @@ const (
 	Unwatch
 	// Interested has a bit for each stripe that the watcher wants announced promptly. Initially that is all of them.
 	Interested
-	// Requests are answered on the data connection, piece by piece and in order, with the bytes or with a refusal.
+	// Requests are answered on a data connection, piece by piece, with the bytes or with a refusal.
 	RequestManifest
 	Request
 	RequestPlain // like Request, but the answer must not be a delta

@@ -86,13 +86,13 @@ type Send struct {
 	Messages []Message
 }
 
-// An Upload is the next answer to write on a peer's data connection. The caller sends a refusal if it cannot supply the
-// piece.
+// An Upload is an answer to send to a peer. The caller sends a refusal if it cannot supply the piece.
 type Upload struct {
-	To    *Peer
-	Build string // empty if the request must be refused
-	Base  string
-	Piece int // or Manifest
+	To     *Peer
+	Number uint32 // of the request: see Peer.Expected
+	Build  string // empty if the request must be refused
+	Base   string
+	Piece  int // or Manifest
 }
 
 // NewNode returns a Node with no peers and no builds.

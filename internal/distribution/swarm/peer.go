@@ -25,7 +25,7 @@ const (
 	tiers
 )
 
-// A Peer is a neighbour, for as long as one pair of connections to it lasts.
+// A Peer is a neighbour, for as long as one link to it lasts.
 type Peer struct {
 	Node *api.Node
 	// Link is for the caller's use.
@@ -35,6 +35,7 @@ type Peer struct {
 
 	// Downloading from the peer.
 	requests        []request // unanswered, oldest first
+	requestsSent    uint32
 	requestedBytes  int
 	window          int           // the limit on requestedBytes
 	roundTrip       time.Duration // the shortest round trip measured
@@ -44,8 +45,9 @@ type Peer struct {
 	bannedUntil     Time // sent no requests until then, after wrong bytes
 
 	// Uploading to the peer.
-	watchers []*watcher
-	uploads  []Upload // answers that the next Step will hand to the caller
+	watchers         []*watcher
+	requestsReceived uint32
+	uploads          []Upload // answers that the next Step will hand to the caller
 
 	outbox             []Message
 	flushAt, flushedAt Time       // when the outbox must be sent, and when it last was
@@ -83,7 +85,7 @@ func (n *Node) Connected(now Time, node *api.Node) *Peer {
 // Disconnected removes a peer. The pieces that were requested from it will be requested from others.
 func (n *Node) Disconnected(now Time, p *Peer) {
 	for len(p.requests) > 0 {
-		n.popRequest(p)
+		n.removeRequest(p, 0)
 	}
 	for len(p.watchers) > 0 {
 		n.unwatch(p.watchers[0])
@@ -181,16 +183,22 @@ func (p *Peer) queueUploads(msg Message) error {
 		}
 	}
 	if msg.Kind == RequestManifest {
-		p.uploads = append(p.uploads, u)
+		p.queueUpload(u)
 	} else {
 		for u.Piece = range msg.pieces() {
-			p.uploads = append(p.uploads, u)
+			p.queueUpload(u)
 		}
 	}
 	if len(p.uploads) > MaxRequests {
 		return fmt.Errorf("the peer requests more than %d pieces at once", MaxRequests)
 	}
 	return nil
+}
+
+func (p *Peer) queueUpload(u Upload) {
+	u.Number = p.requestsReceived
+	p.requestsReceived++
+	p.uploads = append(p.uploads, u)
 }
 
 // announce tells a build's watchers that pieces were gained or lost. A write costs far more than the few bytes in it,
@@ -246,3 +254,8 @@ func (p *Peer) send(by Time, msg Message) {
 }
 
 func (p *Peer) isStore() bool { return p.Node.Role == api.Role_ROLE_STORE }
+
+// isBusierThan reports whether answers have lately queued for much longer at this peer than at the other.
+func (p *Peer) isBusierThan(o *Peer) bool {
+	return p.latency-p.roundTrip > 2*max(o.latency-o.roundTrip, 0)
+}

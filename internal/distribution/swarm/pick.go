@@ -27,7 +27,8 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 
 	holdOff := n.holdOff(d, from)
 	waitForDistrusted := tier == otherRegion && n.est.canWaitForDistrusted(d)
-	// A host requests from a store only what no other host offers, to keep the store's link free for other builds.
+	// A host requests from a store only what no other host offers, to keep the store's link free for other builds. It
+	// disregards hosts that are much busier than the store.
 	spareStore := from.peer.isStore() && !n.isStore()
 	others := d.leftToOtherGatewayGroups(from.peer)
 	words := uint32(min(len(from.has), len(d.missing)))
@@ -54,7 +55,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 			case !s.trusted || s == from:
 			case s.peer.tier < tier:
 				offer &^= has | s.claimed.word(w)
-			case spareStore && !s.peer.isStore():
+			case spareStore && !s.peer.isStore() && !s.peer.isBusierThan(from.peer):
 				offer &^= has
 			default:
 				common[3] |= common[2] & has

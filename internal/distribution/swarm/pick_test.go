@@ -36,7 +36,7 @@ func TestWhatALateGatewayHasIsImportedAgainOnlyIfItMatters(t *testing.T) {
 		abroad := n.Connected(0, &api.Node{Name: "abroad", Region: "there"})
 		n.Receive(0, abroad, Message{Kind: Have, Slot: 1, Span: spanOf(0)})
 		n.Step(time.Millisecond)
-		if _, _, requested := abroad.Expected(); requested != c.imported {
+		if _, _, requested := abroad.Expected(0); requested != c.imported {
 			t.Errorf("%s, the piece is asked for across the WAN: %v", name, requested)
 		}
 	}
@@ -64,11 +64,12 @@ func TestALargeBuildDoesNotStarveASmallOne(t *testing.T) {
 		n.Step(now)
 		owing := slices.DeleteFunc(slices.Clone(mates), func(p *Peer) bool { return len(p.requests) == 0 })
 		p := slices.MinFunc(owing, func(p, o *Peer) int { return cmp.Compare(p.requests[0].at, o.requests[0].at) })
-		id, piece, _ := p.Expected()
+		number := p.requests[0].number
+		id, piece, _ := p.Expected(number)
 		bytes := n.builds[id].chunkBytes
 		now += Time(bytes) * time.Second / bytesPerSecond
 		n.Holds(now, id, piece, true)
-		n.Answered(now, p, Stored, bytes)
+		n.Answered(now, p, number, Stored, bytes)
 	}
 
 	want("bulk", someBuild, 2048, 128<<10)
@@ -118,7 +119,7 @@ func TestAQuietNeighbourIsAskedOnlyIfItMayBeHoldingThingsUp(t *testing.T) {
 		mate := n.Connected(0, &api.Node{Name: "mate", Region: "here", Rack: "a"})
 		offer(n, mate, c.theirs)
 		n.Step(time.Millisecond)
-		if _, _, requested := mate.Expected(); requested != c.requested {
+		if _, _, requested := mate.Expected(0); requested != c.requested {
 			t.Errorf("%s, it is asked: %v", name, requested)
 		}
 	}
@@ -133,7 +134,7 @@ func TestARackThatLagsIsAskedLaterButIsAsked(t *testing.T) {
 		offer(n, rackGateway, 0)
 		for _, now := range []Time{time.Millisecond, 2 * time.Second} {
 			n.Step(now)
-			if _, _, requested := rackGateway.Expected(); requested != (atOnce || now > time.Second) {
+			if _, _, requested := rackGateway.Expected(0); requested != (atOnce || now > time.Second) {
 				t.Errorf("a rack that has %d pieces to our 512 is asked after %v: %v", progress, now, requested)
 			}
 		}

@@ -27,13 +27,24 @@ const (
 	// How many peers may be connected at once.
 	maxHostContacts  = 512
 	maxStoreContacts = 4096
+)
 
-	// A connection opens with a hello: one byte for its purpose, and a random number that both connections of a link
-	// share.
-	helloBytes = 9
+// The purposes of a connection.
+const (
 	forControl = 0
 	forData    = 1
+	forLane    = 2 // a further data connection of an existing link, on which only the caller sends answers
 )
+
+// A hello opens every connection.
+type hello struct {
+	purpose byte
+	link    uint64 // a random number that all connections of a link share
+}
+
+const helloBytes = 9
+
+func (h hello) encode() []byte { return binary.BigEndian.AppendUint64([]byte{h.purpose}, h.link) }
 
 // A contact is the connection state of one node that we are connected to, or should be. Node.mu guards it.
 type contact struct {
@@ -46,7 +57,7 @@ type contact struct {
 
 	// unpaired is an incoming connection that waits for the other connection of its link.
 	unpaired      *wire.Conn
-	unpairedHello [helloBytes]byte
+	unpairedHello hello
 	unpairedAt    swarm.Time
 }
 
@@ -88,11 +99,11 @@ func (n *Node) dial(ctx context.Context, to *api.Node, c *contact) {
 	var conns [2]*wire.Conn
 	var errs [2]error
 	var both sync.WaitGroup
-	pair := rand.Uint64()
+	id := rand.Uint64()
 	for purpose := range conns {
 		both.Go(func() {
 			if conns[purpose], errs[purpose] = wire.Dial(ctx, n.Identity, to, wire.Swarm); errs[purpose] == nil {
-				errs[purpose] = conns[purpose].WriteAll(binary.BigEndian.AppendUint64([]byte{byte(purpose)}, pair))
+				errs[purpose] = conns[purpose].WriteAll(hello{byte(purpose), id}.encode())
 			}
 		})
 	}
@@ -106,7 +117,7 @@ func (n *Node) dial(ctx context.Context, to *api.Node, c *contact) {
 			closeAll(conns[:]...)
 			return
 		}
-		n.startLink(now, c, conns, true)
+		n.startLink(now, c, id, conns, true)
 	})
 }
 
@@ -122,18 +133,23 @@ func (n *Node) accept(ctx context.Context) {
 
 // readHello reads the hello of an incoming connection, and starts a link once both of its connections have arrived.
 func (n *Node) readHello(ctx context.Context, conn *wire.Conn) {
-	var hello [helloBytes]byte
+	var raw [helloBytes]byte
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	conn.SetReadDeadline(time.Now().Add(wire.HandshakeTimeout))
-	_, err := io.ReadFull(conn, hello[:])
+	_, err := io.ReadFull(conn, raw[:])
 	conn.SetReadDeadline(time.Time{})
-	if !stop() || err != nil || hello[0] > forData {
+	h := hello{raw[0], binary.BigEndian.Uint64(raw[1:])}
+	if !stop() || err != nil || h.purpose > forLane {
 		conn.Close()
 		return
 	}
 
 	n.update(func(now swarm.Time) {
 		c := n.contacts[conn.Peer().Name]
+		if h.purpose == forLane {
+			n.acceptLane(c, h, conn)
+			return
+		}
 		if n.stopped || c == nil && len(n.contacts) >= n.maxContacts() {
 			conn.Close()
 			return
@@ -142,16 +158,32 @@ func (n *Node) readHello(ctx context.Context, conn *wire.Conn) {
 			c = &contact{}
 			n.contacts[conn.Peer().Name] = c
 		}
-		other := hello
-		other[0] ^= forControl ^ forData
+		other := hello{h.purpose ^ forControl ^ forData, h.link}
 		if c.unpaired == nil || c.unpairedHello != other {
 			c.dropUnpaired()
-			c.unpaired, c.unpairedHello, c.unpairedAt = conn, hello, now
+			c.unpaired, c.unpairedHello, c.unpairedAt = conn, h, now
 			return
 		}
 		var conns [2]*wire.Conn
-		conns[hello[0]], conns[other[0]], c.unpaired = conn, c.unpaired, nil
-		n.startLink(now, c, conns, false)
+		conns[h.purpose], conns[other.purpose], c.unpaired = conn, c.unpaired, nil
+		n.startLink(now, c, h.link, conns, false)
+	})
+}
+
+// acceptLane adds a connection to the link that its hello names. c may be nil.
+func (n *Node) acceptLane(c *contact, h hello, conn *wire.Conn) {
+	if c == nil || c.link == nil || c.link.id != h.link || c.link.incomingLanes == swarm.MaxLanes {
+		conn.Close()
+		return
+	}
+	l, lane := c.link, wire.Bulk(conn)
+	l.incomingLanes++
+	context.AfterFunc(l.life, func() { lane.Close() })
+	n.startReader(c, func() error {
+		if _, err := lane.Write([]byte{forLane}); err != nil {
+			return err
+		}
+		return n.readAnswers(l, lane)
 	})
 }
 
@@ -164,7 +196,7 @@ func (n *Node) maxContacts() int {
 
 // startLink makes a link of two connections. If both ends dialled at once, both keep the link dialled by the node with
 // the lower name. In any other case a new link means that the old one is dead.
-func (n *Node) startLink(now swarm.Time, c *contact, conns [2]*wire.Conn, outgoing bool) {
+func (n *Node) startLink(now swarm.Time, c *contact, id uint64, conns [2]*wire.Conn, outgoing bool) {
 	peer := conns[forControl].Peer()
 	if old := c.link; old != nil {
 		if old.outgoing != outgoing && old.outgoing == (n.Identity.Node().Name < peer.Name) {
@@ -179,25 +211,30 @@ func (n *Node) startLink(now swarm.Time, c *contact, conns [2]*wire.Conn, outgoi
 		return
 	}
 
-	l := newLink(now, conns[forControl], conns[forData], outgoing)
+	l := newLink(now, id, conns[forControl], conns[forData], outgoing)
 	c.link, l.peer = l, n.core.Connected(now, peer)
 	l.peer.Link = l
 	n.ping(now, l)
-	for _, loop := range []func(*link) error{n.readMessages, n.readPieces} {
-		n.tasks.Go(func() {
-			err := loop(l)
-			n.update(func(now swarm.Time) {
-				if c.link != l {
-					return
-				}
-				n.Log.Debug("lost a neighbour", "neighbour", peer.Name, "error", err)
-				n.unlink(now, c)
-				if now-l.madeAt > lastRedial {
-					c.backoff = 0
-				}
-			})
+	n.startReader(c, func() error { return n.readMessages(l) })
+	n.startReader(c, func() error { return n.readAnswers(l, l.data) })
+}
+
+// startReader runs the reader of one of the connections of the contact's link, and removes the link when it fails.
+func (n *Node) startReader(c *contact, read func() error) {
+	l := c.link
+	n.tasks.Go(func() {
+		err := read()
+		n.update(func(now swarm.Time) {
+			if c.link != l {
+				return
+			}
+			n.Log.Debug("lost a neighbour", "neighbour", l.peer.Node.Name, "error", err)
+			n.unlink(now, c)
+			if now-l.madeAt > lastRedial {
+				c.backoff = 0
+			}
 		})
-	}
+	})
 }
 
 func (n *Node) unlink(now swarm.Time, c *contact) {

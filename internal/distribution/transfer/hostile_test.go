@@ -15,6 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -22,8 +23,11 @@ import (
 // An impostor is a host's stolen credential, linked to a victim in the same rack.
 type impostor struct {
 	t             *testing.T
+	id            *identity.Identity
 	control, data *wire.Conn
 }
+
+const impostorsLink = 1
 
 func (f *testFleet) impostor(victim *member) impostor {
 	id := f.Identity(&api.Node{Name: "a-thief", Role: api.Role_ROLE_HOST, Region: "east", Rack: "r0", Number: 999})
@@ -32,10 +36,10 @@ func (f *testFleet) impostor(victim *member) impostor {
 		conn := must(wire.Dial(f.t.Context(), id, victim.node, wire.Swarm))
 		f.t.Cleanup(func() { conn.Close() })
 		conn.SetDeadline(time.Now().Add(time.Minute))
-		must(conn.Write(binary.BigEndian.AppendUint64([]byte{byte(purpose)}, 1)))
+		must(conn.Write(hello{byte(purpose), impostorsLink}.encode()))
 		conns[purpose] = conn
 	}
-	return impostor{f.t, conns[forControl], conns[forData]}
+	return impostor{f.t, id, conns[forControl], conns[forData]}
 }
 
 func (i impostor) say(msg swarm.Message) { i.control.Write(msg.Append(nil)) }

@@ -1,9 +1,11 @@
 package transfer
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
@@ -14,83 +16,62 @@ import (
 const (
 	pingEvery    = 4 * time.Second
 	silenceLimit = 3 * pingEvery
-	// maxUnsentBytes bounds the messages that wait for a peer which does not read them.
-	maxUnsentBytes = 1 << 20
 	// readBytes is the size of the buffer for incoming messages, which bounds how many are handled in one step.
 	readBytes = 4 << 10
 )
 
-// A link is two connections to one peer: one for messages and one for pieces, so that a request never waits behind data.
+// A link is the connections to one peer. One is for messages and the others are for pieces, so that a request never
+// waits behind data. If any of them fails, the link is removed.
 //
-// Each connection has a goroutine that reads it. A goroutine that writes runs only while there is something to send.
+// Each connection on which the peer sends has a goroutine that reads it.
 type link struct {
-	control, data *wire.Conn
+	id            uint64 // the random number in the hellos of its connections
+	control, data *wire.BulkConn
 	outgoing      bool
 	madeAt        swarm.Time
-	closed        chan struct{}
+	life          context.Context // ends when the link is closed
+	end           context.CancelFunc
+
+	readingManifest sync.Mutex
 
 	// The node's lock guards the rest.
 	peer                    *swarm.Peer
-	messages                []byte
-	uploads                 []upload
+	outbox                  outbox
+	incomingLanes           int    // how many lanes the peer has added
+	encoded                 []byte // scratch space for messages
 	lastReadAt, lastWriteAt swarm.Time
-	// sendingMessages and sendingPieces are true while the writer of that connection is running.
-	sendingMessages, sendingPieces bool
-	pingedAt                       swarm.Time
+	pingedAt                swarm.Time
 }
 
-func newLink(now swarm.Time, control, data *wire.Conn, outgoing bool) *link {
-	return &link{
-		control: control, data: data, outgoing: outgoing, madeAt: now, lastReadAt: now,
-		closed: make(chan struct{}),
-	}
+func newLink(now swarm.Time, id uint64, control, data *wire.Conn, outgoing bool) *link {
+	l := &link{id: id, control: wire.Bulk(control), data: wire.Bulk(data), outgoing: outgoing, madeAt: now, lastReadAt: now}
+	l.life, l.end = context.WithCancel(context.Background())
+	l.outbox.idle = []*lane{{conn: l.data}}
+	return l
 }
 
 // close is called once, under the node's lock.
 func (l *link) close() {
-	close(l.closed)
-	closeAll(l.control, l.data)
+	l.end()
+	l.control.Close()
+	l.data.Close()
 }
 
-func (l *link) isClosed() bool { return wait.Ready(l.closed) }
+func (l *link) isClosed() bool { return l.life.Err() != nil }
 
-func (n *Node) queueMessages(now swarm.Time, l *link, messages ...swarm.Message) {
-	if len(l.messages) > maxUnsentBytes {
-		l.control.Close() // Its loops fail, and unlink it.
-		return
-	}
+func (n *Node) sendMessages(now swarm.Time, l *link, messages ...swarm.Message) {
+	l.encoded, l.lastWriteAt = l.encoded[:0], now
 	for _, msg := range messages {
-		l.messages = msg.Append(l.messages)
+		l.encoded = msg.Append(l.encoded)
 	}
-	l.lastWriteAt = now
-	if !l.sendingMessages {
-		l.sendingMessages = true
-		n.tasks.Go(func() { n.sendMessages(l) })
+	if l.control.Post(l.encoded) != nil {
+		l.control.Close() // Its reader fails, and unlinks it.
 	}
 }
 
 func (n *Node) ping(now swarm.Time, l *link) {
 	l.pingedAt = now
-	n.queueMessages(now, l, swarm.Message{Kind: swarm.Ping, Span: swarm.Span{Bits: uint64(now)}})
-}
-
-// sendMessages writes the link's queued messages until none are left. After a failed write it closes the connection, and the
-// reader then removes the link.
-func (n *Node) sendMessages(l *link) {
-	for batch := []byte(nil); ; {
-		n.mu.Lock()
-		if len(l.messages) == 0 {
-			l.messages, l.sendingMessages = batch[:0], false
-			n.mu.Unlock()
-			return
-		}
-		batch, l.messages = l.messages, batch[:0]
-		n.mu.Unlock()
-		if _, err := l.control.Write(batch); err != nil {
-			l.control.Close()
-			return
-		}
-	}
+	n.sendMessages(now, l, swarm.Message{Kind: swarm.Ping, Span: swarm.Span{Bits: uint64(now)}})
 }
 
 func (n *Node) readMessages(l *link) error {
@@ -123,7 +104,7 @@ func (n *Node) readMessages(l *link) error {
 func (n *Node) takeMessage(now swarm.Time, l *link, msg swarm.Message) error {
 	switch msg.Kind {
 	case swarm.Ping:
-		n.queueMessages(now, l, swarm.Message{Kind: swarm.Pong, Span: msg.Span})
+		n.sendMessages(now, l, swarm.Message{Kind: swarm.Pong, Span: msg.Span})
 	case swarm.Pong:
 		if msg.Bits == uint64(l.pingedAt) {
 			l.peer.Measured(now - l.pingedAt)

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
@@ -41,6 +43,7 @@ type Node struct {
 	nudge   chan struct{} // asks Run to check connections and builds at once
 	uploads throttle
 	tasks   sync.WaitGroup
+	helpers *semaphore.Weighted // see readAnswers
 
 	mu       sync.Mutex
 	core     *swarm.Node
@@ -60,7 +63,8 @@ func New(c Config) *Node {
 	}
 	n := &Node{
 		Config: c, started: time.Now(), changed: make(chan struct{}, 1), nudge: make(chan struct{}, 1),
-		core: swarm.NewNode(c.Identity.Node()), timerAt: swarm.Never,
+		helpers: semaphore.NewWeighted(maxHelpers),
+		core:    swarm.NewNode(c.Identity.Node()), timerAt: swarm.Never,
 		wants: map[string][]*api.Stage{}, builds: map[string]*trackedBuild{}, contacts: map[string]*contact{},
 	}
 	n.timer = time.AfterFunc(swarm.Never, func() { n.update(func(swarm.Time) { n.timerAt = swarm.Never }) })
@@ -173,7 +177,7 @@ func (n *Node) Trouble(build string) error {
 // Changed signals one reader when a copy is begun, becomes whole or stops being whole, or its Trouble changes.
 func (n *Node) Changed() <-chan struct{} { return n.changed }
 
-// update runs change under the lock, steps the swarm, and queues what it decides to send. change must not block.
+// update runs change under the lock, steps the swarm, and sends what it decides to send. change must not block.
 func (n *Node) update(change func(now swarm.Time)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -185,10 +189,10 @@ func (n *Node) update(change func(now swarm.Time)) {
 	}
 	effects := n.core.Step(now)
 	for _, s := range effects.Sends {
-		n.queueMessages(now, s.To.Link.(*link), s.Messages...)
+		n.sendMessages(now, s.To.Link.(*link), s.Messages...)
 	}
 	for _, u := range effects.Uploads {
-		n.queueUpload(u.To.Link.(*link), n.upload(u))
+		n.queueUpload(now, u.To.Link.(*link), u)
 	}
 	n.wakeBy(now, effects.Wake)
 }

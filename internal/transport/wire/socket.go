@@ -2,6 +2,7 @@ package wire
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -13,14 +14,18 @@ import (
 // A socket is the TCP connection under TLS. It carries the verified peer, and runs cleanup functions when it closes.
 type socket struct {
 	*net.TCPConn
-	peer *api.Node // set once, by admit; nil if the caller has no valid certificate
+	bytes io.ReadWriter // the TCP connection itself, until Bulk replaces it
+	peer  *api.Node     // set once, by admit; nil if the caller has no valid certificate
 
 	mu      sync.Mutex
 	closed  bool
 	cleanup []func()
 }
 
-func newSocket(tcp net.Conn) *socket { return &socket{TCPConn: tcp.(*net.TCPConn)} }
+func newSocket(tcp net.Conn) *socket { return &socket{TCPConn: tcp.(*net.TCPConn), bytes: tcp} }
+
+func (s *socket) Read(p []byte) (int, error)  { return s.bytes.Read(p) }
+func (s *socket) Write(p []byte) (int, error) { return s.bytes.Write(p) }
 
 func socketOf(conn *tls.Conn) *socket { return conn.NetConn().(*socket) }
 

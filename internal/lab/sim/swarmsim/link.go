@@ -12,7 +12,7 @@ import (
 // storeTime is how long a piece takes to be checked and written.
 const storeTime = 300 * time.Microsecond
 
-// A link is one end of the pair of connections between two machines.
+// A link is one end of the connections between two machines.
 type link struct {
 	owner, to  *Machine
 	peer       *swarm.Peer // nil once this end knows that it is closed
@@ -20,6 +20,7 @@ type link struct {
 	answeredAt time.Duration // when the last answer was, or will be, ready
 	route
 	control, data stream
+	lanes         *laneSet // nil if the peer is too near for the link to have more than one data connection
 }
 
 func newLink(from, to *Machine) *link {
@@ -35,6 +36,9 @@ func (l *link) open() {
 	l.peer.Link = l
 	l.peer.Measured(l.roundTrip)
 	l.owner.links = append(l.owner.links, l)
+	if l.peer.Lanes(math.MaxInt) > 1 {
+		l.lanes = newLaneSet(l)
+	}
 }
 
 func (l *link) close() {
@@ -54,6 +58,7 @@ type payload struct {
 
 	messages []swarm.Message
 	// These describe an answer to a request.
+	number                uint32
 	build                 *Build
 	base                  string
 	piece, bytes, written int
@@ -75,7 +80,7 @@ func (l *link) newPayload(kind contents) *payload {
 	return p
 }
 
-// parcels is a first-in, first-out list.
+// A payloadQueue is a first-in, first-out list.
 type payloadQueue struct{ first, last *payload }
 
 func (q *payloadQueue) push(p *payload) {
@@ -102,7 +107,7 @@ func (l *link) sendMessages(all []swarm.Message) {
 func (l *link) answer(u swarm.Upload) {
 	m, p := l.owner, l.newPayload(answer)
 	c, readyAt := m.copies[u.Build], time.Duration(0)
-	switch p.base, p.piece = u.Base, u.Piece; {
+	switch p.number, p.base, p.piece = u.Number, u.Base, u.Piece; {
 	case c == nil || u.Piece != swarm.Manifest && !c.has(u.Piece):
 		p.outcome = swarm.Refused
 	case u.Piece == swarm.Manifest:
@@ -115,9 +120,17 @@ func (l *link) answer(u swarm.Upload) {
 		p.outcome = swarm.Wrong
 	}
 	if l.answeredAt = max(l.answeredAt, readyAt); l.answeredAt < m.clock.now {
-		l.data.send(4+p.bytes, p)
+		l.sendAnswer(p)
 	} else {
-		m.clock.After(l.answeredAt-m.clock.now, func() { l.data.send(4+p.bytes, p) })
+		m.clock.After(l.answeredAt-m.clock.now, func() { l.sendAnswer(p) })
+	}
+}
+
+func (l *link) sendAnswer(p *payload) {
+	if l.lanes != nil {
+		l.lanes.send(4+p.bytes, p)
+	} else {
+		l.data.send(4+p.bytes, p)
 	}
 }
 
@@ -162,7 +175,7 @@ func (p *payload) deliver() {
 			}
 			m.set(c, p.piece, true)
 		}
-		m.core.Answered(now, l.peer, p.outcome, p.bytes)
+		m.core.Answered(now, l.peer, p.number, p.outcome, p.bytes)
 	}
 	payloadPool.Put(p)
 }

@@ -85,7 +85,7 @@ func (m *Machine) Start() {
 func (m *Machine) Kill() {
 	for _, l := range m.links {
 		l.peer = nil
-		l.data.unsent = payloadQueue{}
+		l.data.unsent, l.data.unsentBytes = payloadQueue{}, 0
 		l.control.send(1, l.newPayload(hangUp))
 	}
 	m.core, m.links, m.frozen, m.backlog = nil, nil, false, nil

@@ -14,6 +14,8 @@ const (
 	headerBytes = 88
 	hopDelay    = 30 * time.Microsecond
 	firstWindow = 10 * packetBytes
+	// socketBytes is the most that a connection has in flight: what fits in Linux's largest default send buffer.
+	socketBytes = 4_000_000
 	minRTO      = 200 * time.Millisecond
 	// burstBytes is the most that a socket puts on a link at once. A longer segment models a series of such bursts.
 	burstBytes = 128 << 10
@@ -74,12 +76,15 @@ func (w *wire) carry(now time.Duration, bytes int) (wait, left time.Duration) {
 }
 
 // A stream models one direction of a TCP connection. It has slow start (also after an idle period), a congestion window
-// that loss and long queues reduce, and Linux's TCP Small Queues, which make sockets share their machine's link fairly.
+// that loss and long queues reduce and the socket's buffer limits, and Linux's TCP Small Queues, which make sockets share
+// their machine's link fairly.
 type stream struct {
 	fleet *Fleet
 	clock *Clock
 	*route
+	lanes           *laneSet // the set that it belongs to, if any
 	unsent          payloadQueue
+	unsentBytes     int
 	inFlight, local int
 	stalled         bool
 	// isControl marks a stream of short messages. They never fill a window, so the model does not acknowledge them.
@@ -115,6 +120,7 @@ func (s *stream) send(bytes int, p *payload) {
 		s.window = max(min(s.window, firstWindow), s.window>>min(30, idle/(minRTO+s.roundTrip)))
 	}
 	p.unsentBytes = bytes
+	s.unsentBytes += bytes
 	s.unsent.push(p)
 	s.pump()
 }
@@ -129,6 +135,7 @@ func (s *stream) pump() {
 		for p := s.unsent.first; p != nil && g.bytes < room; p = s.unsent.first {
 			part := min(p.unsentBytes, room-g.bytes)
 			g.bytes += part
+			s.unsentBytes -= part
 			if p.unsentBytes -= part; p.unsentBytes == 0 {
 				g.completes.push(s.unsent.pop())
 			}
@@ -137,6 +144,9 @@ func (s *stream) pump() {
 			s.inFlight, s.local, s.sentAt = s.inFlight+g.bytes, s.local+1, s.clock.now
 		}
 		g.run()
+	}
+	if s.lanes != nil {
+		s.lanes.feed()
 	}
 }
 
@@ -238,6 +248,6 @@ func (s *stream) acknowledged(g *segment) {
 	case limited:
 		s.window += g.bytes * packetBytes / s.window
 	}
-	s.window, s.inFlight = min(s.window, s.lossWindow), s.inFlight-g.bytes
+	s.window, s.inFlight = min(s.window, s.lossWindow, socketBytes), s.inFlight-g.bytes
 	s.pump()
 }

@@ -284,3 +284,25 @@ func TestProgressAfterRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestFastLinksAreFilledAcrossALongRoundTrip(t *testing.T) {
+	f := newTrialOf(t, `
+name: fast
+fleet:
+  regions:
+    - {name: east, racks: 1, hosts_per_rack: 1}
+    - {name: west, racks: 1, hosts_per_rack: 1}
+  host_mbit: 2000
+  rack_uplink_mbit: 2000
+  wan: {mbit: 10000, rtt_ms: 80}
+  controllers: [east]
+  stores: [east, west]
+  store_mbit: 10000
+services: [{name: search, size_mb: 1}]
+steps: [{wait: {s: 1}}]
+`)
+	// This takes the floor at 2 Gbit/s. One connection from each neighbour would carry 0.4 Gbit/s.
+	b := &Build{ID: "a", Pieces: 4000, ChunkBytes: 512 << 10}
+	f.ship("search", b, f.Hosts)
+	f.await(b, 1.3, f.Hosts)
+}

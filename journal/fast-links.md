@@ -1,0 +1,1 @@
+# Filling fast links, and waking fewer threads
