@@ -178,7 +178,7 @@ func (r *record) knewOfWithdrawal(h *instance, o *rollout, by moment) bool {
 // P4: while a rollout runs, a host leaves its candidate only if that fails, and then does not come back to it.
 func (r *record) hostsDoNotFlip() {
 	for _, o := range r.rollouts {
-		for _, h := range r.countedHostsOf(o.Service) {
+		for _, h := range r.hostsIn(o) {
 			var tried, left *process
 			for _, p := range h.processes {
 				switch {

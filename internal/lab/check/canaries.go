@@ -57,6 +57,14 @@ func (r *record) countedHostsOf(service string) []*instance {
 	return slices.DeleteFunc(r.hostsOf(service), func(h *instance) bool { return h.CanaryOf != "" })
 }
 
+// hostsIn lists the hosts that a rollout must count. The lab's first rollout has no rule for canaries, so it counts them too.
+func (r *record) hostsIn(o *rollout) []*instance {
+	if o.Policy.GetCanary() == nil {
+		return r.hostsOf(o.Service)
+	}
+	return r.countedHostsOf(o.Service)
+}
+
 func (r *record) canariesOf(service string) []*instance {
 	return slices.DeleteFunc(r.hostsOf(service), func(h *instance) bool { return h.CanaryOf == "" })
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,10 +17,15 @@ const canary = "east-r0-web-c0"
 // newCanaryStory has a canary, and three commits: "good", the culprit "bad", and "next", which sits on the fault.
 func newCanaryStory() *story {
 	s := newStory()
+	// The first rollout has no rule for canaries, and so counts the canary.
+	s.rollouts["old"].HostCount, s.rollouts["old"].Ending.HealthyCount = 3, 3
+	s.events = slices.DeleteFunc(s.events, func(e history.Event) bool { return e.Call != nil })
+	s.call(5, "StartRollout", history.OK, &api.StartRolloutRequest{Key: "old", Build: "old"}, s.rollouts["old"])
+	s.events[len(s.events)-1].Call.Invoked = at(1)
 	service := &s.events[0].Begin.Scenario.Services[0]
 	service.Canary, service.OnCulprit = scenario.Canary{Groups: 1, HostsPerGroup: 2}, scenario.OnCulpritRevert
 	s.add(0, history.Event{Node: &scenario.Node{Name: canary, Role: scenario.Host, Region: "east", CanaryOf: "web"}})
-	s.runs(6, "old", canary)
+	s.runs(2, "old", canary)
 	for _, m := range []history.Merge{{Commit: "good", Sound: true}, {Commit: "bad", Bad: true}, {Commit: "next"}} {
 		made := &history.Program{ID: m.Commit, Behaviour: scenario.Behaviour{Kind: scenario.CrashOnStart}}
 		if m.Sound {

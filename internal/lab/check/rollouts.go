@@ -242,7 +242,7 @@ func (r *record) mayBeLifted(o, later *rollout) bool {
 // P5: a build that crashes where the previous build does not gets a prompt verdict, without waiting for the deadline.
 func (r *record) crashingBuildsGetAVerdict() {
 	for _, o := range r.rollouts {
-		made, hosts := r.programOf(o.Release), r.countedHostsOf(o.Service)
+		made, hosts := r.programOf(o.Release), r.hostsIn(o)
 		if made == nil || !made.Behaviour.Crashes() ||
 			slices.ContainsFunc(hosts, func(h *instance) bool { return badOn(r.programOf(o.Previous), h) }) {
 			continue
@@ -284,7 +284,7 @@ func firstCrashes(o *rollout, hosts []*instance) (crashes []moment) {
 // framedBySupervisors reports whether enough supervisors were killed or frozen from outside, while a rollout ran, to make
 // a verdict: on two of the service's hosts, or twice on its only host.
 func (r *record) framedBySupervisors(o *rollout) bool {
-	hosts, struck, losses := r.countedHostsOf(o.Service), map[string]bool{}, 0
+	hosts, struck, losses := r.hostsIn(o), map[string]bool{}, 0
 	for _, f := range r.faults {
 		for _, h := range hosts {
 			if f.ofSupervisors() && f.on(h.Name) && f.during(o.ordered, o.ended) {

@@ -37,7 +37,7 @@ func (r *record) successesAreExact() {
 		}
 		// A host that was joining as the rollout began may or may not count.
 		var least, most, proven int
-		for _, h := range r.countedHostsOf(o.Service) {
+		for _, h := range r.hostsIn(o) {
 			counts := !r.affected(h.Name, 0, never, scenario.Join) || len(h.processes) > 0 && h.processes[0].started < o.ordered
 			mayBeOut, isOut := r.excluded(h.Name, o.ordered, o.ended)
 			counts, mayCount := counts && !mayBeOut, h.booted < o.seen && !isOut
