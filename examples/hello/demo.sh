@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Takes three commits to a fleet: the first, a good one and a bad one. `make demo` runs it under `fleetwave dev`.
+# Ships commits to a fleet, and then a bad one that Fleetwave finds and reverts. `make demo` runs it under `fleetwave dev`.
 set -euo pipefail
 
-repository=$(mktemp -d)
-trap 'rm -rf "$repository"' EXIT
-cp "$(dirname "$0")"/{main.go,service.yaml} "$repository"
-cd "$repository"
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+mkdir "$scratch/work"
+cp "$(dirname "$0")"/{main.go,service.yaml} "$scratch/work"
+cd "$scratch/work"
 export GIT_CONFIG_GLOBAL=/dev/null GIT_{AUTHOR,COMMITTER}_NAME=Demo GIT_{AUTHOR,COMMITTER}_EMAIL=demo@example.com
 
 step() { printf '\n=== %s\n' "$*"; }
@@ -33,8 +34,13 @@ expect() {
 }
 
 step "A repository with a small server, and a service that follows it. The first build is the slow one."
+git init -q --bare -b main ../origin.git
 git init -q -b main
+git remote add origin ../origin.git
+sed -i -e 's|repository: .*|repository: ../origin.git\n  on_culprit: revert|' -e 's|main.go$|*.go|' service.yaml
+echo '  canary: {hosts: {name: [us-east-1, eu-west-1]}, group_size: 2}' >>service.yaml
 commit "Say hello"
+git push -qu origin main
 run fleetwave apply service.yaml
 run fleetwave where "$head" --wait 10m
 expect Hello
@@ -42,18 +48,29 @@ expect Hello
 step "A commit. Nobody tells Fleetwave."
 sed -i 's/greeting = "Hello"/greeting = "Good morning"/' main.go
 commit "Say good morning"
+git push -q
 run fleetwave where "$head" --wait 5m
 expect "Good morning"
 run fleetwave status hello
 
-step "A bad commit: it builds, and then crashes."
-sed -i 's/greeting = "Good morning"/greeting = "Goodbye"/' main.go
-echo 'func init() { panic("the configuration is missing") }' >>main.go
+step "A bad commit, which builds and then crashes, and a good one on top of it."
+printf 'package main\n\nfunc init() { panic("the configuration is missing") }\n' >config.go
 commit "Load the configuration"
+bad=$head
+sed -i 's/greeting = "Good morning"/greeting = "Good evening"/' main.go
+commit "Say good evening"
+git push -q
+run fleetwave where "$head" --wait 5m
+expect "Good evening"
+
+step "Two canaries found the bad commit, and Fleetwave reverted it."
 code=0
-run fleetwave where "$head" --wait 5m || code=$?
+run fleetwave where "$bad" --wait 1m || code=$?
 [ "$code" = 3 ]
-expect "Good morning"
+git pull -q --ff-only
+run git --no-pager log -1
+[ ! -e config.go ]
+run fleetwave commits hello
 run fleetwave history hello
 
-step "The good commit reached every host, and the bad one was rolled back."
+step "The bad commit reached only the canaries, and the commit after it shipped with nobody's help."

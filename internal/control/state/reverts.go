@@ -34,7 +34,7 @@ func (s *State) decideReverts(svc *Service) {
 		if c.Revert != nil || !svc.needsRevert(c) {
 			continue
 		}
-		witnesses := svc.witnesses(c)
+		witnesses := slices.Compact(slices.Sorted(slices.Values(c.CulpritProvedBy)))
 		if why := s.whyNotRevert(svc, c, witnesses); why != "" {
 			c.Revert = &api.Revert{Decided: s.data.Now}
 			s.refuseRevert(svc, c, why)
@@ -50,19 +50,23 @@ func (svc *Service) needsRevert(c *api.Commit) bool {
 		return false
 	}
 	for later := svc.neighbour(c, 1); later != nil; later = svc.neighbour(later, 1) {
-		if c.BuildFailure != "" && later.Build != "" {
+		if svc.showsFix(later, c) {
 			return false
 		}
 	}
 	return true
 }
 
-// witnesses returns the builders or the hosts that have proved a culprit's failure.
-func (svc *Service) witnesses(c *api.Commit) []string {
-	if c.BuildFailure != "" {
-		return slices.Compact(slices.Sorted(slices.Values(c.FailedOn)))
+// showsFix reports whether a later commit has passed the test that a culprit failed. If that test was a rollout, passing it
+// means shipping, which takes the culprit off the queue too.
+func (svc *Service) showsFix(later, culprit *api.Commit) bool {
+	switch failure := svc.CanaryResults(culprit.Build).Failure(); {
+	case later.Build == "":
+		return false
+	case failure != nil:
+		return svc.CanaryResults(later.Build).PassedIn(ConfinedTo(failure))
 	}
-	return svc.Barred(c.Build).GetProvedBy()
+	return culprit.BuildFailure != ""
 }
 
 func (s *State) whyNotRevert(svc *Service, c *api.Commit, witnesses []string) string {
@@ -153,10 +157,8 @@ func (s *State) refuseRevert(svc *Service, c *api.Commit, why string) {
 }
 
 func (svc *Service) notifyOfRevert(culprit *api.Commit, event string) {
-	for i, url := range svc.Spec.Notify {
-		id := fmt.Sprintf("%s-%d-%s-%d", fleet.Short(culprit.Id), culprit.Revert.Decided.GetFleetMs(), event, i)
-		svc.Outbox = newest(append(svc.Outbox, &api.Notice{Id: id, Url: url, Type: event, Commit: culprit.Id}), keptNotices)
-	}
+	id := fmt.Sprintf("%s-%d-%s", fleet.Short(culprit.Id), culprit.Revert.Decided.GetFleetMs(), event)
+	svc.announce(id, &api.Notice{Type: event, Commit: culprit.Id})
 }
 
 // finishRevert takes a builder's report. It comes after the builder has reported the commits on the branch, so a revert that
