@@ -16,15 +16,21 @@ import (
 type Backend struct {
 	Address string
 
-	run       *api.Run
-	transport *http.Transport
-	clients   sync.WaitGroup // the connections and requests that are being passed to the program
+	run     *api.Run
+	clients sync.WaitGroup // the connections and requests that are being passed to the program
+
+	// These carry requests to the program. RoundTrip chooses among them.
+	http1, http2 *http.Transport
+	gets         pool
 }
 
 // NewBackend returns the backend of a program with the given settings.
 func NewBackend(address string, run *api.Run) *Backend {
 	b := &Backend{Address: address, run: run}
-	b.transport = b.newTransport()
+	b.http1, b.http2 = b.newTransport(), b.newTransport()
+	b.http2.Protocols = new(http.Protocols)
+	b.http2.Protocols.SetUnencryptedHTTP2(true)
+	b.gets.dial = b.Dial
 	return b
 }
 
@@ -32,7 +38,11 @@ func NewBackend(address string, run *api.Run) *Backend {
 func (b *Backend) AwaitClients() { b.clients.Wait() }
 
 // CloseIdleConnections closes the connections that are kept for later requests.
-func (b *Backend) CloseIdleConnections() { b.transport.CloseIdleConnections() }
+func (b *Backend) CloseIdleConnections() {
+	b.http1.CloseIdleConnections()
+	b.http2.CloseIdleConnections()
+	b.gets.closeIdleFor(0)
+}
 
 // TCP keep-alive is off, because programs are on this machine and cannot vanish unnoticed.
 var dialer = net.Dialer{KeepAlive: -1}

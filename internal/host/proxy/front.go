@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +24,8 @@ type Front struct {
 	Addr   *net.TCPAddr
 	router *Router
 	socket int // kept out of Go's poller, which would wake for every client that an inheriting program accepts
+	// steering is nil until PrepareSteering has succeeded.
+	steering atomic.Pointer[steering]
 
 	mu       sync.Mutex
 	kind     api.Run_Front
@@ -74,6 +77,9 @@ func (f *Front) Close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	unix.Close(f.socket)
+	if steering := f.steering.Swap(nil); steering != nil {
+		steering.close()
+	}
 	if f.http != nil {
 		go f.http.server.Shutdown(context.Background())
 	}
@@ -81,7 +87,7 @@ func (f *Front) Close() {
 
 // updateListener starts or stops accepting from the socket, as the kind requires. The caller holds mu.
 func (f *Front) updateListener() {
-	proxied := f.kind == api.Run_FRONT_TCP || f.kind == api.Run_FRONT_HTTP
+	proxied := f.kind == api.Run_FRONT_TCP || f.kind == api.Run_FRONT_HTTP || f.kind == api.Run_FRONT_KERNEL
 	switch {
 	case !proxied && f.listener != nil:
 		go f.listener.Close() // Close waits for Accept to return, and a switch must not

@@ -41,6 +41,9 @@ func newHTTPServer(router *Router, local net.Addr) *httpServer {
 	h.server = &http.Server{
 		Handler: http.HandlerFunc(router.passRequest), ConnContext: withClient, ReadHeaderTimeout: headerTimeout, ErrorLog: discard,
 	}
+	h.server.Protocols = new(http.Protocols)
+	h.server.Protocols.SetHTTP1(true)
+	h.server.Protocols.SetUnencryptedHTTP2(true)
 	go h.server.Serve(h)
 	return h
 }
@@ -78,14 +81,26 @@ func (b *Backend) newTransport() *http.Transport {
 	}
 }
 
+// RoundTrip sends a request to the program, in the version of HTTP that its client used.
+func (b *Backend) RoundTrip(r *http.Request) (*http.Response, error) {
+	switch {
+	case r.ProtoMajor == 2:
+		return b.http2.RoundTrip(r)
+	case isPlainGet(r) && !b.http1.DisableKeepAlives:
+		return b.gets.RoundTrip(r)
+	default:
+		return b.http1.RoundTrip(r)
+	}
+}
+
 func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
-	body := &requestBody{Reader: r.Body}
+	body := &requestBody{source: r.Body}
 	r.Body = body
 	// A request that failed half way may be what crashed the program, so it is repeated once at most.
 	mayRepeat := r.ContentLength == 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead)
 
 	taken := router.route(r.Context(), func(b *Backend) bool {
-		err := b.roundTrip(w, r)
+		err := b.pass(w, r, body)
 		var op *net.OpError
 		switch {
 		case err == nil:
@@ -102,10 +117,11 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 	if !taken {
 		http.Error(w, "no program is serving", http.StatusServiceUnavailable)
 	}
+	batchWrites() // The server writes a short response when this function returns.
 }
 
-// roundTrip passes one request to the program. It returns an error only if nothing has been written to the client.
-func (b *Backend) roundTrip(w http.ResponseWriter, r *http.Request) (err error) {
+// pass passes one request to the program. It returns an error only if nothing has been written to the client.
+func (b *Backend) pass(w http.ResponseWriter, r *http.Request, body *requestBody) (err error) {
 	if b.run.GetFront() != api.Run_FRONT_HTTP {
 		// The service has changed its front since this client connected. Have it connect again.
 		w.Header().Set("Connection", "close")
@@ -124,7 +140,13 @@ func (b *Backend) roundTrip(w http.ResponseWriter, r *http.Request) (err error) 
 				}
 			}
 		},
-		Transport:    b.transport,
+		ModifyResponse: func(response *http.Response) error {
+			if r.ProtoMajor == 2 {
+				response.Body = streamBody{ReadCloser: response.Body, request: body.source}
+			}
+			return nil
+		},
+		Transport:    b,
 		BufferPool:   copyBuffers{},
 		ErrorLog:     discard,
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
@@ -133,9 +155,21 @@ func (b *Backend) roundTrip(w http.ResponseWriter, r *http.Request) (err error) 
 	return err
 }
 
+// A streamBody is the response in an HTTP/2 stream. The transport does not close it while it waits for more of the
+// request, so the request is closed first. Otherwise a program could not end a stream in which its client is silent.
+type streamBody struct {
+	io.ReadCloser
+	request io.Closer
+}
+
+func (b streamBody) Close() error {
+	b.request.Close()
+	return b.ReadCloser.Close()
+}
+
 // A requestBody stays open after an attempt that never reached a program, so that the next attempt can send it.
 type requestBody struct {
-	io.Reader
+	source  io.ReadCloser
 	touched atomic.Bool
 	ended   atomic.Bool
 }
@@ -147,7 +181,7 @@ func (b *requestBody) Read(p []byte) (int, error) {
 	if b.ended.Load() {
 		return 0, io.EOF
 	}
-	n, err := b.Reader.Read(p)
+	n, err := b.source.Read(p)
 	b.ended.Store(err == io.EOF)
 	return n, err
 }

@@ -24,11 +24,11 @@ func TestASwitchThatIsNoLongerPermittedIsUndone(t *testing.T) {
 }
 
 func TestARequestBodyStaysAtItsEndAfterTheServerHasClosedIt(t *testing.T) {
-	body := &requestBody{Reader: iotest.DataErrReader(strings.NewReader("!"))}
+	body := &requestBody{source: io.NopCloser(iotest.DataErrReader(strings.NewReader("!")))}
 	if _, err := io.ReadAll(body); err != nil {
 		t.Fatal(err)
 	}
-	body.Reader = iotest.ErrReader(http.ErrBodyReadAfterClose)
+	body.source = io.NopCloser(iotest.ErrReader(http.ErrBodyReadAfterClose))
 	if _, err := body.Read(make([]byte, 1)); err != io.EOF {
 		t.Errorf("got %v, want io.EOF", err)
 	}

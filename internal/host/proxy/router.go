@@ -1,8 +1,9 @@
 // Package proxy passes a service's clients to whichever of its programs is serving.
 //
 // A Front is an address that clients connect to, a Backend is an address at which one program listens, and the Router
-// says which backend gets new clients. A front can pass whole connections (tcp.go), pass single requests (http.go), or
-// leave its socket to a program that has inherited it. Front.SetKind chooses among these, so a new kind begins there.
+// says which backend gets new clients. A front can pass whole connections (tcp.go), pass single requests (http.go),
+// have the kernel steer connections past it (steer.go), or leave its socket to a program that has inherited it.
+// Front.SetKind chooses among these, so a new kind begins there.
 package proxy
 
 import (

@@ -15,7 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 )
 
-var fronts = []api.Run_Front{api.Run_FRONT_TCP, api.Run_FRONT_HTTP, api.Run_FRONT_INHERIT}
+var fronts = []api.Run_Front{api.Run_FRONT_TCP, api.Run_FRONT_HTTP, api.Run_FRONT_KERNEL, api.Run_FRONT_INHERIT}
 
 // BenchmarkStart is the time from the order to start until the supervisor knows that the program is ready.
 func BenchmarkStart(b *testing.B) {

@@ -52,12 +52,15 @@ func (p *program) drain(wasReady bool) {
 	}
 }
 
-// awaitClients returns when the proxy passes no more clients to the program, the program is gone, or the limit is up.
+// awaitClients returns when the program has no more clients, the program is gone, or the limit is up.
 func (p *program) awaitClients(limit time.Duration) {
 	ctx, cancel := withRunningTimeout(p.grace, limit)
 	defer cancel()
 	go func() {
 		p.backend.AwaitClients()
+		if p.wantsSteering() {
+			p.awaitSteeredClients(ctx)
+		}
 		cancel()
 	}()
 	p.process.awaitGone(ctx)
@@ -80,7 +83,7 @@ func (p *program) freezeWhenIdle() {
 		pids := p.process.container.Processes()
 		for slices.ContainsFunc(pids, running) && wait.Sleep(ctx, idlePoll) {
 		}
-		clients, _ := socketsOn(p.front.Addr.Port, 1<<unix.BPF_TCP_ESTABLISHED|1<<unix.BPF_TCP_CLOSE_WAIT)
+		clients, _ := socketsOn(p.front.Addr.Port, connected)
 		if held, _ := countHeld(pids, clients); held == 0 {
 			return
 		}

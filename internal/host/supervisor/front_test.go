@@ -19,7 +19,7 @@ func TestNoRequestFailsAcrossSwitches(t *testing.T) {
 		switch r.run.Front {
 		case api.Run_FRONT_HTTP:
 			habits = []string{supervisortest.DiesOnSIGTERM} // this front asks nothing at all of the program
-		case api.Run_FRONT_TCP:
+		case api.Run_FRONT_TCP, api.Run_FRONT_KERNEL:
 			r.run.DrainMs = 1500 // kept-alive clients stay until the signal, half way through
 		}
 		r.serve(supervisortest.Command("v0", habits...))
@@ -39,8 +39,8 @@ func TestNoRequestFailsWhenTheKindOfFrontChanges(t *testing.T) {
 	r.serve(supervisortest.Command("v0"))
 	load := supervisortest.StartLoad(r.address, 8)
 	defer load.Stop(t)
-	const tcp, http, inherit = api.Run_FRONT_TCP, api.Run_FRONT_HTTP, api.Run_FRONT_INHERIT
-	for i, front := range []api.Run_Front{inherit, tcp, http, tcp, inherit, http} {
+	const tcp, http, inherit, kernel = api.Run_FRONT_TCP, api.Run_FRONT_HTTP, api.Run_FRONT_INHERIT, api.Run_FRONT_KERNEL
+	for i, front := range []api.Run_Front{inherit, tcp, http, tcp, inherit, http, kernel, inherit, kernel, http} {
 		name := fmt.Sprint("v", i+1)
 		r.run.Front = front
 		r.serve(supervisortest.Command(name))

@@ -51,6 +51,7 @@ func (s *supervisor) awaitReady(ctx context.Context, p *program) error {
 			break
 		}
 		if err == nil {
+			s.prepareSteering(p)
 			s.update(func() { p.markReady(s.now()) })
 			return nil
 		}
@@ -79,6 +80,9 @@ func (s *supervisor) monitor(ctx context.Context, p *program) {
 		s.mu.Unlock()
 		if becameUnhealthy {
 			s.logf(p, "is unhealthy: %v", err)
+		}
+		if err == nil {
+			s.prepareSteering(p)
 		}
 	}
 }

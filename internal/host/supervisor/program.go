@@ -38,7 +38,10 @@ type program struct {
 	port     *port            // nil unless the supervisor passes clients to it
 	notifier *health.Notifier // nil unless it inherits the socket
 
+	warnedOfSteering bool // the log says why the kernel cannot steer to it; used only by its own goroutine
+
 	// Guarded by supervisor.mu.
+	listener     *openSocket // nil unless the kernel can steer to it
 	status       *api.Program
 	failures     uint32 // how many checks in a row have failed
 	passedAt     time.Duration
@@ -100,12 +103,16 @@ func (s *supervisor) launch(p *program) (err error) {
 
 	var socket *os.File
 	switch p.run.GetFront() {
-	case api.Run_FRONT_TCP, api.Run_FRONT_HTTP:
+	case api.Run_FRONT_TCP, api.Run_FRONT_HTTP, api.Run_FRONT_KERNEL:
 		if p.port, err = reservePort(); err != nil {
 			return err
 		}
 		p.backend = proxy.NewBackend(p.port.address(), p.run)
 		env["PORT"] = strconv.Itoa(p.port.number)
+		if p.wantsSteering() {
+			// Go programs listen with Multipath TCP unless they are told not to, and the kernel cannot steer to that.
+			env["GODEBUG"] = strings.TrimSuffix("multipathtcp=0,"+env["GODEBUG"], ",")
+		}
 	case api.Run_FRONT_INHERIT:
 		if p.notifier, err = health.NewNotifier(); err != nil {
 			return fmt.Errorf("was not started: %w", err)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -30,6 +31,10 @@ const (
 	orphanCheckEvery = 5 * time.Second
 	acceptPause      = 20 * time.Millisecond
 )
+
+// gcPercent lets the heap reach 16 MB before it is collected. The http front keeps little and discards much, so with
+// Go's default it would collect dozens of times a second.
+const gcPercent = 400
 
 // openRuntime is where tests choose how programs are contained.
 var openRuntime = contain.Open
@@ -64,6 +69,7 @@ func serve(dir string) error {
 	terminated := make(chan os.Signal, 1)
 	signal.Notify(terminated, syscall.SIGTERM, syscall.SIGINT)
 
+	debug.SetGCPercent(gcPercent)
 	s := newSupervisor(dir)
 	s.containers = openRuntime(dir)
 	go s.acceptAgents(listener.(*net.UnixListener))

@@ -137,6 +137,9 @@ func (s *supervisor) switchTo(p *program, permitEnds time.Duration) {
 	if p.status.Phase != api.Program_PHASE_READY || !p.status.Healthy || !permitted() {
 		return
 	}
+	s.stopSteering()
+	// If steering fails, clients come through the router, and the next check tries again and says why.
+	defer func() { _ = s.steerTo(s.serving) }()
 	if !s.router.Switch(p.backend, permitted) {
 		return
 	}
@@ -176,6 +179,7 @@ func (s *supervisor) makeWay(p *program, order *api.MakeWay) {
 // takeOutOfService stops sending new clients to a program.
 func (s *supervisor) takeOutOfService(p *program, phase api.Program_Phase) {
 	if s.serving == p {
+		s.stopSteering()
 		s.serving = nil
 		s.router.Clear()
 	}

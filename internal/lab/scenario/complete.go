@@ -176,7 +176,7 @@ func (c *completion) service(s *Service) {
 	c.time("bake_s", &s.Bake)
 	c.time("deadline_s", &s.Deadline)
 	c.time("rollback_deadline_s", &s.RollbackDeadline)
-	c.oneOf("front", s.Front, "http", "tcp", "inherit")
+	c.oneOf("front", s.Front, "http", "tcp", "kernel", "inherit")
 	c.within("files", float64(s.Files), maxFiles)
 	c.time("every_s", &s.Every)
 	orDefault(&s.OnCulprit, OnCulpritWait)

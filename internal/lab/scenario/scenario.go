@@ -87,7 +87,7 @@ type Service struct {
 	Bake             Seconds   `json:"bake_s,omitempty"`
 	Deadline         Seconds   `json:"deadline_s,omitempty"`
 	RollbackDeadline Seconds   `json:"rollback_deadline_s,omitempty"`
-	// Front is "http" (the default) or "tcp" for a program on $PORT, and "inherit" for one that inherits its socket.
+	// Front is "http" (the default), "tcp" or "kernel" for a program on $PORT, and "inherit" for one that inherits its socket.
 	Front string `json:"front,omitempty"`
 	// Files is how many files the payload has. Zero means one.
 	Files  int    `json:"files,omitempty"`

@@ -24,7 +24,9 @@ const (
 	firstTimeout = 5 * time.Minute
 )
 
-var fronts = map[string]api.Run_Front{"http": api.Run_FRONT_HTTP, "tcp": api.Run_FRONT_TCP, "inherit": api.Run_FRONT_INHERIT}
+var fronts = map[string]api.Run_Front{
+	"http": api.Run_FRONT_HTTP, "tcp": api.Run_FRONT_TCP, "kernel": api.Run_FRONT_KERNEL, "inherit": api.Run_FRONT_INHERIT,
+}
 
 // A Service is one of the scenario's services: what the lab has made for it, and what it has seen of it.
 type Service struct {

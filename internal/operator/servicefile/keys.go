@@ -47,7 +47,7 @@ func runFields(r *api.Run) fields {
 		"env":     func(v value) { r.Env = environment(v) },
 		"listen":  text(&r.Listen),
 		"front": func(v value) {
-			name := v.oneOf("http", "tcp", "inherit", "none")
+			name := v.oneOf("http", "tcp", "kernel", "inherit", "none")
 			r.Front = api.Run_Front(api.Run_Front_value["FRONT_"+strings.ToUpper(name)])
 		},
 		"proxy_protocol": func(v value) { r.ProxyProtocol = map[string]uint32{"v1": 1, "v2": 2}[v.oneOf("v1", "v2")] },

@@ -75,7 +75,7 @@ func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 		good + "  drain: 30":                                             `f:4: run.drain is "30", and must be a duration`,
 		good + "  drain: 0s":                                             "f:4: run.drain must be at least 1ms",
 		good + "  drain:":                                                "f:4: run.drain has no value",
-		good + "  front: udp":                                            `f:4: run.front is "udp", and must be one of http, tcp, inherit, none`,
+		good + "  front: udp":                                            `f:4: run.front is "udp", and must be one of http, tcp, kernel, inherit, none`,
 		good + "  proxy_protocol: v1":                                    "f:4: run.proxy_protocol works only with the tcp front",
 		good + "  listen: 8080":                                          `f:4: run.listen "8080" must be an address`,
 		good + "  limits:\n    memory: 512":                              "f:5: run.limits.memory is \"512\", and must be a size",
