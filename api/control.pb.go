@@ -82,7 +82,7 @@ func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SteerRequest_Action.Descriptor instead.
 func (SteerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20, 0}
+	return file_control_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -140,7 +140,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30, 0}
+	return file_control_proto_rawDescGZIP(), []int{38, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -196,7 +196,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41, 0}
+	return file_control_proto_rawDescGZIP(), []int{49, 0}
 }
 
 type Done struct {
@@ -240,7 +240,9 @@ type ApplyServiceRequest struct {
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Service *Service               `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	// Lift the bars on the builds that the answer names: the settings were at fault, and not those builds.
-	Retry         bool `protobuf:"varint,3,opt,name=retry,proto3" json:"retry,omitempty"`
+	Retry bool `protobuf:"varint,3,opt,name=retry,proto3" json:"retry,omitempty"`
+	// Roll new settings out by themselves, on the stable build. Otherwise they wait for the next rollout.
+	RollOut       bool `protobuf:"varint,90,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *ApplyServiceRequest) GetRetry() bool {
 	return false
 }
 
+func (x *ApplyServiceRequest) GetRollOut() bool {
+	if x != nil {
+		return x.RollOut
+	}
+	return false
+}
+
 type ApplyServiceResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	HostCount uint32                 `protobuf:"varint,1,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
@@ -306,7 +315,8 @@ type ApplyServiceResponse struct {
 	// settings.
 	BarredBuilds []string `protobuf:"bytes,10,rep,name=barred_builds,json=barredBuilds,proto3" json:"barred_builds,omitempty"`
 	// If the settings that were applied last had been withdrawn: the rollout that they were withdrawn with.
-	SettingsWithdrawnWith string `protobuf:"bytes,11,opt,name=settings_withdrawn_with,json=settingsWithdrawnWith,proto3" json:"settings_withdrawn_with,omitempty"`
+	SettingsWithdrawnWith string           `protobuf:"bytes,11,opt,name=settings_withdrawn_with,json=settingsWithdrawnWith,proto3" json:"settings_withdrawn_with,omitempty"`
+	PendingSettings       *PendingSettings `protobuf:"bytes,90,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -369,6 +379,502 @@ func (x *ApplyServiceResponse) GetSettingsWithdrawnWith() string {
 	return ""
 }
 
+func (x *ApplyServiceResponse) GetPendingSettings() *PendingSettings {
+	if x != nil {
+		return x.PendingSettings
+	}
+	return nil
+}
+
+type SetSecretRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The service need not exist yet.
+	Service string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Name    string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Value   []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	// As in ApplyServiceRequest.
+	RollOut       bool `protobuf:"varint,5,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSecretRequest) Reset() {
+	*x = SetSecretRequest{}
+	mi := &file_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSecretRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSecretRequest) ProtoMessage() {}
+
+func (x *SetSecretRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSecretRequest.ProtoReflect.Descriptor instead.
+func (*SetSecretRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SetSecretRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SetSecretRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *SetSecretRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetSecretRequest) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *SetSecretRequest) GetRollOut() bool {
+	if x != nil {
+		return x.RollOut
+	}
+	return false
+}
+
+type SetSecretResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Absent unless the service's settings use the secret, and the service has a release.
+	PendingSettings *PendingSettings `protobuf:"bytes,2,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SetSecretResponse) Reset() {
+	*x = SetSecretResponse{}
+	mi := &file_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSecretResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSecretResponse) ProtoMessage() {}
+
+func (x *SetSecretResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSecretResponse.ProtoReflect.Descriptor instead.
+func (*SetSecretResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SetSecretResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SetSecretResponse) GetPendingSettings() *PendingSettings {
+	if x != nil {
+		return x.PendingSettings
+	}
+	return nil
+}
+
+// One version of a secret.
+type Secret struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Version uint32                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Id      string                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Set     *Stamp                 `protobuf:"bytes,5,opt,name=set,proto3" json:"set,omitempty"`
+	SetBy   string                 `protobuf:"bytes,6,opt,name=set_by,json=setBy,proto3" json:"set_by,omitempty"`
+	// The value is not text, so it can be given to a program only as a file.
+	Binary bool `protobuf:"varint,7,opt,name=binary,proto3" json:"binary,omitempty"`
+	// The value, encrypted with a key of this generation of the fleet's keys. The API leaves it out.
+	Ciphertext    []byte `protobuf:"bytes,8,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	Generation    uint32 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Secret) Reset() {
+	*x = Secret{}
+	mi := &file_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Secret) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Secret) ProtoMessage() {}
+
+func (x *Secret) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Secret.ProtoReflect.Descriptor instead.
+func (*Secret) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Secret) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Secret) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Secret) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Secret) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Secret) GetSet() *Stamp {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *Secret) GetSetBy() string {
+	if x != nil {
+		return x.SetBy
+	}
+	return ""
+}
+
+func (x *Secret) GetBinary() bool {
+	if x != nil {
+		return x.Binary
+	}
+	return false
+}
+
+func (x *Secret) GetCiphertext() []byte {
+	if x != nil {
+		return x.Ciphertext
+	}
+	return nil
+}
+
+func (x *Secret) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+type ListSecretsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all.
+	Service       string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSecretsRequest) Reset() {
+	*x = ListSecretsRequest{}
+	mi := &file_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSecretsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSecretsRequest) ProtoMessage() {}
+
+func (x *ListSecretsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSecretsRequest.ProtoReflect.Descriptor instead.
+func (*ListSecretsRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListSecretsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+type ListSecretsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each secret's newest version, and the earlier ones that a release still uses. Oldest first.
+	Secrets       []*Secret `protobuf:"bytes,1,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSecretsResponse) Reset() {
+	*x = ListSecretsResponse{}
+	mi := &file_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSecretsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSecretsResponse) ProtoMessage() {}
+
+func (x *ListSecretsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSecretsResponse.ProtoReflect.Descriptor instead.
+func (*ListSecretsResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListSecretsResponse) GetSecrets() []*Secret {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+type DeleteSecretRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Service       string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSecretRequest) Reset() {
+	*x = DeleteSecretRequest{}
+	mi := &file_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSecretRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSecretRequest) ProtoMessage() {}
+
+func (x *DeleteSecretRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSecretRequest.ProtoReflect.Descriptor instead.
+func (*DeleteSecretRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DeleteSecretRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *DeleteSecretRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *DeleteSecretRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type FetchSecretsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Ids           []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchSecretsRequest) Reset() {
+	*x = FetchSecretsRequest{}
+	mi := &file_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchSecretsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchSecretsRequest) ProtoMessage() {}
+
+func (x *FetchSecretsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchSecretsRequest.ProtoReflect.Descriptor instead.
+func (*FetchSecretsRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FetchSecretsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *FetchSecretsRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type FetchSecretsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By id, each encrypted to the caller's own key. It has at least one, and lacks those that the caller may not have.
+	Values        map[string][]byte `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchSecretsResponse) Reset() {
+	*x = FetchSecretsResponse{}
+	mi := &file_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchSecretsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchSecretsResponse) ProtoMessage() {}
+
+func (x *FetchSecretsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchSecretsResponse.ProtoReflect.Descriptor instead.
+func (*FetchSecretsResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FetchSecretsResponse) GetValues() map[string][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 type ServiceOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -380,7 +886,7 @@ type ServiceOrder struct {
 
 func (x *ServiceOrder) Reset() {
 	*x = ServiceOrder{}
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +898,7 @@ func (x *ServiceOrder) String() string {
 func (*ServiceOrder) ProtoMessage() {}
 
 func (x *ServiceOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +911,7 @@ func (x *ServiceOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceOrder.ProtoReflect.Descriptor instead.
 func (*ServiceOrder) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{3}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServiceOrder) GetKey() string {
@@ -438,7 +944,7 @@ type GetServiceRequest struct {
 
 func (x *GetServiceRequest) Reset() {
 	*x = GetServiceRequest{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +956,7 @@ func (x *GetServiceRequest) String() string {
 func (*GetServiceRequest) ProtoMessage() {}
 
 func (x *GetServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +969,7 @@ func (x *GetServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetServiceRequest.ProtoReflect.Descriptor instead.
 func (*GetServiceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetServiceRequest) GetService() string {
@@ -489,7 +995,7 @@ type GetServiceResponse struct {
 
 func (x *GetServiceResponse) Reset() {
 	*x = GetServiceResponse{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +1007,7 @@ func (x *GetServiceResponse) String() string {
 func (*GetServiceResponse) ProtoMessage() {}
 
 func (x *GetServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +1020,7 @@ func (x *GetServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetServiceResponse.ProtoReflect.Descriptor instead.
 func (*GetServiceResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetServiceResponse) GetService() *Service {
@@ -592,7 +1098,7 @@ type GoalView struct {
 
 func (x *GoalView) Reset() {
 	*x = GoalView{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +1110,7 @@ func (x *GoalView) String() string {
 func (*GoalView) ProtoMessage() {}
 
 func (x *GoalView) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +1123,7 @@ func (x *GoalView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoalView.ProtoReflect.Descriptor instead.
 func (*GoalView) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GoalView) GetService() string {
@@ -706,13 +1212,15 @@ type PendingSettings struct {
 	// The rollout that they were withdrawn with. If this is set, rollouts leave them out until they are applied again.
 	// Otherwise they go out with the next rollout.
 	WithdrawnWith string `protobuf:"bytes,3,opt,name=withdrawn_with,json=withdrawnWith,proto3" json:"withdrawn_with,omitempty"`
+	// They will roll out by themselves, once the service is idle and not frozen.
+	RollOut       bool `protobuf:"varint,4,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingSettings) Reset() {
 	*x = PendingSettings{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +1232,7 @@ func (x *PendingSettings) String() string {
 func (*PendingSettings) ProtoMessage() {}
 
 func (x *PendingSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +1245,7 @@ func (x *PendingSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSettings.ProtoReflect.Descriptor instead.
 func (*PendingSettings) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PendingSettings) GetRevision() uint32 {
@@ -761,6 +1269,13 @@ func (x *PendingSettings) GetWithdrawnWith() string {
 	return ""
 }
 
+func (x *PendingSettings) GetRollOut() bool {
+	if x != nil {
+		return x.RollOut
+	}
+	return false
+}
+
 type ListServicesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -769,7 +1284,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +1296,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +1309,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 type ListServicesResponse struct {
@@ -806,7 +1321,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +1333,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +1346,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListServicesResponse) GetServices() []*GetServiceResponse {
@@ -856,7 +1371,7 @@ type RegisterBuildRequest struct {
 
 func (x *RegisterBuildRequest) Reset() {
 	*x = RegisterBuildRequest{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1383,7 @@ func (x *RegisterBuildRequest) String() string {
 func (*RegisterBuildRequest) ProtoMessage() {}
 
 func (x *RegisterBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1396,7 @@ func (x *RegisterBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterBuildRequest.ProtoReflect.Descriptor instead.
 func (*RegisterBuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RegisterBuildRequest) GetService() string {
@@ -933,7 +1448,7 @@ type RegisterBuildResponse struct {
 
 func (x *RegisterBuildResponse) Reset() {
 	*x = RegisterBuildResponse{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1460,7 @@ func (x *RegisterBuildResponse) String() string {
 func (*RegisterBuildResponse) ProtoMessage() {}
 
 func (x *RegisterBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1473,7 @@ func (x *RegisterBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterBuildResponse.ProtoReflect.Descriptor instead.
 func (*RegisterBuildResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegisterBuildResponse) GetSignature() *Signed {
@@ -992,7 +1507,7 @@ type BuildSignature struct {
 
 func (x *BuildSignature) Reset() {
 	*x = BuildSignature{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1519,7 @@ func (x *BuildSignature) String() string {
 func (*BuildSignature) ProtoMessage() {}
 
 func (x *BuildSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1532,7 @@ func (x *BuildSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSignature.ProtoReflect.Descriptor instead.
 func (*BuildSignature) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BuildSignature) GetBuild() string {
@@ -1037,7 +1552,7 @@ type GetBuildRequest struct {
 
 func (x *GetBuildRequest) Reset() {
 	*x = GetBuildRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1564,7 @@ func (x *GetBuildRequest) String() string {
 func (*GetBuildRequest) ProtoMessage() {}
 
 func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1577,7 @@ func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBuildRequest.ProtoReflect.Descriptor instead.
 func (*GetBuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetBuildRequest) GetBuild() string {
@@ -1089,7 +1604,7 @@ type StartRolloutRequest struct {
 
 func (x *StartRolloutRequest) Reset() {
 	*x = StartRolloutRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1616,7 @@ func (x *StartRolloutRequest) String() string {
 func (*StartRolloutRequest) ProtoMessage() {}
 
 func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1629,7 @@ func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRolloutRequest.ProtoReflect.Descriptor instead.
 func (*StartRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StartRolloutRequest) GetKey() string {
@@ -1170,7 +1685,7 @@ type GetRolloutRequest struct {
 
 func (x *GetRolloutRequest) Reset() {
 	*x = GetRolloutRequest{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1697,7 @@ func (x *GetRolloutRequest) String() string {
 func (*GetRolloutRequest) ProtoMessage() {}
 
 func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1710,7 @@ func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRolloutRequest.ProtoReflect.Descriptor instead.
 func (*GetRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRolloutRequest) GetRollout() string {
@@ -1223,7 +1738,7 @@ type ListRolloutsRequest struct {
 
 func (x *ListRolloutsRequest) Reset() {
 	*x = ListRolloutsRequest{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1750,7 @@ func (x *ListRolloutsRequest) String() string {
 func (*ListRolloutsRequest) ProtoMessage() {}
 
 func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1763,7 @@ func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsRequest.ProtoReflect.Descriptor instead.
 func (*ListRolloutsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRolloutsRequest) GetService() string {
@@ -1275,7 +1790,7 @@ type ListRolloutsResponse struct {
 
 func (x *ListRolloutsResponse) Reset() {
 	*x = ListRolloutsResponse{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1802,7 @@ func (x *ListRolloutsResponse) String() string {
 func (*ListRolloutsResponse) ProtoMessage() {}
 
 func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1815,7 @@ func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsResponse.ProtoReflect.Descriptor instead.
 func (*ListRolloutsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRolloutsResponse) GetRollouts() []*Rollout {
@@ -1324,7 +1839,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1851,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1864,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RollbackRequest) GetKey() string {
@@ -1393,7 +1908,7 @@ type LiftBarRequest struct {
 
 func (x *LiftBarRequest) Reset() {
 	*x = LiftBarRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1920,7 @@ func (x *LiftBarRequest) String() string {
 func (*LiftBarRequest) ProtoMessage() {}
 
 func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1933,7 @@ func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftBarRequest.ProtoReflect.Descriptor instead.
 func (*LiftBarRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LiftBarRequest) GetKey() string {
@@ -1461,7 +1976,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1988,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +2001,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SteerRequest) GetKey() string {
@@ -1528,7 +2043,7 @@ type GetCommitRequest struct {
 
 func (x *GetCommitRequest) Reset() {
 	*x = GetCommitRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +2055,7 @@ func (x *GetCommitRequest) String() string {
 func (*GetCommitRequest) ProtoMessage() {}
 
 func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +2068,7 @@ func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetCommitRequest) GetService() string {
@@ -1595,7 +2110,7 @@ type GetCommitResponse struct {
 
 func (x *GetCommitResponse) Reset() {
 	*x = GetCommitResponse{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +2122,7 @@ func (x *GetCommitResponse) String() string {
 func (*GetCommitResponse) ProtoMessage() {}
 
 func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +2135,7 @@ func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetCommitResponse) GetService() string {
@@ -1725,7 +2240,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +2252,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +2265,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -1787,7 +2302,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2314,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2327,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -1853,7 +2368,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2380,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2393,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -1902,7 +2417,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2429,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2442,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -1976,7 +2491,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2503,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2516,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -2029,7 +2544,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2556,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2569,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -2096,7 +2611,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2623,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2636,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HostService) GetService() string {
@@ -2192,7 +2707,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2719,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2732,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -2257,7 +2772,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2784,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2797,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -2298,14 +2813,16 @@ type CreateTokenRequest struct {
 	Role  Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=fleetwave.v1.Role" json:"role,omitempty"`
 	TtlMs int64                  `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// If set, the token enrols this name only, and may replace its key. No other token can take a name that is in use.
-	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// If set, a node must match this selector, and may have no label that it does not name.
+	Labels        *Selector `protobuf:"bytes,90,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2834,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2847,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -2361,6 +2878,13 @@ func (x *CreateTokenRequest) GetName() string {
 	return ""
 }
 
+func (x *CreateTokenRequest) GetLabels() *Selector {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type CreateTokenResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -2371,7 +2895,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2907,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2920,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -2423,7 +2947,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2959,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2972,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -2474,7 +2998,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +3010,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +3023,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -2519,7 +3043,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +3055,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +3068,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -2565,7 +3089,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +3101,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +3114,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -2622,7 +3146,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +3158,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +3171,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 type DescribeResponse struct {
@@ -2675,7 +3199,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +3211,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +3224,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -2803,7 +3327,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +3339,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +3352,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -2850,7 +3374,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +3386,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +3399,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -2908,7 +3432,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3444,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3457,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -2951,7 +3475,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3487,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3500,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 type BackupPart struct {
@@ -2990,7 +3514,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3526,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3539,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -3042,7 +3566,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3578,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3591,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -3088,7 +3612,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3624,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3637,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -3148,7 +3672,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3684,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3697,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -3203,7 +3727,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3739,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3752,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -3290,7 +3814,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3826,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3839,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -3478,7 +4002,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3490,7 +4014,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3503,7 +4027,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -3549,7 +4073,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +4085,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +4098,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -3621,7 +4145,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +4157,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +4170,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -3710,7 +4234,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +4246,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +4259,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -3776,7 +4300,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +4312,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +4325,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -3836,7 +4360,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3848,7 +4372,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3861,7 +4385,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Flow) GetBuild() string {
@@ -3926,7 +4450,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4462,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4475,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -3985,7 +4509,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3997,7 +4521,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4010,7 +4534,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -4033,7 +4557,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4045,7 +4569,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4058,7 +4582,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -4090,7 +4614,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4626,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4639,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 type ObserveCommitsRequest struct {
@@ -4133,7 +4657,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4669,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4682,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -4206,7 +4730,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4218,7 +4742,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4231,7 +4755,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -4256,7 +4780,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4792,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4805,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -4324,7 +4848,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4860,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4873,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Change) GetCommit() string {
@@ -4374,7 +4898,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4910,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4923,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 // A culprit to revert. It is empty if there is none.
@@ -4415,7 +4939,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4427,7 +4951,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4440,7 +4964,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -4484,7 +5008,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4496,7 +5020,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +5033,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -4552,7 +5076,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4564,7 +5088,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4577,7 +5101,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -4611,7 +5135,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4623,7 +5147,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4636,7 +5160,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -4665,7 +5189,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4677,7 +5201,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4690,7 +5214,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -4747,18 +5271,59 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\x06\n" +
-	"\x04Done\"n\n" +
+	"\x04Done\"\x89\x01\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\aservice\x18\x02 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12\x14\n" +
-	"\x05retry\x18\x03 \x01(\bR\x05retry\"\xb7\x01\n" +
+	"\x05retry\x18\x03 \x01(\bR\x05retry\x12\x19\n" +
+	"\broll_out\x18Z \x01(\bR\arollOut\"\x81\x02\n" +
 	"\x14ApplyServiceResponse\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\x01 \x01(\rR\thostCount\x12#\n" +
 	"\rneeds_rollout\x18\x02 \x01(\bR\fneedsRollout\x12#\n" +
 	"\rbarred_builds\x18\n" +
 	" \x03(\tR\fbarredBuilds\x126\n" +
-	"\x17settings_withdrawn_with\x18\v \x01(\tR\x15settingsWithdrawnWith\"R\n" +
+	"\x17settings_withdrawn_with\x18\v \x01(\tR\x15settingsWithdrawnWith\x12H\n" +
+	"\x10pending_settings\x18Z \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\x83\x01\n" +
+	"\x10SetSecretRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\x12\x19\n" +
+	"\broll_out\x18\x05 \x01(\bR\arollOut\"w\n" +
+	"\x11SetSecretResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12H\n" +
+	"\x10pending_settings\x18\x02 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\xf6\x01\n" +
+	"\x06Secret\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\x12%\n" +
+	"\x03set\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\x03set\x12\x15\n" +
+	"\x06set_by\x18\x06 \x01(\tR\x05setBy\x12\x16\n" +
+	"\x06binary\x18\a \x01(\bR\x06binary\x12\x1e\n" +
+	"\n" +
+	"ciphertext\x18\b \x01(\fR\n" +
+	"ciphertext\x12\x1e\n" +
+	"\n" +
+	"generation\x18\t \x01(\rR\n" +
+	"generation\".\n" +
+	"\x12ListSecretsRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"E\n" +
+	"\x13ListSecretsResponse\x12.\n" +
+	"\asecrets\x18\x01 \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\"U\n" +
+	"\x13DeleteSecretRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"A\n" +
+	"\x13FetchSecretsRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\"\x99\x01\n" +
+	"\x14FetchSecretsResponse\x12F\n" +
+	"\x06values\x18\x01 \x03(\v2..fleetwave.v1.FetchSecretsResponse.ValuesEntryR\x06values\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"R\n" +
 	"\fServiceOrder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -4787,11 +5352,12 @@ const file_control_proto_rawDesc = "" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\"n\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\"\x89\x01\n" +
 	"\x0fPendingSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
 	"\achanges\x18\x02 \x03(\tR\achanges\x12%\n" +
-	"\x0ewithdrawn_with\x18\x03 \x01(\tR\rwithdrawnWith\"\x15\n" +
+	"\x0ewithdrawn_with\x18\x03 \x01(\tR\rwithdrawnWith\x12\x19\n" +
+	"\broll_out\x18\x04 \x01(\bR\arollOut\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
 	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\x93\x01\n" +
@@ -4915,12 +5481,13 @@ const file_control_proto_rawDesc = "" +
 	"\rACTION_RETIRE\x10\x03\x12\x11\n" +
 	"\rACTION_REVOKE\x10\x04\"'\n" +
 	"\x13RevokeTokensRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"y\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\xa9\x01\n" +
 	"\x12CreateTokenRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"S\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12.\n" +
+	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\"S\n" +
 	"\x13CreateTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"R\n" +
@@ -5108,7 +5675,7 @@ const file_control_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x17\n" +
 	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x1c\n" +
-	"\tconflicts\x18\x14 \x01(\bR\tconflicts2\xa8\x11\n" +
+	"\tconflicts\x18\x14 \x01(\bR\tconflicts2\x91\x13\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -5116,7 +5683,10 @@ const file_control_proto_rawDesc = "" +
 	"GetService\x12\x1f.fleetwave.v1.GetServiceRequest\x1a .fleetwave.v1.GetServiceResponse\x12U\n" +
 	"\fListServices\x12!.fleetwave.v1.ListServicesRequest\x1a\".fleetwave.v1.ListServicesResponse\x128\n" +
 	"\x06Freeze\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x126\n" +
-	"\x04Thaw\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12X\n" +
+	"\x04Thaw\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12L\n" +
+	"\tSetSecret\x12\x1e.fleetwave.v1.SetSecretRequest\x1a\x1f.fleetwave.v1.SetSecretResponse\x12R\n" +
+	"\vListSecrets\x12 .fleetwave.v1.ListSecretsRequest\x1a!.fleetwave.v1.ListSecretsResponse\x12E\n" +
+	"\fDeleteSecret\x12!.fleetwave.v1.DeleteSecretRequest\x1a\x12.fleetwave.v1.Done\x12X\n" +
 	"\rRegisterBuild\x12\".fleetwave.v1.RegisterBuildRequest\x1a#.fleetwave.v1.RegisterBuildResponse\x12>\n" +
 	"\bGetBuild\x12\x1d.fleetwave.v1.GetBuildRequest\x1a\x13.fleetwave.v1.Build\x12H\n" +
 	"\fStartRollout\x12!.fleetwave.v1.StartRolloutRequest\x1a\x15.fleetwave.v1.Rollout\x12D\n" +
@@ -5148,12 +5718,13 @@ const file_control_proto_rawDesc = "" +
 	"\x06Record\x12\x1b.fleetwave.v1.RecordRequest\x1a\x12.fleetwave.v1.Done2\x9c\x01\n" +
 	"\x06Status\x12F\n" +
 	"\tGetStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse\x12J\n" +
-	"\vWatchStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse0\x012\xcf\x01\n" +
+	"\vWatchStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse0\x012\xa6\x02\n" +
 	"\n" +
 	"Membership\x12>\n" +
 	"\x05Enrol\x12\x1a.fleetwave.v1.EnrolRequest\x1a\x19.fleetwave.v1.Credentials\x12>\n" +
 	"\x05Renew\x12\x1a.fleetwave.v1.RenewRequest\x1a\x19.fleetwave.v1.Credentials\x12A\n" +
-	"\tGetRoster\x12\x1e.fleetwave.v1.GetRosterRequest\x1a\x14.fleetwave.v1.Signed2\xd5\x03\n" +
+	"\tGetRoster\x12\x1e.fleetwave.v1.GetRosterRequest\x1a\x14.fleetwave.v1.Signed\x12U\n" +
+	"\fFetchSecrets\x12!.fleetwave.v1.FetchSecretsRequest\x1a\".fleetwave.v1.FetchSecretsResponse2\xd5\x03\n" +
 	"\bBuilding\x12I\n" +
 	"\x0eObserveCommits\x12#.fleetwave.v1.ObserveCommitsRequest\x1a\x12.fleetwave.v1.Done\x12R\n" +
 	"\vClaimCommit\x12 .fleetwave.v1.ClaimCommitRequest\x1a!.fleetwave.v1.ClaimCommitResponse\x12R\n" +
@@ -5175,7 +5746,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -5183,231 +5754,254 @@ var file_control_proto_goTypes = []any{
 	(*Done)(nil),                        // 3: fleetwave.v1.Done
 	(*ApplyServiceRequest)(nil),         // 4: fleetwave.v1.ApplyServiceRequest
 	(*ApplyServiceResponse)(nil),        // 5: fleetwave.v1.ApplyServiceResponse
-	(*ServiceOrder)(nil),                // 6: fleetwave.v1.ServiceOrder
-	(*GetServiceRequest)(nil),           // 7: fleetwave.v1.GetServiceRequest
-	(*GetServiceResponse)(nil),          // 8: fleetwave.v1.GetServiceResponse
-	(*GoalView)(nil),                    // 9: fleetwave.v1.GoalView
-	(*PendingSettings)(nil),             // 10: fleetwave.v1.PendingSettings
-	(*ListServicesRequest)(nil),         // 11: fleetwave.v1.ListServicesRequest
-	(*ListServicesResponse)(nil),        // 12: fleetwave.v1.ListServicesResponse
-	(*RegisterBuildRequest)(nil),        // 13: fleetwave.v1.RegisterBuildRequest
-	(*RegisterBuildResponse)(nil),       // 14: fleetwave.v1.RegisterBuildResponse
-	(*BuildSignature)(nil),              // 15: fleetwave.v1.BuildSignature
-	(*GetBuildRequest)(nil),             // 16: fleetwave.v1.GetBuildRequest
-	(*StartRolloutRequest)(nil),         // 17: fleetwave.v1.StartRolloutRequest
-	(*GetRolloutRequest)(nil),           // 18: fleetwave.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),         // 19: fleetwave.v1.ListRolloutsRequest
-	(*ListRolloutsResponse)(nil),        // 20: fleetwave.v1.ListRolloutsResponse
-	(*RollbackRequest)(nil),             // 21: fleetwave.v1.RollbackRequest
-	(*LiftBarRequest)(nil),              // 22: fleetwave.v1.LiftBarRequest
-	(*SteerRequest)(nil),                // 23: fleetwave.v1.SteerRequest
-	(*GetCommitRequest)(nil),            // 24: fleetwave.v1.GetCommitRequest
-	(*GetCommitResponse)(nil),           // 25: fleetwave.v1.GetCommitResponse
-	(*RebuildRequest)(nil),              // 26: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 27: fleetwave.v1.ListCommitsRequest
-	(*ListCommitsResponse)(nil),         // 28: fleetwave.v1.ListCommitsResponse
-	(*ListHostsRequest)(nil),            // 29: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 30: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 31: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 32: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 33: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 34: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 35: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 36: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 37: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 38: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 39: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 40: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 41: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 42: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 43: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 44: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 45: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 46: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 47: fleetwave.v1.BackupPart
-	(*RestoreResponse)(nil),             // 48: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 49: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 50: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 51: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 52: fleetwave.v1.ServiceStatus
-	(*CanaryStatus)(nil),                // 53: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 54: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 55: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 56: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 57: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 58: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 59: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 60: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 61: fleetwave.v1.Credentials
-	(*GetRosterRequest)(nil),            // 62: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 63: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 64: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 65: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 66: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 67: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 68: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 69: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 70: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 71: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 72: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 73: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	(*Service)(nil),                     // 74: fleetwave.v1.Service
-	(*Selector)(nil),                    // 75: fleetwave.v1.Selector
-	(*Release)(nil),                     // 76: fleetwave.v1.Release
-	(*Stage)(nil),                       // 77: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 78: fleetwave.v1.Signed
-	(*Node)(nil),                        // 79: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 80: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 81: fleetwave.v1.Commit
-	(Role)(0),                           // 82: fleetwave.v1.Role
-	(*Limits)(nil),                      // 83: fleetwave.v1.Limits
+	(*SetSecretRequest)(nil),            // 6: fleetwave.v1.SetSecretRequest
+	(*SetSecretResponse)(nil),           // 7: fleetwave.v1.SetSecretResponse
+	(*Secret)(nil),                      // 8: fleetwave.v1.Secret
+	(*ListSecretsRequest)(nil),          // 9: fleetwave.v1.ListSecretsRequest
+	(*ListSecretsResponse)(nil),         // 10: fleetwave.v1.ListSecretsResponse
+	(*DeleteSecretRequest)(nil),         // 11: fleetwave.v1.DeleteSecretRequest
+	(*FetchSecretsRequest)(nil),         // 12: fleetwave.v1.FetchSecretsRequest
+	(*FetchSecretsResponse)(nil),        // 13: fleetwave.v1.FetchSecretsResponse
+	(*ServiceOrder)(nil),                // 14: fleetwave.v1.ServiceOrder
+	(*GetServiceRequest)(nil),           // 15: fleetwave.v1.GetServiceRequest
+	(*GetServiceResponse)(nil),          // 16: fleetwave.v1.GetServiceResponse
+	(*GoalView)(nil),                    // 17: fleetwave.v1.GoalView
+	(*PendingSettings)(nil),             // 18: fleetwave.v1.PendingSettings
+	(*ListServicesRequest)(nil),         // 19: fleetwave.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),        // 20: fleetwave.v1.ListServicesResponse
+	(*RegisterBuildRequest)(nil),        // 21: fleetwave.v1.RegisterBuildRequest
+	(*RegisterBuildResponse)(nil),       // 22: fleetwave.v1.RegisterBuildResponse
+	(*BuildSignature)(nil),              // 23: fleetwave.v1.BuildSignature
+	(*GetBuildRequest)(nil),             // 24: fleetwave.v1.GetBuildRequest
+	(*StartRolloutRequest)(nil),         // 25: fleetwave.v1.StartRolloutRequest
+	(*GetRolloutRequest)(nil),           // 26: fleetwave.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),         // 27: fleetwave.v1.ListRolloutsRequest
+	(*ListRolloutsResponse)(nil),        // 28: fleetwave.v1.ListRolloutsResponse
+	(*RollbackRequest)(nil),             // 29: fleetwave.v1.RollbackRequest
+	(*LiftBarRequest)(nil),              // 30: fleetwave.v1.LiftBarRequest
+	(*SteerRequest)(nil),                // 31: fleetwave.v1.SteerRequest
+	(*GetCommitRequest)(nil),            // 32: fleetwave.v1.GetCommitRequest
+	(*GetCommitResponse)(nil),           // 33: fleetwave.v1.GetCommitResponse
+	(*RebuildRequest)(nil),              // 34: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 35: fleetwave.v1.ListCommitsRequest
+	(*ListCommitsResponse)(nil),         // 36: fleetwave.v1.ListCommitsResponse
+	(*ListHostsRequest)(nil),            // 37: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 38: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 39: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 40: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 41: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 42: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 43: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 44: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 45: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 46: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 47: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 48: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 49: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 50: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 51: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 52: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 53: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 54: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 55: fleetwave.v1.BackupPart
+	(*RestoreResponse)(nil),             // 56: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 57: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 58: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 59: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 60: fleetwave.v1.ServiceStatus
+	(*CanaryStatus)(nil),                // 61: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 62: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 63: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 64: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 65: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 66: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 67: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 68: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 69: fleetwave.v1.Credentials
+	(*GetRosterRequest)(nil),            // 70: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 71: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 72: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 73: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 74: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 75: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 76: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 77: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 78: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 79: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 80: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 81: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 82: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	(*Service)(nil),                     // 83: fleetwave.v1.Service
 	(*Stamp)(nil),                       // 84: fleetwave.v1.Stamp
-	(*CanaryRun)(nil),                   // 85: fleetwave.v1.CanaryRun
-	(*Build)(nil),                       // 86: fleetwave.v1.Build
+	(*Selector)(nil),                    // 85: fleetwave.v1.Selector
+	(*Release)(nil),                     // 86: fleetwave.v1.Release
+	(*Stage)(nil),                       // 87: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 88: fleetwave.v1.Signed
+	(*Node)(nil),                        // 89: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 90: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 91: fleetwave.v1.Commit
+	(Role)(0),                           // 92: fleetwave.v1.Role
+	(*Limits)(nil),                      // 93: fleetwave.v1.Limits
+	(*CanaryRun)(nil),                   // 94: fleetwave.v1.CanaryRun
+	(*Build)(nil),                       // 95: fleetwave.v1.Build
 }
 var file_control_proto_depIdxs = []int32{
-	74, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	74, // 1: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	9,  // 2: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
-	10, // 3: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	75, // 4: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	76, // 5: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	76, // 6: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	76, // 7: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	77, // 8: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
-	8,  // 9: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	78, // 10: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	79, // 11: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	80, // 12: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	0,  // 13: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	81, // 14: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	25, // 15: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	81, // 16: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	75, // 17: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	31, // 18: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	79, // 19: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	32, // 20: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,  // 21: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	82, // 22: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	83, // 23: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	40, // 24: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	84, // 25: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	79, // 26: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	2,  // 27: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	79, // 28: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	52, // 29: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	84, // 30: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	80, // 31: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	55, // 32: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	56, // 33: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	58, // 34: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	10, // 35: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	54, // 36: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	53, // 37: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	81, // 38: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	85, // 39: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	55, // 40: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	58, // 41: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	57, // 42: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	55, // 43: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	79, // 44: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	78, // 45: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	81, // 46: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	73, // 47: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	74, // 48: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	81, // 49: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	66, // 50: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	74, // 51: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	66, // 52: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	4,  // 53: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	6,  // 54: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	7,  // 55: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	11, // 56: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	6,  // 57: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	6,  // 58: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	13, // 59: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	16, // 60: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	17, // 61: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	18, // 62: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	19, // 63: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	21, // 64: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	22, // 65: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	23, // 66: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	24, // 67: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	27, // 68: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	26, // 69: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	29, // 70: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	33, // 71: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	35, // 72: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	34, // 73: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	37, // 74: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	38, // 75: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	44, // 76: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	46, // 77: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	45, // 78: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	45, // 79: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	41, // 80: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	43, // 81: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	47, // 82: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	49, // 83: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	50, // 84: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	50, // 85: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	59, // 86: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	60, // 87: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	62, // 88: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	63, // 89: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	64, // 90: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	70, // 91: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	72, // 92: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	67, // 93: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	69, // 94: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,  // 95: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,  // 96: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	8,  // 97: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	12, // 98: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,  // 99: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,  // 100: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	14, // 101: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	86, // 102: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	80, // 103: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	80, // 104: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	20, // 105: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	80, // 106: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,  // 107: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	80, // 108: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	25, // 109: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	28, // 110: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,  // 111: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	30, // 112: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	79, // 113: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	36, // 114: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,  // 115: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,  // 116: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	39, // 117: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,  // 118: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	47, // 119: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,  // 120: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,  // 121: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	42, // 122: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,  // 123: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	48, // 124: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,  // 125: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	51, // 126: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	51, // 127: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	61, // 128: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	61, // 129: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	78, // 130: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	3,  // 131: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	65, // 132: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	71, // 133: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,  // 134: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	68, // 135: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,  // 136: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	95, // [95:137] is the sub-list for method output_type
-	53, // [53:95] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	83,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	18,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	18,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	84,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
+	81,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	83,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	17,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
+	18,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	85,  // 9: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	86,  // 10: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	86,  // 11: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	86,  // 12: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	87,  // 13: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	16,  // 14: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	88,  // 15: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	89,  // 16: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	90,  // 17: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	0,   // 18: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	91,  // 19: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	33,  // 20: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	91,  // 21: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	85,  // 22: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	39,  // 23: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	89,  // 24: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	40,  // 25: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 26: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	92,  // 27: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	85,  // 28: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	93,  // 29: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	48,  // 30: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	84,  // 31: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	89,  // 32: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	2,   // 33: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	89,  // 34: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	60,  // 35: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	84,  // 36: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	90,  // 37: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	63,  // 38: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	64,  // 39: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	66,  // 40: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	18,  // 41: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	62,  // 42: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	61,  // 43: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	91,  // 44: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	94,  // 45: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	63,  // 46: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	66,  // 47: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	65,  // 48: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	63,  // 49: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	89,  // 50: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	88,  // 51: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	91,  // 52: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	82,  // 53: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	83,  // 54: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	91,  // 55: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	74,  // 56: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	83,  // 57: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	74,  // 58: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	4,   // 59: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 60: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 61: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	19,  // 62: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 63: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 64: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 65: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 66: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 67: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	21,  // 68: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	24,  // 69: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	25,  // 70: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	26,  // 71: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	27,  // 72: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	29,  // 73: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	30,  // 74: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	31,  // 75: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	32,  // 76: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	35,  // 77: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	34,  // 78: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 79: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	41,  // 80: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	43,  // 81: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	42,  // 82: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	45,  // 83: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	46,  // 84: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	52,  // 85: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	54,  // 86: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	53,  // 87: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	53,  // 88: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	49,  // 89: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	51,  // 90: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	55,  // 91: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	57,  // 92: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	58,  // 93: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	58,  // 94: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	67,  // 95: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	68,  // 96: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	70,  // 97: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 98: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	71,  // 99: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	72,  // 100: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	78,  // 101: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	80,  // 102: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	75,  // 103: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	77,  // 104: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 105: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 106: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 107: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	20,  // 108: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 109: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 110: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 111: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 112: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 113: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	22,  // 114: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	95,  // 115: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	90,  // 116: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	90,  // 117: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	28,  // 118: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	90,  // 119: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 120: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	90,  // 121: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	33,  // 122: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	36,  // 123: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,   // 124: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	38,  // 125: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	89,  // 126: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	44,  // 127: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 128: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 129: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	47,  // 130: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 131: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	55,  // 132: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 133: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 134: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	50,  // 135: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 136: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	56,  // 137: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 138: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	59,  // 139: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	59,  // 140: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	69,  // 141: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	69,  // 142: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	88,  // 143: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 144: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 145: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	73,  // 146: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	79,  // 147: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 148: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	76,  // 149: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 150: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	105, // [105:151] is the sub-list for method output_type
+	59,  // [59:105] is the sub-list for method input_type
+	59,  // [59:59] is the sub-list for extension type_name
+	59,  // [59:59] is the sub-list for extension extendee
+	0,   // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -5422,7 +6016,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   71,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

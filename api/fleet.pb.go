@@ -415,7 +415,7 @@ func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CanaryRun_Result.Descriptor instead.
 func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -778,8 +778,10 @@ type Keys struct {
 	OldestTrusted uint32      `protobuf:"varint,3,opt,name=oldest_trusted,json=oldestTrusted,proto3" json:"oldest_trusted,omitempty"`
 	Rotated       *Stamp      `protobuf:"bytes,4,opt,name=rotated,proto3" json:"rotated,omitempty"`
 	Envelopes     []*Envelope `protobuf:"bytes,5,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The keys with which earlier generations encrypted services' secrets, encrypted with this generation's.
+	FormerSecretKeys []byte `protobuf:"bytes,90,opt,name=former_secret_keys,json=formerSecretKeys,proto3" json:"former_secret_keys,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Keys) Reset() {
@@ -843,6 +845,13 @@ func (x *Keys) GetRotated() *Stamp {
 func (x *Keys) GetEnvelopes() []*Envelope {
 	if x != nil {
 		return x.Envelopes
+	}
+	return nil
+}
+
+func (x *Keys) GetFormerSecretKeys() []byte {
+	if x != nil {
+		return x.FormerSecretKeys
 	}
 	return nil
 }
@@ -1245,7 +1254,11 @@ type Run struct {
 	// Started in the build's folder.
 	Command []string          `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"`
 	Env     map[string]string `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Front   Run_Front         `protobuf:"varint,3,opt,name=front,proto3,enum=fleetwave.v1.Run_Front" json:"front,omitempty"`
+	// The variables that come from secrets, by the variable's name.
+	Secrets map[string]*SecretRef `protobuf:"bytes,90,rep,name=secrets,proto3" json:"secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Each override that selects a host replaces variables there, in order.
+	Overrides []*Override `protobuf:"bytes,91,rep,name=overrides,proto3" json:"overrides,omitempty"`
+	Front     Run_Front   `protobuf:"varint,3,opt,name=front,proto3,enum=fleetwave.v1.Run_Front" json:"front,omitempty"`
 	// Where clients connect, as ":8080" or "127.0.0.1:8080".
 	Listen string  `protobuf:"bytes,4,opt,name=listen,proto3" json:"listen,omitempty"`
 	Health *Health `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
@@ -1302,6 +1315,20 @@ func (x *Run) GetCommand() []string {
 func (x *Run) GetEnv() map[string]string {
 	if x != nil {
 		return x.Env
+	}
+	return nil
+}
+
+func (x *Run) GetSecrets() map[string]*SecretRef {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+func (x *Run) GetOverrides() []*Override {
+	if x != nil {
+		return x.Overrides
 	}
 	return nil
 }
@@ -1432,6 +1459,138 @@ func (x *Resources) GetProcesses() uint32 {
 	return 0
 }
 
+// Variables that differ on some hosts.
+type Override struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         *Selector              `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Env           map[string]string      `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Secrets       map[string]*SecretRef  `protobuf:"bytes,3,rep,name=secrets,proto3" json:"secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Override) Reset() {
+	*x = Override{}
+	mi := &file_fleet_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Override) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Override) ProtoMessage() {}
+
+func (x *Override) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Override.ProtoReflect.Descriptor instead.
+func (*Override) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Override) GetHosts() *Selector {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Override) GetEnv() map[string]string {
+	if x != nil {
+		return x.Env
+	}
+	return nil
+}
+
+func (x *Override) GetSecrets() map[string]*SecretRef {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+// Names one version of one of a service's secrets. It holds nothing from which the value could be worked out.
+type SecretRef struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The variable holds the path of a file with the value, instead of the value.
+	AsFile bool `protobuf:"varint,2,opt,name=as_file,json=asFile,proto3" json:"as_file,omitempty"`
+	// The controllers fill these in with the secret's newest version. A restore can reuse a number, but never an id.
+	Version       uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecretRef) Reset() {
+	*x = SecretRef{}
+	mi := &file_fleet_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecretRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecretRef) ProtoMessage() {}
+
+func (x *SecretRef) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecretRef.ProtoReflect.Descriptor instead.
+func (*SecretRef) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SecretRef) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SecretRef) GetAsFile() bool {
+	if x != nil {
+		return x.AsFile
+	}
+	return false
+}
+
+func (x *SecretRef) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SecretRef) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // With no check named, a program is healthy while it lives and, if it has a $PORT, accepts connections.
 type Health struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1448,7 +1607,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1619,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1632,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{12}
+	return file_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Health) GetHttpPath() string {
@@ -1528,7 +1687,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1699,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1712,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{13}
+	return file_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Selector) GetLabels() map[string]*Values {
@@ -1572,7 +1731,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1743,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1756,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14}
+	return file_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Values) GetAnyOf() []string {
@@ -1628,7 +1787,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1799,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1812,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15}
+	return file_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Policy) GetWavesPercent() []float64 {
@@ -1724,7 +1883,7 @@ type Canaries struct {
 
 func (x *Canaries) Reset() {
 	*x = Canaries{}
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1895,7 @@ func (x *Canaries) String() string {
 func (*Canaries) ProtoMessage() {}
 
 func (x *Canaries) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1908,7 @@ func (x *Canaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canaries.ProtoReflect.Descriptor instead.
 func (*Canaries) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16}
+	return file_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Canaries) GetHosts() *Selector {
@@ -1794,7 +1953,7 @@ type CanaryRun struct {
 
 func (x *CanaryRun) Reset() {
 	*x = CanaryRun{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1965,7 @@ func (x *CanaryRun) String() string {
 func (*CanaryRun) ProtoMessage() {}
 
 func (x *CanaryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1978,7 @@ func (x *CanaryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRun.ProtoReflect.Descriptor instead.
 func (*CanaryRun) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CanaryRun) GetId() string {
@@ -1918,7 +2077,7 @@ type TrafficPolicy struct {
 
 func (x *TrafficPolicy) Reset() {
 	*x = TrafficPolicy{}
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2089,7 @@ func (x *TrafficPolicy) String() string {
 func (*TrafficPolicy) ProtoMessage() {}
 
 func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2102,7 @@ func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficPolicy.ProtoReflect.Descriptor instead.
 func (*TrafficPolicy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TrafficPolicy) GetObserveOnly() bool {
@@ -1972,7 +2131,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2143,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2156,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RequestCounts) GetFailed() uint64 {
@@ -2036,7 +2195,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2207,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2220,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Comparison) GetName() string {
@@ -2145,7 +2304,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2316,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2329,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Build) GetId() string {
@@ -2238,15 +2397,17 @@ type Release struct {
 	Run       *Run   `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
 	SizeBytes int64  `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The rollout that introduced the release. Hosts count failures by rollout, so a second attempt starts with none.
-	Rollout       string `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	Commit        string `protobuf:"bytes,6,opt,name=commit,proto3" json:"commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rollout string `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Commit  string `protobuf:"bytes,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The revision of the service's settings that run comes from.
+	SettingsRevision uint32 `protobuf:"varint,90,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2419,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2432,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Release) GetId() string {
@@ -2316,6 +2477,13 @@ func (x *Release) GetCommit() string {
 	return ""
 }
 
+func (x *Release) GetSettingsRevision() uint32 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
 // A build to fetch ahead of need.
 type Stage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2334,7 +2502,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2514,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2527,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Stage) GetBuild() string {
@@ -2417,6 +2585,8 @@ type Goal struct {
 	UnchangedSince map[string]uint64 `protobuf:"bytes,7,rep,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The builds that every member should fetch, most urgent first.
 	Stage []*Stage `protobuf:"bytes,9,rep,name=stage,proto3" json:"stage,omitempty"`
+	// The variables of settings that are about to roll out, if they use secrets, so that members can fetch those early.
+	UpcomingSecrets *Run `protobuf:"bytes,90,opt,name=upcoming_secrets,json=upcomingSecrets,proto3" json:"upcoming_secrets,omitempty"`
 	// The builds most recently withdrawn after a success.
 	Withdrawn []string `protobuf:"bytes,10,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The service has been deleted, and no host is to run it.
@@ -2431,7 +2601,7 @@ type Goal struct {
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2613,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2626,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Goal) GetService() string {
@@ -2515,6 +2685,13 @@ func (x *Goal) GetStage() []*Stage {
 	return nil
 }
 
+func (x *Goal) GetUpcomingSecrets() *Run {
+	if x != nil {
+		return x.UpcomingSecrets
+	}
+	return nil
+}
+
 func (x *Goal) GetWithdrawn() []string {
 	if x != nil {
 		return x.Withdrawn
@@ -2567,7 +2744,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2756,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2769,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{25}
+	return file_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -2655,7 +2832,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2844,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2857,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -2726,6 +2903,8 @@ type Rollout struct {
 	// release has the settings of the stable one instead.
 	SettingsRevision uint32 `protobuf:"varint,50,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	SettingsWithheld bool   `protobuf:"varint,51,opt,name=settings_withheld,json=settingsWithheld,proto3" json:"settings_withheld,omitempty"`
+	// The leader started it, to bring new settings to the stable build.
+	SettingsOnly bool `protobuf:"varint,90,opt,name=settings_only,json=settingsOnly,proto3" json:"settings_only,omitempty"`
 	// Until the rollout ends: the members that are out of the count because they are canaries.
 	CanaryHosts   []byte `protobuf:"bytes,100,opt,name=canary_hosts,json=canaryHosts,proto3" json:"canary_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2734,7 +2913,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2925,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2938,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Rollout) GetId() string {
@@ -2895,6 +3074,13 @@ func (x *Rollout) GetSettingsWithheld() bool {
 	return false
 }
 
+func (x *Rollout) GetSettingsOnly() bool {
+	if x != nil {
+		return x.SettingsOnly
+	}
+	return false
+}
+
 func (x *Rollout) GetCanaryHosts() []byte {
 	if x != nil {
 		return x.CanaryHosts
@@ -2922,7 +3108,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3120,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3133,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -3012,7 +3198,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3210,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3223,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29}
+	return file_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -3115,7 +3301,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3313,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3326,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{30}
+	return file_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Notification) GetType() string {
@@ -3195,7 +3381,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3393,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3406,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{31}
+	return file_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MissingHost) GetName() string {
@@ -3249,7 +3435,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3447,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3460,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{32}
+	return file_fleet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -3323,7 +3509,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3521,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3534,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{33}
+	return file_fleet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -3445,7 +3631,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3643,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3656,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{34}
+	return file_fleet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Commit) GetId() string {
@@ -3717,7 +3903,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06limits\x18\x04 \x01(\v2\x14.fleetwave.v1.LimitsR\x06limits\x12*\n" +
 	"\x11host_number_limit\x18\x05 \x01(\rR\x0fhostNumberLimit\x12&\n" +
 	"\x04keys\x18\x14 \x01(\v2\x12.fleetwave.v1.KeysR\x04keys\x12+\n" +
-	"\x11token_revocations\x18\x15 \x01(\rR\x10tokenRevocations\"\xc6\x01\n" +
+	"\x11token_revocations\x18\x15 \x01(\rR\x10tokenRevocations\"\xf4\x01\n" +
 	"\x04Keys\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -3725,7 +3911,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12%\n" +
 	"\x0eoldest_trusted\x18\x03 \x01(\rR\roldestTrusted\x12-\n" +
 	"\arotated\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\arotated\x124\n" +
-	"\tenvelopes\x18\x05 \x03(\v2\x16.fleetwave.v1.EnvelopeR\tenvelopes\"A\n" +
+	"\tenvelopes\x18\x05 \x03(\v2\x16.fleetwave.v1.EnvelopeR\tenvelopes\x12,\n" +
+	"\x12former_secret_keys\x18Z \x01(\fR\x10formerSecretKeys\"A\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x16\n" +
@@ -3762,10 +3949,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05paths\x18\x17 \x03(\tR\x05paths\"7\n" +
 	"\tOnCulprit\x12\x13\n" +
 	"\x0fON_CULPRIT_WAIT\x10\x00\x12\x15\n" +
-	"\x11ON_CULPRIT_REVERT\x10\x01\"\x87\x05\n" +
+	"\x11ON_CULPRIT_REVERT\x10\x01\"\xcc\x06\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
-	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x12-\n" +
+	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x128\n" +
+	"\asecrets\x18Z \x03(\v2\x1e.fleetwave.v1.Run.SecretsEntryR\asecrets\x124\n" +
+	"\toverrides\x18[ \x03(\v2\x16.fleetwave.v1.OverrideR\toverrides\x12-\n" +
 	"\x05front\x18\x03 \x01(\x0e2\x17.fleetwave.v1.Run.FrontR\x05front\x12\x16\n" +
 	"\x06listen\x18\x04 \x01(\tR\x06listen\x12,\n" +
 	"\x06health\x18\x05 \x01(\v2\x14.fleetwave.v1.HealthR\x06health\x12\x19\n" +
@@ -3779,7 +3968,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06limits\x18) \x01(\v2\x17.fleetwave.v1.ResourcesR\x06limits\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"r\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aS\n" +
+	"\fSecretsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.fleetwave.v1.SecretRefR\x05value:\x028\x01\"r\n" +
 	"\x05Front\x12\x15\n" +
 	"\x11FRONT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tFRONT_TCP\x10\x01\x12\x0e\n" +
@@ -3796,7 +3988,22 @@ const file_fleet_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x01 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
 	"cpu_millis\x18\x02 \x01(\x03R\tcpuMillis\x12\x1c\n" +
-	"\tprocesses\x18\x03 \x01(\rR\tprocesses\"\xc5\x01\n" +
+	"\tprocesses\x18\x03 \x01(\rR\tprocesses\"\xb7\x02\n" +
+	"\bOverride\x12,\n" +
+	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x121\n" +
+	"\x03env\x18\x02 \x03(\v2\x1f.fleetwave.v1.Override.EnvEntryR\x03env\x12=\n" +
+	"\asecrets\x18\x03 \x03(\v2#.fleetwave.v1.Override.SecretsEntryR\asecrets\x1a6\n" +
+	"\bEnvEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aS\n" +
+	"\fSecretsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.fleetwave.v1.SecretRefR\x05value:\x028\x01\"b\n" +
+	"\tSecretRef\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\aas_file\x18\x02 \x01(\bR\x06asFile\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\"\xc5\x01\n" +
 	"\x06Health\x12\x1b\n" +
 	"\thttp_path\x18\x01 \x01(\tR\bhttpPath\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x1f\n" +
@@ -3883,7 +4090,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06stores\x18\x06 \x03(\tR\x06stores\x12\x18\n" +
 	"\aservice\x18\a \x01(\tR\aservice\x12\x1f\n" +
 	"\vupload_base\x18\x0f \x01(\tR\n" +
-	"uploadBase\"\xa5\x01\n" +
+	"uploadBase\"\xd2\x01\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +
@@ -3891,7 +4098,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12\x18\n" +
 	"\arollout\x18\x05 \x01(\tR\arollout\x12\x16\n" +
-	"\x06commit\x18\x06 \x01(\tR\x06commit\"\x89\x01\n" +
+	"\x06commit\x18\x06 \x01(\tR\x06commit\x12+\n" +
+	"\x11settings_revision\x18Z \x01(\rR\x10settingsRevision\"\x89\x01\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
@@ -3899,7 +4107,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vfrom_stores\x18d \x01(\bR\n" +
-	"fromStores\"\xcc\x04\n" +
+	"fromStores\"\x8a\x05\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -3908,7 +4116,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06stable\x18\x04 \x01(\v2\x15.fleetwave.v1.ReleaseR\x06stable\x121\n" +
 	"\bfallback\x18\x05 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\x12O\n" +
 	"\x0funchanged_since\x18\a \x03(\v2&.fleetwave.v1.Goal.UnchangedSinceEntryR\x0eunchangedSince\x12)\n" +
-	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
+	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12<\n" +
+	"\x10upcoming_secrets\x18Z \x01(\v2\x11.fleetwave.v1.RunR\x0fupcomingSecrets\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
 	"\adeleted\x18\v \x01(\bR\adeleted\x125\n" +
@@ -3928,7 +4137,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\afollows\x18d \x01(\tR\afollows\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\xf7\x05\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\x9c\x06\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -3953,7 +4162,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0echosen_because\x18\x10 \x01(\tR\rchosenBecause\x12\x17\n" +
 	"\alost_ms\x18\x1e \x01(\x03R\x06lostMs\x12+\n" +
 	"\x11settings_revision\x182 \x01(\rR\x10settingsRevision\x12+\n" +
-	"\x11settings_withheld\x183 \x01(\bR\x10settingsWithheld\x12!\n" +
+	"\x11settings_withheld\x183 \x01(\bR\x10settingsWithheld\x12#\n" +
+	"\rsettings_only\x18Z \x01(\bR\fsettingsOnly\x12!\n" +
 	"\fcanary_hosts\x18d \x01(\fR\vcanaryHosts\"\xdc\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
@@ -4069,7 +4279,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -4090,37 +4300,42 @@ var file_fleet_proto_goTypes = []any{
 	(*Source)(nil),        // 16: fleetwave.v1.Source
 	(*Run)(nil),           // 17: fleetwave.v1.Run
 	(*Resources)(nil),     // 18: fleetwave.v1.Resources
-	(*Health)(nil),        // 19: fleetwave.v1.Health
-	(*Selector)(nil),      // 20: fleetwave.v1.Selector
-	(*Values)(nil),        // 21: fleetwave.v1.Values
-	(*Policy)(nil),        // 22: fleetwave.v1.Policy
-	(*Canaries)(nil),      // 23: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 24: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 25: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 26: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 27: fleetwave.v1.Comparison
-	(*Build)(nil),         // 28: fleetwave.v1.Build
-	(*Release)(nil),       // 29: fleetwave.v1.Release
-	(*Stage)(nil),         // 30: fleetwave.v1.Stage
-	(*Goal)(nil),          // 31: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 32: fleetwave.v1.Assignment
-	(*PermitScope)(nil),   // 33: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 34: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 35: fleetwave.v1.Wave
-	(*Ending)(nil),        // 36: fleetwave.v1.Ending
-	(*Notification)(nil),  // 37: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 38: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 39: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 40: fleetwave.v1.Revert
-	(*Commit)(nil),        // 41: fleetwave.v1.Commit
-	nil,                   // 42: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 43: fleetwave.v1.Run.EnvEntry
-	nil,                   // 44: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 45: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Override)(nil),      // 19: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 20: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 21: fleetwave.v1.Health
+	(*Selector)(nil),      // 22: fleetwave.v1.Selector
+	(*Values)(nil),        // 23: fleetwave.v1.Values
+	(*Policy)(nil),        // 24: fleetwave.v1.Policy
+	(*Canaries)(nil),      // 25: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 26: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 27: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 28: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 29: fleetwave.v1.Comparison
+	(*Build)(nil),         // 30: fleetwave.v1.Build
+	(*Release)(nil),       // 31: fleetwave.v1.Release
+	(*Stage)(nil),         // 32: fleetwave.v1.Stage
+	(*Goal)(nil),          // 33: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 34: fleetwave.v1.Assignment
+	(*PermitScope)(nil),   // 35: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 36: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 37: fleetwave.v1.Wave
+	(*Ending)(nil),        // 38: fleetwave.v1.Ending
+	(*Notification)(nil),  // 39: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 40: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 41: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 42: fleetwave.v1.Revert
+	(*Commit)(nil),        // 43: fleetwave.v1.Commit
+	nil,                   // 44: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 45: fleetwave.v1.Run.EnvEntry
+	nil,                   // 46: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 47: fleetwave.v1.Override.EnvEntry
+	nil,                   // 48: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 49: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 50: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	42, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	44, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	9,  // 2: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
 	13, // 3: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
 	11, // 4: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
@@ -4129,69 +4344,77 @@ var file_fleet_proto_depIdxs = []int32{
 	14, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
 	16, // 8: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
 	17, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	20, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	22, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	22, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	24, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
 	3,  // 12: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	43, // 13: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	4,  // 14: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	19, // 15: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	5,  // 16: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	18, // 17: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	44, // 18: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	27, // 19: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	25, // 20: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	23, // 21: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	20, // 22: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	8,  // 23: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	8,  // 24: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	8,  // 25: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	6,  // 26: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	8,  // 27: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	8,  // 28: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	17, // 29: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	20, // 30: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	32, // 31: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	29, // 32: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	29, // 33: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	45, // 34: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	30, // 35: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	25, // 36: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	29, // 37: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	29, // 38: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	30, // 39: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	29, // 40: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	29, // 41: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	22, // 42: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	8,  // 43: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	35, // 44: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	36, // 45: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	39, // 46: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	8,  // 47: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	8,  // 48: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 49: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 50: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	8,  // 51: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	8,  // 52: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	38, // 53: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	34, // 54: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	24, // 55: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	41, // 56: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	41, // 57: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	8,  // 58: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	8,  // 59: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	8,  // 60: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	8,  // 61: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	8,  // 62: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	8,  // 63: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	40, // 64: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	8,  // 65: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	24, // 66: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	21, // 67: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	45, // 13: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	46, // 14: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	19, // 15: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	4,  // 16: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	21, // 17: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	5,  // 18: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	18, // 19: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	22, // 20: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	47, // 21: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	48, // 22: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	49, // 23: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	29, // 24: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	27, // 25: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	25, // 26: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	22, // 27: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	8,  // 28: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	8,  // 29: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	8,  // 30: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	6,  // 31: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	8,  // 32: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	8,  // 33: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	17, // 34: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	22, // 35: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	34, // 36: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	31, // 37: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	31, // 38: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	50, // 39: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	32, // 40: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	17, // 41: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	27, // 42: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	31, // 43: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	31, // 44: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	32, // 45: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	31, // 46: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	31, // 47: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	24, // 48: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	8,  // 49: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	37, // 50: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	38, // 51: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	41, // 52: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	8,  // 53: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	8,  // 54: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 55: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 56: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	8,  // 57: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	8,  // 58: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	40, // 59: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	36, // 60: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	26, // 61: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	43, // 62: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	43, // 63: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	8,  // 64: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	8,  // 65: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	8,  // 66: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	8,  // 67: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	8,  // 68: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	8,  // 69: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	42, // 70: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	8,  // 71: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	26, // 72: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	20, // 73: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	20, // 74: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	23, // 75: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -4199,14 +4422,14 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
-	file_fleet_proto_msgTypes[20].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   39,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,7 +81,7 @@ func (x Program_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Phase.Descriptor instead.
 func (Program_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{10, 0}
+	return file_host_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Program_Fault int32
@@ -137,7 +137,7 @@ func (x Program_Fault) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Fault.Descriptor instead.
 func (Program_Fault) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{10, 1}
+	return file_host_proto_rawDescGZIP(), []int{11, 1}
 }
 
 type ContainmentRequest struct {
@@ -522,7 +522,9 @@ type StartProgram struct {
 	Env    map[string]string `protobuf:"bytes,7,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The folder in which the host records which service has which user. It is set if the agent is root, and a program
 	// without run.user then runs as a user of its own.
-	UsersDir      string `protobuf:"bytes,40,opt,name=users_dir,json=usersDir,proto3" json:"users_dir,omitempty"`
+	UsersDir string `protobuf:"bytes,40,opt,name=users_dir,json=usersDir,proto3" json:"users_dir,omitempty"`
+	// The variables that come from secrets. The supervisor keeps their values out of the program's log and status.
+	Secrets       []*SecretVariable `protobuf:"bytes,90,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +615,74 @@ func (x *StartProgram) GetUsersDir() string {
 	return ""
 }
 
+func (x *StartProgram) GetSecrets() []*SecretVariable {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+type SecretVariable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// The variable is to hold the path of a file with the value.
+	AsFile        bool `protobuf:"varint,3,opt,name=as_file,json=asFile,proto3" json:"as_file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecretVariable) Reset() {
+	*x = SecretVariable{}
+	mi := &file_host_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecretVariable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecretVariable) ProtoMessage() {}
+
+func (x *SecretVariable) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecretVariable.ProtoReflect.Descriptor instead.
+func (*SecretVariable) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SecretVariable) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SecretVariable) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *SecretVariable) GetAsFile() bool {
+	if x != nil {
+		return x.AsFile
+	}
+	return false
+}
+
 type SwitchProgram struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Program uint64                 `protobuf:"varint,1,opt,name=program,proto3" json:"program,omitempty"`
@@ -624,7 +694,7 @@ type SwitchProgram struct {
 
 func (x *SwitchProgram) Reset() {
 	*x = SwitchProgram{}
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +706,7 @@ func (x *SwitchProgram) String() string {
 func (*SwitchProgram) ProtoMessage() {}
 
 func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +719,7 @@ func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProgram.ProtoReflect.Descriptor instead.
 func (*SwitchProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{7}
+	return file_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SwitchProgram) GetProgram() uint64 {
@@ -687,7 +757,7 @@ type SupervisorState struct {
 
 func (x *SupervisorState) Reset() {
 	*x = SupervisorState{}
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +769,7 @@ func (x *SupervisorState) String() string {
 func (*SupervisorState) ProtoMessage() {}
 
 func (x *SupervisorState) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +782,7 @@ func (x *SupervisorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupervisorState.ProtoReflect.Descriptor instead.
 func (*SupervisorState) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{8}
+	return file_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SupervisorState) GetVersion() uint32 {
@@ -770,7 +840,7 @@ type ReleaseTraffic struct {
 
 func (x *ReleaseTraffic) Reset() {
 	*x = ReleaseTraffic{}
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +852,7 @@ func (x *ReleaseTraffic) String() string {
 func (*ReleaseTraffic) ProtoMessage() {}
 
 func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +865,7 @@ func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTraffic.ProtoReflect.Descriptor instead.
 func (*ReleaseTraffic) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{9}
+	return file_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReleaseTraffic) GetRelease() string {
@@ -849,7 +919,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +931,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +944,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{10}
+	return file_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Program) GetId() uint64 {
@@ -979,7 +1049,7 @@ type HostMemory struct {
 
 func (x *HostMemory) Reset() {
 	*x = HostMemory{}
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1061,7 @@ func (x *HostMemory) String() string {
 func (*HostMemory) ProtoMessage() {}
 
 func (x *HostMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1074,7 @@ func (x *HostMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostMemory.ProtoReflect.Descriptor instead.
 func (*HostMemory) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{11}
+	return file_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostMemory) GetGoal() *Signed {
@@ -1065,7 +1135,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1147,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1160,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{12}
+	return file_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Record) GetRollout() string {
@@ -1188,7 +1258,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05order\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xce\x02\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\x86\x03\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -1197,10 +1267,15 @@ const file_host_proto_rawDesc = "" +
 	"\x03dir\x18\x05 \x01(\tR\x03dir\x12\x16\n" +
 	"\x06listen\x18\x06 \x01(\tR\x06listen\x125\n" +
 	"\x03env\x18\a \x03(\v2#.fleetwave.v1.StartProgram.EnvEntryR\x03env\x12\x1b\n" +
-	"\tusers_dir\x18( \x01(\tR\busersDir\x1a6\n" +
+	"\tusers_dir\x18( \x01(\tR\busersDir\x126\n" +
+	"\asecrets\x18Z \x03(\v2\x1c.fleetwave.v1.SecretVariableR\asecrets\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"S\n" +
+	"\x0eSecretVariable\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x17\n" +
+	"\aas_file\x18\x03 \x01(\bR\x06asFile\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xe3\x01\n" +
@@ -1284,7 +1359,7 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
@@ -1295,42 +1370,44 @@ var file_host_proto_goTypes = []any{
 	(*SupervisorOrder)(nil),    // 6: fleetwave.v1.SupervisorOrder
 	(*MakeWay)(nil),            // 7: fleetwave.v1.MakeWay
 	(*StartProgram)(nil),       // 8: fleetwave.v1.StartProgram
-	(*SwitchProgram)(nil),      // 9: fleetwave.v1.SwitchProgram
-	(*SupervisorState)(nil),    // 10: fleetwave.v1.SupervisorState
-	(*ReleaseTraffic)(nil),     // 11: fleetwave.v1.ReleaseTraffic
-	(*Program)(nil),            // 12: fleetwave.v1.Program
-	(*HostMemory)(nil),         // 13: fleetwave.v1.HostMemory
-	(*Record)(nil),             // 14: fleetwave.v1.Record
-	nil,                        // 15: fleetwave.v1.StartProgram.EnvEntry
-	(*Release)(nil),            // 16: fleetwave.v1.Release
-	(*RequestCounts)(nil),      // 17: fleetwave.v1.RequestCounts
-	(*Signed)(nil),             // 18: fleetwave.v1.Signed
+	(*SecretVariable)(nil),     // 9: fleetwave.v1.SecretVariable
+	(*SwitchProgram)(nil),      // 10: fleetwave.v1.SwitchProgram
+	(*SupervisorState)(nil),    // 11: fleetwave.v1.SupervisorState
+	(*ReleaseTraffic)(nil),     // 12: fleetwave.v1.ReleaseTraffic
+	(*Program)(nil),            // 13: fleetwave.v1.Program
+	(*HostMemory)(nil),         // 14: fleetwave.v1.HostMemory
+	(*Record)(nil),             // 15: fleetwave.v1.Record
+	nil,                        // 16: fleetwave.v1.StartProgram.EnvEntry
+	(*Release)(nil),            // 17: fleetwave.v1.Release
+	(*RequestCounts)(nil),      // 18: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 19: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
 	8,  // 0: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
-	9,  // 1: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
+	10, // 1: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
 	7,  // 2: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
-	16, // 3: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	15, // 4: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
-	12, // 5: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
-	11, // 6: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
-	17, // 7: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	17, // 8: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
-	16, // 9: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
-	0,  // 10: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
-	1,  // 11: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	18, // 12: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	16, // 13: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	14, // 14: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	4,  // 15: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	2,  // 16: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	5,  // 17: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	3,  // 18: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	17, // [17:19] is the sub-list for method output_type
-	15, // [15:17] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 3: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	16, // 4: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	9,  // 5: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
+	13, // 6: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
+	12, // 7: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
+	18, // 8: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	18, // 9: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	17, // 10: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	0,  // 11: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
+	1,  // 12: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
+	19, // 13: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	17, // 14: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	15, // 15: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	4,  // 16: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	2,  // 17: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	5,  // 18: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	3,  // 19: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	18, // [18:20] is the sub-list for method output_type
+	16, // [16:18] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -1351,7 +1428,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,6 +42,8 @@ type Command struct {
 	UnknownCaller *Node `protobuf:"bytes,7,opt,name=unknown_caller,json=unknownCaller,proto3" json:"unknown_caller,omitempty"`
 	// With apply_service: the builds whose bars are lifted, because the settings that it replaces were at fault.
 	LiftBars []string `protobuf:"bytes,82,rep,name=lift_bars,json=liftBars,proto3" json:"lift_bars,omitempty"`
+	// With apply_service and set_secret: the new settings are to roll out by themselves.
+	RollOut bool `protobuf:"varint,90,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -60,6 +62,9 @@ type Command struct {
 	//	*Command_DeleteService
 	//	*Command_Freeze
 	//	*Command_Thaw
+	//	*Command_SetSecret
+	//	*Command_DeleteSecret
+	//	*Command_RollOutSettings
 	//	*Command_RegisterBuild
 	//	*Command_BuildStored
 	//	*Command_ObserveCommits
@@ -170,6 +175,13 @@ func (x *Command) GetLiftBars() []string {
 		return x.LiftBars
 	}
 	return nil
+}
+
+func (x *Command) GetRollOut() bool {
+	if x != nil {
+		return x.RollOut
+	}
+	return false
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -321,6 +333,33 @@ func (x *Command) GetThaw() *ServiceOrder {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetSetSecret() *Secret {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetSecret); ok {
+			return x.SetSecret
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDeleteSecret() *DeleteSecretRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DeleteSecret); ok {
+			return x.DeleteSecret
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRollOutSettings() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RollOutSettings); ok {
+			return x.RollOutSettings
+		}
+	}
+	return 0
 }
 
 func (x *Command) GetRegisterBuild() *RegisterBuildRequest {
@@ -582,6 +621,19 @@ type Command_Thaw struct {
 	Thaw *ServiceOrder `protobuf:"bytes,23,opt,name=thaw,proto3,oneof"`
 }
 
+type Command_SetSecret struct {
+	SetSecret *Secret `protobuf:"bytes,91,opt,name=set_secret,json=setSecret,proto3,oneof"`
+}
+
+type Command_DeleteSecret struct {
+	DeleteSecret *DeleteSecretRequest `protobuf:"bytes,92,opt,name=delete_secret,json=deleteSecret,proto3,oneof"`
+}
+
+type Command_RollOutSettings struct {
+	// Starts a rollout of the stable build with this revision of the settings.
+	RollOutSettings uint32 `protobuf:"varint,93,opt,name=roll_out_settings,json=rollOutSettings,proto3,oneof"`
+}
+
 type Command_RegisterBuild struct {
 	RegisterBuild *RegisterBuildRequest `protobuf:"bytes,30,opt,name=register_build,json=registerBuild,proto3,oneof"`
 }
@@ -699,6 +751,12 @@ func (*Command_DeleteService) isCommand_Kind() {}
 func (*Command_Freeze) isCommand_Kind() {}
 
 func (*Command_Thaw) isCommand_Kind() {}
+
+func (*Command_SetSecret) isCommand_Kind() {}
+
+func (*Command_DeleteSecret) isCommand_Kind() {}
+
+func (*Command_RollOutSettings) isCommand_Kind() {}
 
 func (*Command_RegisterBuild) isCommand_Kind() {}
 
@@ -919,7 +977,8 @@ type Token struct {
 	TtlMs   int64                  `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	Created *Stamp                 `protobuf:"bytes,5,opt,name=created,proto3" json:"created,omitempty"`
 	// A token for one name is good for the first key that uses it, and no other.
-	UsedBy        []byte `protobuf:"bytes,6,opt,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"`
+	UsedBy        []byte    `protobuf:"bytes,6,opt,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"`
+	Labels        *Selector `protobuf:"bytes,90,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +1051,13 @@ func (x *Token) GetCreated() *Stamp {
 func (x *Token) GetUsedBy() []byte {
 	if x != nil {
 		return x.UsedBy
+	}
+	return nil
+}
+
+func (x *Token) GetLabels() *Selector {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
@@ -1688,6 +1754,8 @@ type Snapshot struct {
 	Services   []*ServiceRecord `protobuf:"bytes,10,rep,name=services,proto3" json:"services,omitempty"`
 	Receipts   []*OrderReceipt  `protobuf:"bytes,11,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	Audit      []*AuditRecord   `protobuf:"bytes,12,rep,name=audit,proto3" json:"audit,omitempty"`
+	// Oldest first.
+	Secrets []*Secret `protobuf:"bytes,90,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	// Numbers up to this one may have been given to hosts that the log has lost.
 	SpentHostNumbers uint32 `protobuf:"varint,13,opt,name=spent_host_numbers,json=spentHostNumbers,proto3" json:"spent_host_numbers,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1808,6 +1876,13 @@ func (x *Snapshot) GetAudit() []*AuditRecord {
 	return nil
 }
 
+func (x *Snapshot) GetSecrets() []*Secret {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
 func (x *Snapshot) GetSpentHostNumbers() uint32 {
 	if x != nil {
 		return x.SpentHostNumbers
@@ -1850,6 +1925,10 @@ type ServiceRecord struct {
 	SettingsRevision uint32 `protobuf:"varint,40,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	// Set if this revision has been withdrawn: the rollout whose rollback withdrew it.
 	SettingsWithdrawnWith string `protobuf:"bytes,41,opt,name=settings_withdrawn_with,json=settingsWithdrawnWith,proto3" json:"settings_withdrawn_with,omitempty"`
+	// Set while this revision has yet to roll out by itself: when that was asked for.
+	SettingsRequested *Stamp `protobuf:"bytes,90,opt,name=settings_requested,json=settingsRequested,proto3" json:"settings_requested,omitempty"`
+	// Who last applied the settings or changed one of their secrets.
+	SettingsAuthor string `protobuf:"bytes,91,opt,name=settings_author,json=settingsAuthor,proto3" json:"settings_author,omitempty"`
 	// The most recent rollbacks that hosts had to follow, oldest first.
 	Recalls      []*Recall      `protobuf:"bytes,42,rep,name=recalls,proto3" json:"recalls,omitempty"`
 	CanaryGroups []*CanaryGroup `protobuf:"bytes,100,rep,name=canary_groups,json=canaryGroups,proto3" json:"canary_groups,omitempty"`
@@ -2025,6 +2104,20 @@ func (x *ServiceRecord) GetSettingsRevision() uint32 {
 func (x *ServiceRecord) GetSettingsWithdrawnWith() string {
 	if x != nil {
 		return x.SettingsWithdrawnWith
+	}
+	return ""
+}
+
+func (x *ServiceRecord) GetSettingsRequested() *Stamp {
+	if x != nil {
+		return x.SettingsRequested
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetSettingsAuthor() string {
+	if x != nil {
+		return x.SettingsAuthor
 	}
 	return ""
 }
@@ -2392,7 +2485,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xa0\x13\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xea\x14\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -2401,7 +2494,8 @@ const file_log_proto_rawDesc = "" +
 	"\adecided\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x123\n" +
 	"\adrained\x18\x06 \x03(\v2\x19.fleetwave.v1.PermitScopeR\adrained\x129\n" +
 	"\x0eunknown_caller\x18\a \x01(\v2\x12.fleetwave.v1.NodeR\runknownCaller\x12\x1b\n" +
-	"\tlift_bars\x18R \x03(\tR\bliftBars\x128\n" +
+	"\tlift_bars\x18R \x03(\tR\bliftBars\x12\x19\n" +
+	"\broll_out\x18Z \x01(\bR\arollOut\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x120\n" +
@@ -2423,7 +2517,11 @@ const file_log_proto_rawDesc = "" +
 	"\rapply_service\x18\x14 \x01(\v2\x15.fleetwave.v1.ServiceH\x00R\fapplyService\x12C\n" +
 	"\x0edelete_service\x18\x15 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\rdeleteService\x124\n" +
 	"\x06freeze\x18\x16 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\x06freeze\x120\n" +
-	"\x04thaw\x18\x17 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\x04thaw\x12K\n" +
+	"\x04thaw\x18\x17 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\x04thaw\x125\n" +
+	"\n" +
+	"set_secret\x18[ \x01(\v2\x14.fleetwave.v1.SecretH\x00R\tsetSecret\x12H\n" +
+	"\rdelete_secret\x18\\ \x01(\v2!.fleetwave.v1.DeleteSecretRequestH\x00R\fdeleteSecret\x12,\n" +
+	"\x11roll_out_settings\x18] \x01(\rH\x00R\x0frollOutSettings\x12K\n" +
 	"\x0eregister_build\x18\x1e \x01(\v2\".fleetwave.v1.RegisterBuildRequestH\x00R\rregisterBuild\x12>\n" +
 	"\fbuild_stored\x18\x1f \x01(\v2\x19.fleetwave.v1.BuildStoredH\x00R\vbuildStored\x12N\n" +
 	"\x0fobserve_commits\x18  \x01(\v2#.fleetwave.v1.ObserveCommitsRequestH\x00R\x0eobserveCommits\x12H\n" +
@@ -2463,14 +2561,15 @@ const file_log_proto_rawDesc = "" +
 	"\tEnrolment\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12&\n" +
-	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\xb6\x01\n" +
+	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\xe6\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\x03R\x05ttlMs\x12-\n" +
 	"\acreated\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\acreated\x12\x17\n" +
-	"\aused_by\x18\x06 \x01(\fR\x06usedBy\";\n" +
+	"\aused_by\x18\x06 \x01(\fR\x06usedBy\x12.\n" +
+	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\";\n" +
 	"\vBuildStored\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores\"W\n" +
@@ -2520,7 +2619,7 @@ const file_log_proto_rawDesc = "" +
 	"\arelease\x18\x03 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x12\n" +
 	"\x04base\x18\x04 \x01(\tR\x04base\x12%\n" +
 	"\x0epassed_release\x18\x05 \x01(\tR\rpassedRelease\x12)\n" +
-	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\"\x9b\x04\n" +
+	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\"\xcb\x04\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
@@ -2535,8 +2634,9 @@ const file_log_proto_rawDesc = "" +
 	"\bservices\x18\n" +
 	" \x03(\v2\x1b.fleetwave.v1.ServiceRecordR\bservices\x126\n" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
-	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12,\n" +
-	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xc1\a\n" +
+	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12.\n" +
+	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xae\b\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -2562,7 +2662,9 @@ const file_log_proto_rawDesc = "" +
 	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12,\n" +
 	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x12+\n" +
 	"\x11settings_revision\x18( \x01(\rR\x10settingsRevision\x126\n" +
-	"\x17settings_withdrawn_with\x18) \x01(\tR\x15settingsWithdrawnWith\x12.\n" +
+	"\x17settings_withdrawn_with\x18) \x01(\tR\x15settingsWithdrawnWith\x12B\n" +
+	"\x12settings_requested\x18Z \x01(\v2\x13.fleetwave.v1.StampR\x11settingsRequested\x12'\n" +
+	"\x0fsettings_author\x18[ \x01(\tR\x0esettingsAuthor\x12.\n" +
 	"\arecalls\x18* \x03(\v2\x14.fleetwave.v1.RecallR\arecalls\x12>\n" +
 	"\rcanary_groups\x18d \x03(\v2\x19.fleetwave.v1.CanaryGroupR\fcanaryGroups\x128\n" +
 	"\vcanary_runs\x18e \x03(\v2\x17.fleetwave.v1.CanaryRunR\n" +
@@ -2646,26 +2748,29 @@ var file_log_proto_goTypes = []any{
 	(*Keys)(nil),                    // 29: fleetwave.v1.Keys
 	(*Service)(nil),                 // 30: fleetwave.v1.Service
 	(*ServiceOrder)(nil),            // 31: fleetwave.v1.ServiceOrder
-	(*RegisterBuildRequest)(nil),    // 32: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 33: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 34: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 35: fleetwave.v1.RebuildRequest
-	(*FinishRevertRequest)(nil),     // 36: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 37: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 38: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 39: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 40: fleetwave.v1.LiftBarRequest
-	(*MemberList)(nil),              // 41: fleetwave.v1.MemberList
-	(Role)(0),                       // 42: fleetwave.v1.Role
-	(Cause)(0),                      // 43: fleetwave.v1.Cause
-	(CanaryRun_Result)(0),           // 44: fleetwave.v1.CanaryRun.Result
-	(*CanaryRun)(nil),               // 45: fleetwave.v1.CanaryRun
-	(*Release)(nil),                 // 46: fleetwave.v1.Release
-	(*AuditRecord)(nil),             // 47: fleetwave.v1.AuditRecord
-	(*Goal)(nil),                    // 48: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 49: fleetwave.v1.Rollout
-	(*Build)(nil),                   // 50: fleetwave.v1.Build
-	(*Commit)(nil),                  // 51: fleetwave.v1.Commit
+	(*Secret)(nil),                  // 32: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 33: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 34: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 35: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 36: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 37: fleetwave.v1.RebuildRequest
+	(*FinishRevertRequest)(nil),     // 38: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 39: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 40: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 41: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 42: fleetwave.v1.LiftBarRequest
+	(*MemberList)(nil),              // 43: fleetwave.v1.MemberList
+	(Role)(0),                       // 44: fleetwave.v1.Role
+	(*Selector)(nil),                // 45: fleetwave.v1.Selector
+	(Cause)(0),                      // 46: fleetwave.v1.Cause
+	(CanaryRun_Result)(0),           // 47: fleetwave.v1.CanaryRun.Result
+	(*CanaryRun)(nil),               // 48: fleetwave.v1.CanaryRun
+	(*Release)(nil),                 // 49: fleetwave.v1.Release
+	(*AuditRecord)(nil),             // 50: fleetwave.v1.AuditRecord
+	(*Goal)(nil),                    // 51: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 52: fleetwave.v1.Rollout
+	(*Build)(nil),                   // 53: fleetwave.v1.Build
+	(*Commit)(nil),                  // 54: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
 	22, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -2686,65 +2791,70 @@ var file_log_proto_depIdxs = []int32{
 	31, // 15: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
 	31, // 16: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
 	31, // 17: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	32, // 18: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	5,  // 19: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	33, // 20: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	34, // 21: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	6,  // 22: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
-	6,  // 23: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	35, // 24: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	36, // 25: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	37, // 26: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	7,  // 27: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	8,  // 28: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	9,  // 29: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	10, // 30: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	38, // 31: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	39, // 32: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	40, // 33: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	11, // 34: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	12, // 35: fleetwave.v1.Command.start_canary_run:type_name -> fleetwave.v1.StartCanaryRun
-	13, // 36: fleetwave.v1.Command.end_canary_run:type_name -> fleetwave.v1.EndCanaryRun
-	24, // 37: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	41, // 38: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	3,  // 39: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	24, // 40: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	42, // 41: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	22, // 42: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	22, // 43: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	21, // 44: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	43, // 45: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	44, // 46: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	12, // 47: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
-	45, // 48: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
-	46, // 49: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
-	22, // 50: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	22, // 51: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	24, // 52: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	4,  // 53: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	41, // 54: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	16, // 55: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	20, // 56: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	47, // 57: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	30, // 58: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	48, // 59: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	49, // 60: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	46, // 61: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	50, // 62: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	19, // 63: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	51, // 64: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 65: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	18, // 66: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	17, // 67: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	14, // 68: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	45, // 69: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	45, // 70: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	43, // 71: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	32, // 18: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	33, // 19: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	34, // 20: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	5,  // 21: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	35, // 22: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	36, // 23: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	6,  // 24: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
+	6,  // 25: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	37, // 26: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	38, // 27: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	39, // 28: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	7,  // 29: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	8,  // 30: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	9,  // 31: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	10, // 32: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	40, // 33: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	41, // 34: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	42, // 35: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	11, // 36: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	12, // 37: fleetwave.v1.Command.start_canary_run:type_name -> fleetwave.v1.StartCanaryRun
+	13, // 38: fleetwave.v1.Command.end_canary_run:type_name -> fleetwave.v1.EndCanaryRun
+	24, // 39: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	43, // 40: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	3,  // 41: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	24, // 42: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	44, // 43: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	22, // 44: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	45, // 45: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	22, // 46: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	21, // 47: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	46, // 48: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	47, // 49: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	12, // 50: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
+	48, // 51: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
+	49, // 52: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
+	22, // 53: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	22, // 54: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	24, // 55: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	4,  // 56: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	43, // 57: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	16, // 58: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	20, // 59: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	50, // 60: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	32, // 61: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	30, // 62: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	51, // 63: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	52, // 64: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	49, // 65: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	53, // 66: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	19, // 67: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	54, // 68: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 69: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	18, // 70: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	22, // 71: fleetwave.v1.ServiceRecord.settings_requested:type_name -> fleetwave.v1.Stamp
+	17, // 72: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	14, // 73: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	48, // 74: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	48, // 75: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	46, // 76: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2771,6 +2881,9 @@ func file_log_proto_init() {
 		(*Command_DeleteService)(nil),
 		(*Command_Freeze)(nil),
 		(*Command_Thaw)(nil),
+		(*Command_SetSecret)(nil),
+		(*Command_DeleteSecret)(nil),
+		(*Command_RollOutSettings)(nil),
 		(*Command_RegisterBuild)(nil),
 		(*Command_BuildStored)(nil),
 		(*Command_ObserveCommits)(nil),

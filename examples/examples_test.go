@@ -74,10 +74,11 @@ var (
 )
 
 // startWrk returns a function that ends the load, and fails the test if any request failed.
-func startWrk(t *testing.T, address, connections string) (stop func()) {
+func startWrk(t *testing.T, address, connections string, flags ...string) (stop func()) {
 	var output bytes.Buffer
 	wrk := exec.CommandContext(t.Context(), "wrk", "--threads", "1", "--connections", connections,
 		"--duration", "5m", "--timeout", "30s", "http://"+address+"/")
+	wrk.Args = append(wrk.Args, flags...)
 	wrk.Stdout, wrk.Stderr = &output, &output
 	if err := wrk.Start(); err != nil {
 		t.Fatal(err)

@@ -30,6 +30,7 @@ day and a 10 GB program.
 | [fleet-clock](fleet-clock.md) | Keeping a deadline across failovers, with wall clocks that are hours wrong. |
 | [refused-or-unknown](refused-or-unknown.md) | When a client may say that an order will never run. |
 | [undoing](undoing.md) | What a rollback takes back, how settings go with it, and how a bar is lifted. |
+| [secrets](secrets.md) | How a secret is stored and reaches only its service's hosts, and how settings roll out without breaking scripts. |
 
 ## Keeping the log
 

@@ -57,6 +57,12 @@ const (
 	ControlFreezeProcedure = "/fleetwave.v1.Control/Freeze"
 	// ControlThawProcedure is the fully-qualified name of the Control's Thaw RPC.
 	ControlThawProcedure = "/fleetwave.v1.Control/Thaw"
+	// ControlSetSecretProcedure is the fully-qualified name of the Control's SetSecret RPC.
+	ControlSetSecretProcedure = "/fleetwave.v1.Control/SetSecret"
+	// ControlListSecretsProcedure is the fully-qualified name of the Control's ListSecrets RPC.
+	ControlListSecretsProcedure = "/fleetwave.v1.Control/ListSecrets"
+	// ControlDeleteSecretProcedure is the fully-qualified name of the Control's DeleteSecret RPC.
+	ControlDeleteSecretProcedure = "/fleetwave.v1.Control/DeleteSecret"
 	// ControlRegisterBuildProcedure is the fully-qualified name of the Control's RegisterBuild RPC.
 	ControlRegisterBuildProcedure = "/fleetwave.v1.Control/RegisterBuild"
 	// ControlGetBuildProcedure is the fully-qualified name of the Control's GetBuild RPC.
@@ -118,6 +124,8 @@ const (
 	MembershipRenewProcedure = "/fleetwave.v1.Membership/Renew"
 	// MembershipGetRosterProcedure is the fully-qualified name of the Membership's GetRoster RPC.
 	MembershipGetRosterProcedure = "/fleetwave.v1.Membership/GetRoster"
+	// MembershipFetchSecretsProcedure is the fully-qualified name of the Membership's FetchSecrets RPC.
+	MembershipFetchSecretsProcedure = "/fleetwave.v1.Membership/FetchSecrets"
 	// BuildingObserveCommitsProcedure is the fully-qualified name of the Building's ObserveCommits RPC.
 	BuildingObserveCommitsProcedure = "/fleetwave.v1.Building/ObserveCommits"
 	// BuildingClaimCommitProcedure is the fully-qualified name of the Building's ClaimCommit RPC.
@@ -140,6 +148,12 @@ type ControlClient interface {
 	ListServices(context.Context, *api.ListServicesRequest) (*api.ListServicesResponse, error)
 	Freeze(context.Context, *api.ServiceOrder) (*api.Done, error)
 	Thaw(context.Context, *api.ServiceOrder) (*api.Done, error)
+	// Stores a new version of a secret. If the service's settings use it, that is a new revision, which rolls out.
+	SetSecret(context.Context, *api.SetSecretRequest) (*api.SetSecretResponse, error)
+	// Lists secrets without their values. No call returns a value to an operator.
+	ListSecrets(context.Context, *api.ListSecretsRequest) (*api.ListSecretsResponse, error)
+	// Refused while the service's settings, or a release that it could return to, use the secret.
+	DeleteSecret(context.Context, *api.DeleteSecretRequest) (*api.Done, error)
 	// Makes a build known, and returns the fleet's signature on its manifest. Stores take no build without it.
 	RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error)
 	GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error)
@@ -228,6 +242,24 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			httpClient,
 			baseURL+ControlThawProcedure,
 			connect.WithSchema(controlMethods.ByName("Thaw")),
+			connect.WithClientOptions(opts...),
+		),
+		setSecret: connect.NewClient[api.SetSecretRequest, api.SetSecretResponse](
+			httpClient,
+			baseURL+ControlSetSecretProcedure,
+			connect.WithSchema(controlMethods.ByName("SetSecret")),
+			connect.WithClientOptions(opts...),
+		),
+		listSecrets: connect.NewClient[api.ListSecretsRequest, api.ListSecretsResponse](
+			httpClient,
+			baseURL+ControlListSecretsProcedure,
+			connect.WithSchema(controlMethods.ByName("ListSecrets")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteSecret: connect.NewClient[api.DeleteSecretRequest, api.Done](
+			httpClient,
+			baseURL+ControlDeleteSecretProcedure,
+			connect.WithSchema(controlMethods.ByName("DeleteSecret")),
 			connect.WithClientOptions(opts...),
 		),
 		registerBuild: connect.NewClient[api.RegisterBuildRequest, api.RegisterBuildResponse](
@@ -391,6 +423,9 @@ type controlClient struct {
 	listServices     *connect.Client[api.ListServicesRequest, api.ListServicesResponse]
 	freeze           *connect.Client[api.ServiceOrder, api.Done]
 	thaw             *connect.Client[api.ServiceOrder, api.Done]
+	setSecret        *connect.Client[api.SetSecretRequest, api.SetSecretResponse]
+	listSecrets      *connect.Client[api.ListSecretsRequest, api.ListSecretsResponse]
+	deleteSecret     *connect.Client[api.DeleteSecretRequest, api.Done]
 	registerBuild    *connect.Client[api.RegisterBuildRequest, api.RegisterBuildResponse]
 	getBuild         *connect.Client[api.GetBuildRequest, api.Build]
 	startRollout     *connect.Client[api.StartRolloutRequest, api.Rollout]
@@ -466,6 +501,33 @@ func (c *controlClient) Freeze(ctx context.Context, req *api.ServiceOrder) (*api
 // Thaw calls fleetwave.v1.Control.Thaw.
 func (c *controlClient) Thaw(ctx context.Context, req *api.ServiceOrder) (*api.Done, error) {
 	response, err := c.thaw.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetSecret calls fleetwave.v1.Control.SetSecret.
+func (c *controlClient) SetSecret(ctx context.Context, req *api.SetSecretRequest) (*api.SetSecretResponse, error) {
+	response, err := c.setSecret.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListSecrets calls fleetwave.v1.Control.ListSecrets.
+func (c *controlClient) ListSecrets(ctx context.Context, req *api.ListSecretsRequest) (*api.ListSecretsResponse, error) {
+	response, err := c.listSecrets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteSecret calls fleetwave.v1.Control.DeleteSecret.
+func (c *controlClient) DeleteSecret(ctx context.Context, req *api.DeleteSecretRequest) (*api.Done, error) {
+	response, err := c.deleteSecret.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -697,6 +759,12 @@ type ControlHandler interface {
 	ListServices(context.Context, *api.ListServicesRequest) (*api.ListServicesResponse, error)
 	Freeze(context.Context, *api.ServiceOrder) (*api.Done, error)
 	Thaw(context.Context, *api.ServiceOrder) (*api.Done, error)
+	// Stores a new version of a secret. If the service's settings use it, that is a new revision, which rolls out.
+	SetSecret(context.Context, *api.SetSecretRequest) (*api.SetSecretResponse, error)
+	// Lists secrets without their values. No call returns a value to an operator.
+	ListSecrets(context.Context, *api.ListSecretsRequest) (*api.ListSecretsResponse, error)
+	// Refused while the service's settings, or a release that it could return to, use the secret.
+	DeleteSecret(context.Context, *api.DeleteSecretRequest) (*api.Done, error)
 	// Makes a build known, and returns the fleet's signature on its manifest. Stores take no build without it.
 	RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error)
 	GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error)
@@ -781,6 +849,24 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		ControlThawProcedure,
 		svc.Thaw,
 		connect.WithSchema(controlMethods.ByName("Thaw")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlSetSecretHandler := connect.NewUnaryHandlerSimple(
+		ControlSetSecretProcedure,
+		svc.SetSecret,
+		connect.WithSchema(controlMethods.ByName("SetSecret")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlListSecretsHandler := connect.NewUnaryHandlerSimple(
+		ControlListSecretsProcedure,
+		svc.ListSecrets,
+		connect.WithSchema(controlMethods.ByName("ListSecrets")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlDeleteSecretHandler := connect.NewUnaryHandlerSimple(
+		ControlDeleteSecretProcedure,
+		svc.DeleteSecret,
+		connect.WithSchema(controlMethods.ByName("DeleteSecret")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlRegisterBuildHandler := connect.NewUnaryHandlerSimple(
@@ -947,6 +1033,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlFreezeHandler.ServeHTTP(w, r)
 		case ControlThawProcedure:
 			controlThawHandler.ServeHTTP(w, r)
+		case ControlSetSecretProcedure:
+			controlSetSecretHandler.ServeHTTP(w, r)
+		case ControlListSecretsProcedure:
+			controlListSecretsHandler.ServeHTTP(w, r)
+		case ControlDeleteSecretProcedure:
+			controlDeleteSecretHandler.ServeHTTP(w, r)
 		case ControlRegisterBuildProcedure:
 			controlRegisterBuildHandler.ServeHTTP(w, r)
 		case ControlGetBuildProcedure:
@@ -1028,6 +1120,18 @@ func (UnimplementedControlHandler) Freeze(context.Context, *api.ServiceOrder) (*
 
 func (UnimplementedControlHandler) Thaw(context.Context, *api.ServiceOrder) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Thaw is not implemented"))
+}
+
+func (UnimplementedControlHandler) SetSecret(context.Context, *api.SetSecretRequest) (*api.SetSecretResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.SetSecret is not implemented"))
+}
+
+func (UnimplementedControlHandler) ListSecrets(context.Context, *api.ListSecretsRequest) (*api.ListSecretsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListSecrets is not implemented"))
+}
+
+func (UnimplementedControlHandler) DeleteSecret(context.Context, *api.DeleteSecretRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.DeleteSecret is not implemented"))
 }
 
 func (UnimplementedControlHandler) RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
@@ -1237,6 +1341,8 @@ type MembershipClient interface {
 	Enrol(context.Context, *api.EnrolRequest) (*api.Credentials, error)
 	Renew(context.Context, *api.RenewRequest) (*api.Credentials, error)
 	GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, error)
+	// For hosts: the secrets that a service's settings give to the caller. The controller that is asked answers.
+	FetchSecrets(context.Context, *api.FetchSecretsRequest) (*api.FetchSecretsResponse, error)
 }
 
 // NewMembershipClient constructs a client for the fleetwave.v1.Membership service. By default, it
@@ -1268,14 +1374,21 @@ func NewMembershipClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(membershipMethods.ByName("GetRoster")),
 			connect.WithClientOptions(opts...),
 		),
+		fetchSecrets: connect.NewClient[api.FetchSecretsRequest, api.FetchSecretsResponse](
+			httpClient,
+			baseURL+MembershipFetchSecretsProcedure,
+			connect.WithSchema(membershipMethods.ByName("FetchSecrets")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // membershipClient implements MembershipClient.
 type membershipClient struct {
-	enrol     *connect.Client[api.EnrolRequest, api.Credentials]
-	renew     *connect.Client[api.RenewRequest, api.Credentials]
-	getRoster *connect.Client[api.GetRosterRequest, api.Signed]
+	enrol        *connect.Client[api.EnrolRequest, api.Credentials]
+	renew        *connect.Client[api.RenewRequest, api.Credentials]
+	getRoster    *connect.Client[api.GetRosterRequest, api.Signed]
+	fetchSecrets *connect.Client[api.FetchSecretsRequest, api.FetchSecretsResponse]
 }
 
 // Enrol calls fleetwave.v1.Membership.Enrol.
@@ -1305,11 +1418,22 @@ func (c *membershipClient) GetRoster(ctx context.Context, req *api.GetRosterRequ
 	return nil, err
 }
 
+// FetchSecrets calls fleetwave.v1.Membership.FetchSecrets.
+func (c *membershipClient) FetchSecrets(ctx context.Context, req *api.FetchSecretsRequest) (*api.FetchSecretsResponse, error) {
+	response, err := c.fetchSecrets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // MembershipHandler is an implementation of the fleetwave.v1.Membership service.
 type MembershipHandler interface {
 	Enrol(context.Context, *api.EnrolRequest) (*api.Credentials, error)
 	Renew(context.Context, *api.RenewRequest) (*api.Credentials, error)
 	GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, error)
+	// For hosts: the secrets that a service's settings give to the caller. The controller that is asked answers.
+	FetchSecrets(context.Context, *api.FetchSecretsRequest) (*api.FetchSecretsResponse, error)
 }
 
 // NewMembershipHandler builds an HTTP handler from the service implementation. It returns the path
@@ -1337,6 +1461,12 @@ func NewMembershipHandler(svc MembershipHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(membershipMethods.ByName("GetRoster")),
 		connect.WithHandlerOptions(opts...),
 	)
+	membershipFetchSecretsHandler := connect.NewUnaryHandlerSimple(
+		MembershipFetchSecretsProcedure,
+		svc.FetchSecrets,
+		connect.WithSchema(membershipMethods.ByName("FetchSecrets")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fleetwave.v1.Membership/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MembershipEnrolProcedure:
@@ -1345,6 +1475,8 @@ func NewMembershipHandler(svc MembershipHandler, opts ...connect.HandlerOption) 
 			membershipRenewHandler.ServeHTTP(w, r)
 		case MembershipGetRosterProcedure:
 			membershipGetRosterHandler.ServeHTTP(w, r)
+		case MembershipFetchSecretsProcedure:
+			membershipFetchSecretsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1364,6 +1496,10 @@ func (UnimplementedMembershipHandler) Renew(context.Context, *api.RenewRequest) 
 
 func (UnimplementedMembershipHandler) GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Membership.GetRoster is not implemented"))
+}
+
+func (UnimplementedMembershipHandler) FetchSecrets(context.Context, *api.FetchSecretsRequest) (*api.FetchSecretsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Membership.FetchSecrets is not implemented"))
 }
 
 // BuildingClient is a client for the fleetwave.v1.Building service.

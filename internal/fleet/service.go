@@ -141,6 +141,7 @@ func CheckService(s *api.Service) error {
 		"run.limits.cpu must be between %g and %d cores", minCPUMillis/1000.0, maxCPUMillis/1000)
 	need(processes == 0 || processes >= minProcesses && processes <= maxProcesses,
 		"run.limits.processes counts threads too, and must be between %d and %d", minProcesses, maxProcesses)
+	problems = append(problems, checkVariables(run))
 
 	p := s.GetPolicy()
 	last := 0.0

@@ -46,6 +46,7 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlListRolloutsProcedure: viewers,
 	apiconnect.ControlListHostsProcedure:    viewers,
 	apiconnect.ControlListAuditProcedure:    viewers,
+	apiconnect.ControlListSecretsProcedure:  viewers,
 	apiconnect.ControlDescribeProcedure:     viewers,
 	apiconnect.StatusGetStatusProcedure:     viewers,
 	apiconnect.StatusWatchStatusProcedure:   viewers,
@@ -62,6 +63,8 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlApplyServiceProcedure:  admins,
 	apiconnect.ControlDeleteServiceProcedure: admins,
 	apiconnect.ControlLiftBarProcedure:       admins,
+	apiconnect.ControlSetSecretProcedure:     admins,
+	apiconnect.ControlDeleteSecretProcedure:  admins,
 	apiconnect.ControlChangeNodeProcedure:    admins,
 	apiconnect.ControlCreateTokenProcedure:   admins,
 	apiconnect.ControlRevokeTokensProcedure:  admins,
@@ -79,6 +82,8 @@ var mayCall = map[string][]api.Role{
 	apiconnect.MembershipRenewProcedure:     anybody,
 	apiconnect.MembershipGetRosterProcedure: members,
 
+	apiconnect.MembershipFetchSecretsProcedure: {api.Role_ROLE_HOST},
+
 	apiconnect.BuildingObserveCommitsProcedure: builders,
 	apiconnect.BuildingClaimCommitProcedure:    builders,
 	apiconnect.BuildingExtendClaimProcedure:    builders,
@@ -87,9 +92,10 @@ var mayCall = map[string][]api.Role{
 	apiconnect.BuildingFinishRevertProcedure:   builders,
 }
 
-// answeredHere are the calls about the controller that receives them. They are never forwarded to the leader.
+// answeredHere are the calls that any controller can answer by itself. They are never forwarded to the leader.
 var answeredHere = []string{
 	apiconnect.ControlDescribeProcedure, apiconnect.ControlOverruleProcedure, apiconnect.ControlRestoreProcedure,
+	apiconnect.MembershipFetchSecretsProcedure,
 }
 
 // onBehalfHeader carries the original caller when one controller forwards a call to another. It is ignored unless a
@@ -145,7 +151,7 @@ func (c *controller) routes(maxRequestBytes int) *http.ServeMux {
 	limit, mux := connect.WithReadMaxBytes(maxRequestBytes), http.NewServeMux()
 	mux.Handle(apiconnect.NewControlHandler(control{c}, limit))
 	mux.Handle(apiconnect.NewStatusHandler(statusService{}, limit, statusapi.Uncompressed))
-	mux.Handle(apiconnect.NewMembershipHandler(membership{}, limit))
+	mux.Handle(apiconnect.NewMembershipHandler(membership{c}, limit))
 	mux.Handle(apiconnect.NewBuildingHandler(building{}, limit))
 	return mux
 }

@@ -50,7 +50,7 @@ func TestAStolenCredentialOrdersNothing(t *testing.T) {
 	anyNode := []string{"Enrol", "Renew", "GetRoster"}
 	reads := slices.Concat(anyNode, []string{"Get*", "List*", "Watch*", "Describe"})
 	may := map[*identity.Identity][]string{
-		load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_HOST)[0].Name)):  anyNode,
+		load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_HOST)[0].Name)):  append(anyNode, "FetchSecrets"),
 		load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_RELAY)[0].Name)): anyNode,
 		load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_STORE)[0].Name)): anyNode,
 		enrol(t, admin, api.Role_ROLE_VIEW):                               reads,

@@ -22,7 +22,7 @@ func (c control) RotateKeys(ctx context.Context, req *api.KeysRequest) (*api.Don
 		// Rotating from old keys would create a second successor to them, and split the fleet between the two.
 		return nil, wire.Refusal(connect.CodeUnavailable, errors.New("the fleet has newer keys than its leader has"))
 	}
-	keys, err := authority.Rotate(c.Identity.Servers(api.Role_ROLE_CONTROLLER))
+	keys, err := authority.Rotate(c.Identity.Servers(api.Role_ROLE_CONTROLLER), c.Identity.MemberList().GetKeys())
 	if err != nil {
 		return nil, wire.Refusal(connect.CodeFailedPrecondition, err)
 	}

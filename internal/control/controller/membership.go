@@ -32,7 +32,7 @@ const (
 )
 
 // membership implements the Membership service, which issues and renews certificates.
-type membership struct{}
+type membership struct{ *controller }
 
 // An enrolment is a request that waits to be batched into the next log entry.
 type enrolment struct {

@@ -52,7 +52,7 @@ func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (
 	if failed, ok := err.(*connect.Error); ok {
 		return nil, refusal(failed.Unwrap())
 	}
-	cmd := &api.Command{Key: req.Key, Service: spec.Name, Kind: &api.Command_ApplyService{ApplyService: spec}}
+	cmd := &api.Command{Key: req.Key, Service: spec.Name, RollOut: req.RollOut, Kind: &api.Command_ApplyService{ApplyService: spec}}
 	if req.Retry {
 		cmd.LiftBars = answer.BarredBuilds
 	}
@@ -63,6 +63,7 @@ func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (
 		}
 		answer.HostCount = uint32(t.state.Members(svc).GetCardinality())
 		answer.NeedsRollout = svc.Stable() != nil && !proto.Equal(svc.Stable().Run, svc.Spec.Run)
+		answer.PendingSettings = svc.PendingSettings()
 		return answer, 0, nil
 	})
 }
@@ -75,6 +76,7 @@ func replacedSettings(state *state.State, spec *api.Service, retry bool) *api.Ap
 	}
 	spec = proto.CloneOf(spec)
 	fleet.FillDefaults(spec)
+	_ = state.PinSecrets(spec) // If a secret is missing, the order is rejected.
 	return &api.ApplyServiceResponse{
 		BarredBuilds: svc.BarredUnderReplaced(spec.Run, retry), SettingsWithdrawnWith: svc.SettingsWithdrawnWith,
 	}
@@ -156,7 +158,7 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 	}
 
 	record := &api.Token{
-		Hash: tokenHash(token.Secret), Role: req.Role, Name: req.Name,
+		Hash: tokenHash(token.Secret), Role: req.Role, Name: req.Name, Labels: req.Labels,
 		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
 	}
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}

@@ -174,6 +174,8 @@ func (s *service) decide(svc *state.Service) (d decision) {
 	switch {
 	case svc.Deleted:
 		return decision{}
+	case svc.Running() == nil && svc.SettingsWaiting():
+		d = s.train.departWithSettings(svc)
 	case svc.Running() == nil:
 		d = s.train.depart(svc)
 	default:

@@ -95,7 +95,7 @@ func (s *State) startCanaryRun(svc *Service, start *api.StartCanaryRun) error {
 		Id: id, Commit: start.Commit, Build: build.Id, Settings: svc.settingsDigest(), Group: start.Group, Started: s.data.Now,
 	}
 	g.Release = &api.Release{
-		Id: fleet.ReleaseID(build.Id, svc.settings()), Build: build.Id, Run: svc.settings(),
+		Id: fleet.ReleaseID(build.Id, svc.canarySettings()), Build: build.Id, Run: svc.canarySettings(),
 		SizeBytes: build.SizeBytes, Rollout: id, Commit: start.Commit,
 	}
 	g.Base = svc.Base()

@@ -34,7 +34,7 @@ func (svc *Service) CanaryResults(build string) (results CanaryResults) {
 		}
 	}
 	results.succeeded = slices.ContainsFunc(svc.Good, func(good *api.Release) bool {
-		return good.Build == build && good.Id == fleet.ReleaseID(build, svc.settings())
+		return good.Build == build && good.Id == fleet.ReleaseID(build, svc.canarySettings())
 	})
 	return results
 }
@@ -76,9 +76,9 @@ func ConfinedTo(failure *api.CanaryRun) string {
 	return ""
 }
 
-// settingsDigest names the settings of the next rollout.
+// settingsDigest names the settings that canaries run.
 func (svc *Service) settingsDigest() string {
-	if run := svc.settings(); svc.digested != run {
+	if run := svc.canarySettings(); svc.digested != run {
 		svc.digested, svc.digest = run, fleet.ReleaseID("", run)
 	}
 	return svc.digest

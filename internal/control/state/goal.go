@@ -42,7 +42,7 @@ func (svc *Service) deriveGoal() *api.Goal {
 	return &api.Goal{
 		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
 		Assignments: svc.assignments(), Stable: svc.Stable(), Fallback: svc.fallback(),
-		Stage: svc.stages(), Withdrawn: slices.Clone(svc.Withdrawn),
+		Stage: svc.stages(), Withdrawn: slices.Clone(svc.Withdrawn), UpcomingSecrets: svc.upcomingSecrets(),
 	}
 }
 
@@ -116,7 +116,8 @@ func (s *State) Revokes(cmd *api.Command) []fleet.Scope {
 	scratch := svc.copyFor(cmd)
 	dryRun := &State{
 		data: &api.Snapshot{
-			Now: s.data.Now, MemberList: s.data.MemberList, Services: []*api.ServiceRecord{scratch.ServiceRecord},
+			Now: s.data.Now, MemberList: s.data.MemberList, Secrets: s.data.Secrets,
+			Services: []*api.ServiceRecord{scratch.ServiceRecord},
 		},
 		directory: s.directory,
 		services:  map[string]*Service{cmd.Service: scratch},

@@ -57,7 +57,8 @@ func (s *State) createToken(by string, t *api.Token) error {
 	t = proto.CloneOf(t)
 	t.Created = s.data.Now
 	s.data.Tokens = append(s.data.Tokens, t)
-	s.record(by, "created a %s token good for %v%s", fleet.RoleName(t.Role), fleet.Millis(t.TtlMs), suffix(", for ", t.Name))
+	s.record(by, "created a %s token good for %v%s%s", fleet.RoleName(t.Role), fleet.Millis(t.TtlMs),
+		suffix(", for ", t.Name), suffix(", limited to ", fleet.DescribeSelector(t.Labels)))
 	return nil
 }
 
@@ -116,6 +117,8 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 		return nil, reject(Denied, "this key has been revoked: empty the identity folder and enrol again")
 	case token.Name != "" && token.Name != n.Name:
 		return nil, reject(Denied, "the token is for %s, not for %s", token.Name, n.Name)
+	case token.Labels != nil && !fleet.SelectsExactly(token.Labels, n):
+		return nil, reject(Denied, "the token is only for nodes with %s and no other labels", fleet.DescribeSelector(token.Labels))
 	case token.UsedBy != nil && !bytes.Equal(token.UsedBy, n.PublicKey):
 		return nil, reject(Denied, "the token has been used: make another with `fleetwave token create --name %s`", n.Name)
 	case old != nil && old.Role != n.Role:

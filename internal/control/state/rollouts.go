@@ -84,12 +84,15 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	case svc.FrozenBecause != "" && !req.DespiteFreeze:
 		return nil, reject(Conflict, "%[1]s is frozen (%[2]s): run `fleetwave thaw %[1]s`, or ship with --despite-freeze",
 			svc.Name(), svc.FrozenBecause)
-	case running != nil && req.IfIdle:
+	case running != nil && req.IfIdle && !(running.SettingsOnly && running.OrderedBy == cmd.By):
 		return nil, reject(Conflict, "rollout %s of %s is still running", running.Id, svc.Name())
 	}
 	r, err := s.newRollout(svc, cmd.By, build, commit)
 	if err != nil {
 		return nil, err
+	}
+	if svc.meantForBuild(cmd.By, build.Id) {
+		svc.restoreSettings(r)
 	}
 	if running != nil {
 		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN,
@@ -152,7 +155,7 @@ func (s *State) newRollout(svc *Service, by string, build *api.Build, commit *ap
 		Id: id, Service: svc.Name(), Previous: svc.Stable(), Policy: svc.Spec.Policy, OrderedBy: by, Accepted: s.data.Now,
 		Release: &api.Release{
 			Id: fleet.ReleaseID(build.Id, svc.settings()), Build: build.Id, Run: svc.settings(),
-			SizeBytes: build.SizeBytes, Rollout: id, Commit: commit.GetId(),
+			SizeBytes: build.SizeBytes, Rollout: id, Commit: commit.GetId(), SettingsRevision: svc.settingsRevision(),
 		},
 		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()), CanaryHosts: canaries,
 		FromSeq: min(svc.ShippedSeq, commit.GetSeq()), ToSeq: commit.GetSeq(),
@@ -334,6 +337,7 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 	r.Ending = ending
 	r.CountedHosts, r.CanaryHosts, svc.WaveHosts = nil, nil, nil
 	svc.EndedIndex = s.data.Index
+	svc.settleSettingsRequest(r)
 	if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
 		svc.notify(r, "rollout.succeeded")
 	} else {

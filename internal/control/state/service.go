@@ -99,6 +99,9 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	if err := fleet.CheckService(spec); err != nil {
 		return nil, reject(Invalid, "%v", err)
 	}
+	if err := s.PinSecrets(spec); err != nil {
+		return nil, err
+	}
 
 	svc := s.services[spec.Name]
 	revised := svc == nil || svc.revisedBy(spec.Run)
@@ -125,6 +128,7 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	if revised {
 		svc.SettingsRevision, svc.SettingsWithdrawnWith = svc.SettingsRevision+1, ""
 	}
+	s.requestSettings(svc, cmd)
 	s.record(cmd.By, "applied service %s", spec.Name)
 	for _, build := range cmd.LiftBars {
 		s.liftBar(svc, cmd.By, build, "the settings that it ran under have been replaced")
@@ -141,6 +145,8 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	svc.ShippedSeq, svc.ThawedSeq = 0, 0
 	svc.Outbox, svc.CanaryGroups = nil, nil
 	svc.setCanaryRuns(nil)
+	svc.SettingsRequested = nil
+	s.dropSecrets(func(secret *api.Secret) bool { return secret.Service == svc.Name() })
 	svc.SettingsWithdrawnWith, svc.Recalls = "", nil
 	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +19,14 @@ func (svc *Service) settings() *api.Run {
 	return svc.Spec.Run
 }
 
+// settingsRevision returns the revision that those settings come from.
+func (svc *Service) settingsRevision() uint32 {
+	if svc.SettingsWithdrawnWith != "" {
+		return svc.Stable().SettingsRevision
+	}
+	return svc.SettingsRevision
+}
+
 // revisedBy reports whether applying these settings makes a new revision. Applying withdrawn settings again does, even
 // if they are unchanged.
 func (svc *Service) revisedBy(run *api.Run) bool {
@@ -32,28 +39,9 @@ func (svc *Service) keepsChanges(release, before *api.Release) bool {
 	if release == nil || before == nil {
 		return false
 	}
-	changedSince := changedKeys(release.Run, svc.Spec.Run)
-	return slices.ContainsFunc(changedKeys(before.Run, release.Run),
+	changedSince := fleet.ChangedSettings(release.Run, svc.Spec.Run)
+	return slices.ContainsFunc(fleet.ChangedSettings(before.Run, release.Run),
 		func(key string) bool { return !slices.Contains(changedSince, key) })
-}
-
-// changedKeys returns the keys of the run section that differ. Each variable counts by itself, as "env.NAME".
-func changedKeys(from, to *api.Run) (keys []string) {
-	fields := to.ProtoReflect().Descriptor().Fields()
-	for i := range fields.Len() {
-		if f := fields.Get(i); f.Name() != "env" && !from.ProtoReflect().Get(f).Equal(to.ProtoReflect().Get(f)) {
-			keys = append(keys, strings.TrimSuffix(string(f.Name()), "_ms"))
-		}
-	}
-	for _, envs := range [][2]map[string]string{{from.Env, to.Env}, {to.Env, from.Env}} {
-		for name, value := range envs[0] {
-			if other, ok := envs[1][name]; !ok || other != value {
-				keys = append(keys, "env."+name)
-			}
-		}
-	}
-	slices.Sort(keys)
-	return slices.Compact(keys)
 }
 
 // PendingSettings describes the newest settings, if they neither run nor are rolling out. Otherwise it returns nil.
@@ -66,7 +54,8 @@ func (svc *Service) PendingSettings() *api.PendingSettings {
 		return nil
 	}
 	return &api.PendingSettings{
-		Revision: svc.SettingsRevision, Changes: changedKeys(newest.Run, svc.Spec.Run), WithdrawnWith: svc.SettingsWithdrawnWith,
+		Revision: svc.SettingsRevision, Changes: fleet.ChangedSettings(newest.Run, svc.Spec.Run),
+		WithdrawnWith: svc.SettingsWithdrawnWith, RollOut: svc.SettingsWaiting(),
 	}
 }
 
@@ -88,4 +77,68 @@ func (svc *Service) BarredUnderReplaced(run *api.Run, orLast bool) (builds []str
 		}
 	}
 	return builds
+}
+
+// requestSettings notes who gave the newest settings, and whether they are to roll out by themselves.
+func (s *State) requestSettings(svc *Service, cmd *api.Command) {
+	svc.SettingsAuthor, svc.SettingsRequested = cmd.By, nil
+	if cmd.RollOut {
+		svc.SettingsRequested = s.data.Now
+	}
+}
+
+// SettingsWaiting reports whether the newest settings have yet to roll out by themselves. Settings that are barred with
+// the stable build cannot, and go out with the next build instead.
+func (svc *Service) SettingsWaiting() bool {
+	stable := svc.Stable()
+	return svc.SettingsRequested != nil && stable != nil && !proto.Equal(stable.Run, svc.settings()) && svc.Barred(stable.Build) == nil
+}
+
+// canarySettings returns the settings under which canaries try commits. Those that are about to roll out by themselves
+// are left out until they have succeeded, so that a fault in them is not blamed on a commit.
+func (svc *Service) canarySettings() *api.Run {
+	if svc.SettingsWaiting() {
+		return svc.Stable().Run
+	}
+	return svc.settings()
+}
+
+// rollOutSettings starts a rollout of the stable build with the newest settings.
+func (s *State) rollOutSettings(svc *Service, revision uint32) (*api.Rollout, error) {
+	if !svc.SettingsWaiting() || revision != svc.SettingsRevision || svc.Running() != nil || svc.FrozenBecause != "" {
+		return nil, reject(Conflict, "revision %d of the settings of %s cannot roll out now", revision, svc.Name())
+	}
+	stable := svc.Stable()
+	r, err := s.newRollout(svc, svc.SettingsAuthor, svc.Build(stable.Build), nil)
+	if err != nil {
+		return nil, err
+	}
+	r.SettingsOnly, r.Release.Commit = true, stable.Commit
+	svc.accept(r)
+	return r, nil
+}
+
+// settleSettingsRequest is called when a rollout has ended. Settings get one attempt, by themselves or with a build that
+// their author ships. If they only rode along with somebody else's build and that failed, they still get theirs.
+func (svc *Service) settleSettingsRequest(r *api.Rollout) {
+	attempted := r.OrderedBy == svc.SettingsAuthor && r.Ending.Cause != api.Cause_CAUSE_OVERTAKEN
+	if r.SettingsRevision == svc.SettingsRevision && (attempted || r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED) {
+		svc.SettingsRequested = nil
+	}
+}
+
+// meantForBuild reports whether settings that have just failed by themselves were probably written for this build. A
+// script that applies a file and then ships may need longer than the leader waits, and its new command or variables need
+// not suit the old build. That verdict must not leave the new build with the old settings.
+func (svc *Service) meantForBuild(shipper, build string) bool {
+	last := svc.Latest()
+	return last.GetSettingsOnly() && last.Id == svc.SettingsWithdrawnWith && last.OrderedBy == shipper &&
+		last.Ending.Cause == api.Cause_CAUSE_VERDICT && last.Release.Build != build
+}
+
+// restoreSettings ends the withdrawal of the newest settings, and gives them to a rollout that is about to be accepted.
+func (svc *Service) restoreSettings(r *api.Rollout) {
+	svc.SettingsWithdrawnWith, r.SettingsWithheld = "", false
+	r.Release.Run, r.Release.SettingsRevision = svc.Spec.Run, svc.SettingsRevision
+	r.Release.Id = fleet.ReleaseID(r.Release.Build, r.Release.Run)
 }

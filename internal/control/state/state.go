@@ -177,6 +177,10 @@ func (s *State) carryOut(cmd *api.Command) Result {
 		err = s.rotateKeys(cmd.By, kind.RotateKeys)
 	case *api.Command_RetireKeys:
 		err = s.retireKeys(cmd.By, kind.RetireKeys)
+	case *api.Command_SetSecret:
+		err = s.setSecret(cmd, kind.SetSecret)
+	case *api.Command_DeleteSecret:
+		err = s.deleteSecret(cmd.By, kind.DeleteSecret)
 	case *api.Command_Note:
 		s.record(cmd.By, "%s", kind.Note)
 	default:
@@ -230,6 +234,8 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.stageNext(svc, kind.StageNext)
 	case *api.Command_Depart:
 		return s.depart(svc, kind.Depart)
+	case *api.Command_RollOutSettings:
+		return s.rollOutSettings(svc, kind.RollOutSettings)
 	case *api.Command_StartRollout:
 		return s.startRollout(svc, cmd, kind.StartRollout)
 	case *api.Command_OpenWave:

@@ -3,7 +3,8 @@
 // relay, the swarm and the disk.
 //
 // In the agent's data folder, builds/ is the cache. services/NAME/ holds what the host remembers about a service, its
-// supervisor's socket and its programs' log. users/ says which service has which user, and holds their home folders.
+// encrypted secrets, its supervisor's socket and its programs' log. users/ says which service has which user, and holds
+// their home folders.
 package agent
 
 import (
@@ -95,9 +96,10 @@ func Run(ctx context.Context, config Config) error {
 		Listener: server.Stream(wire.Swarm, api.Role_ROLE_HOST, api.Role_ROLE_STORE),
 	}), builds, log)
 	host := Host{
-		Identity: config.Identity,
-		Payload:  payload,
-		Memory:   &diskMemory{dir: services, log: log, beforeStep: config.beforeStep},
+		Identity:   config.Identity,
+		Payload:    payload,
+		Memory:     &diskMemory{dir: services, log: log, beforeStep: config.beforeStep},
+		SecretsDir: services,
 		Supervisor: func(ctx context.Context, service string, tell func(*api.SupervisorState)) Supervisor {
 			return supervisor.Connect(ctx, filepath.Join(services, service), tell)
 		},

@@ -5,11 +5,13 @@ import (
 	cryptorand "crypto/rand"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/hostdriver"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
@@ -26,6 +28,8 @@ type Host struct {
 	Identity *identity.Identity
 	Payload  Payload
 	Memory   Memory
+	// SecretsDir has a folder for each service, in which its secrets are kept. If it is empty, they stay in memory.
+	SecretsDir string
 	// Supervisor connects to a service's supervisor. It must call changed with the supervisor's state at once, after every
 	// order and at every change. That call may block, so Send must not make it. This function may make it, once.
 	Supervisor func(ctx context.Context, service string, changed func(*api.SupervisorState)) Supervisor
@@ -62,9 +66,10 @@ type Supervisor = hostdriver.Supervisor
 // A loop is a running Host, and its hostdriver.Environment. One goroutine owns the driver, and the others post to its inbox.
 type loop struct {
 	Host
-	ctx    context.Context
-	inbox  chan func()
-	driver *hostdriver.Agent
+	ctx     context.Context
+	inbox   chan func()
+	driver  *hostdriver.Agent
+	secrets *secretStore
 }
 
 // Run follows the goals that the relays bring, until the context ends. It leaves the programs running.
@@ -76,8 +81,9 @@ func (h Host) Run(ctx context.Context) error {
 		return fmt.Errorf("reading what this host was running: %w", err)
 	}
 	l := &loop{Host: h, ctx: ctx, inbox: make(chan func(), inboxSize)}
+	l.secrets = newSecretStore(ctx, h.Identity, h.SecretsDir, func() { l.post(func() { l.driver.BuildsChanged() }) })
 	l.driver = hostdriver.New(hostdriver.Config{
-		Env: l, Identity: h.Identity, Builds: h.Payload, Log: h.Log,
+		Env: l, Identity: h.Identity, Builds: h.Payload, Secrets: l.secrets, Log: h.Log,
 		Entropy: cryptorand.Reader, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, memories)
 	h.Metrics.AddRole(l.measure)
@@ -135,13 +141,14 @@ func (l *loop) Recheck(build string, done func(untouched bool)) {
 
 func (l *loop) ConnectSupervisor(service string, changed func(*api.SupervisorState)) Supervisor {
 	supervisor := l.Supervisor(l.ctx, service, func(state *api.SupervisorState) { l.post(func() { changed(state) }) })
-	return localSupervisor{Supervisor: supervisor, host: &l.Host, service: service}
+	return localSupervisor{Supervisor: supervisor, host: &l.Host, secrets: l.secrets, service: service}
 }
 
 // A localSupervisor adds to each start what only this machine knows: the build's folder, the address and the environment.
 type localSupervisor struct {
 	Supervisor
 	host    *Host
+	secrets *secretStore
 	service string
 }
 
@@ -153,10 +160,13 @@ func (s localSupervisor) Send(order *api.SupervisorOrder) {
 			start.Listen = net.JoinHostPort(s.host.Bind, port)
 		}
 		start.UsersDir = s.host.UsersDir
-		start.Env = map[string]string{
+		var secrets map[string]*api.SecretRef
+		start.Env, secrets = fleet.Variables(start.Release.GetRun(), me)
+		start.Secrets = s.secrets.variables(s.service, secrets)
+		maps.Copy(start.Env, map[string]string{
 			"FLEETWAVE_HOST": me.Name, "FLEETWAVE_REGION": me.Region, "FLEETWAVE_RACK": me.Rack,
 			"FLEETWAVE_SERVICE": s.service, "FLEETWAVE_BUILD": build,
-		}
+		})
 	}
 	s.Supervisor.Send(order)
 }

@@ -59,6 +59,14 @@ type Builds interface {
 	Flow(build string) *api.Flow
 }
 
+// Secrets are the values of services' secrets on the host, and their fetching. No method blocks.
+type Secrets interface {
+	// Want replaces the secrets to be fetched and kept for a service.
+	Want(service string, wants reconcile.SecretWants)
+	// Missing says why the host lacks one of the secrets, or returns nil if it has them all.
+	Missing(service string, refs []*api.SecretRef) error
+}
+
 // An Identity is the host's credentials and its copy of the member list. See identity.Identity.
 type Identity interface {
 	Node() *api.Node
@@ -83,6 +91,7 @@ type Config struct {
 	Env      Environment
 	Identity Identity
 	Builds   Builds
+	Secrets  Secrets // may be nil if no service has secrets
 	// Entropy supplies the nonces of asks, and Random the jitter of waits.
 	Entropy io.Reader
 	Random  *rand.Rand

@@ -37,6 +37,8 @@ type service struct {
 	// keeps are the builds that must stay on the disk. The list is complete only if keepsKnown is set.
 	keeps      []string
 	keepsKnown bool
+	// secrets is the last list that was given to Secrets.Want.
+	secrets reconcile.SecretWants
 }
 
 // touch returns the machine, so that it can be given an event, and makes its next step due.
@@ -64,6 +66,7 @@ func (a *Agent) addService(name string, memory *api.HostMemory, goal *api.Goal) 
 	s := &service{name: name, log: a.Log.With("service", name)}
 	s.machine = reconcile.New(a.Env.Now(), reconcile.Config{
 		Host: a.Identity.Node(), ProofKey: a.Identity.ProofKey(), Nonce: a.newNonce, Holding: a.Builds.Holding,
+		MissingSecret: func(refs []*api.SecretRef) error { return a.Secrets.Missing(name, refs) },
 	}, memory, goal)
 	s.supervisor = a.Env.ConnectSupervisor(name, func(state *api.SupervisorState) { s.touch().Supervisor(state) })
 	i, _ := a.position(name)
@@ -108,6 +111,10 @@ func (a *Agent) stepService(s *service) {
 	if wants := s.machine.Wants(); !slices.EqualFunc(wants, s.wants, same) {
 		s.wants = wants
 		a.Builds.Want(s.name, wants)
+	}
+	if secrets := s.machine.SecretWants(); a.Secrets != nil && !secrets.Equal(s.secrets) {
+		s.secrets = secrets
+		a.Secrets.Want(s.name, secrets)
 	}
 	s.fetching = slices.ContainsFunc(s.wants, func(w *api.Stage) bool { return !a.Builds.Holding(w.Build).Whole })
 	s.keeps, s.keepsKnown = s.machine.Keeps()

@@ -39,10 +39,15 @@ func sameRelease(r *api.Release) func(*api.Release) bool {
 	return func(other *api.Release) bool { return other.Id == r.Id }
 }
 
-// lacks reports whether the release's build is known not to be whole here.
+// holds reports whether the host has all that it needs to start the release: its whole build, and its secrets.
+func (m *Machine) holds(r *api.Release) bool {
+	return m.Holding(r.Build).Whole && m.secretTrouble(r) == nil
+}
+
+// lacks reports whether the release's build is known not to be whole here, or one of its secrets is missing.
 func (m *Machine) lacks(r *api.Release) bool {
 	held := m.Holding(r.Build)
-	return !held.Whole && !held.Scanning
+	return !held.Whole && !held.Scanning || m.secretTrouble(r) != nil
 }
 
 // known returns every release that the host may yet run: its candidate and the good ones.
@@ -64,7 +69,7 @@ func (m *Machine) rememberGood() {
 	var held []*api.Release
 	for _, r := range m.good() {
 		// A build stays on the list while it is being checked or repaired.
-		if len(held) < keptGood && (m.Holding(r.Build).Whole || includes(m.memory.Good, r)) {
+		if len(held) < keptGood && (m.holds(r) || includes(m.memory.Good, r)) {
 			held = append(held, r)
 		}
 	}
@@ -93,7 +98,7 @@ func (m *Machine) lastGood() (best *api.Release) {
 		switch held := m.Holding(r.Build); {
 		case held.Scanning:
 			return best
-		case !held.Whole:
+		case !m.holds(r):
 		case !m.gaveUp(r):
 			return r
 		case best == nil || m.record(r).Strikes < m.record(best).Strikes:

@@ -75,7 +75,7 @@ func (m *Machine) target() *api.Release {
 		return release
 	case exclusive(release, fallback) && m.liveProgram(fallback) != nil:
 		return fallback // the two cannot run side by side, so each new try would be an outage
-	case m.reached(m.cooldownEnds(release)) && m.Holding(release.Build).Whole:
+	case m.reached(m.cooldownEnds(release)) && m.holds(release):
 		return release
 	}
 	return fallback

@@ -42,6 +42,9 @@ type Config struct {
 	Nonce func() []byte
 	// Holding says, without blocking, what is on disk of a build. Call Step when its answers change.
 	Holding func(build string) Holding
+	// MissingSecret says, without blocking, why the host lacks one of these secrets, or returns nil if it has them all.
+	// Call Step when its answers change.
+	MissingSecret func([]*api.SecretRef) error
 }
 
 // Holding is the state of one build on the host's disk.

@@ -137,7 +137,8 @@ func (s *supervisor) check(ctx context.Context, p *program) error {
 	defer cancel()
 	for _, check := range s.checksFor(p) {
 		if err := check(ctx); err != nil {
-			return cmp.Or(context.Cause(ctx), err)
+			// An error can quote what the program answered.
+			return cmp.Or(context.Cause(ctx), errors.New(p.template.secrets.Hide(err.Error())))
 		}
 	}
 	return nil

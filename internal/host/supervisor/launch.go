@@ -17,6 +17,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/redact"
 )
 
 // The launcher is a second run of this binary, which prepares a process and then executes the program in it. A process
@@ -39,7 +40,9 @@ type spec struct {
 	Shared     []string // folders of the host that the program must be able to reach, besides Dir
 	Limits     contain.Limits
 	Inherits   bool
-	PermitEnds time.Duration // on the boot clock; zero for a health command, which needs no permit
+	PermitEnds time.Duration  // on the boot clock; zero for a health command, which needs no permit
+	SecretsDir string         // the folder with the program's secret files, if it has any
+	secrets    redact.Secrets // what is kept out of the command's output
 }
 
 // A launcherStatus tells the supervisor that the launcher is about to call exec, or why it cannot.

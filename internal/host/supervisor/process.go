@@ -98,7 +98,7 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	p.exited, markExited = context.WithCancel(context.Background())
 	p.outputClosed, markOutputClosed = context.WithCancel(context.Background())
 	go func() {
-		_, _ = io.Copy(io.MultiWriter(&p.output, log), output)
+		s.secrets.Copy(io.MultiWriter(&p.output, log), output)
 		output.Close()
 		markOutputClosed()
 	}()

@@ -100,6 +100,9 @@ func (s *supervisor) launch(p *program) (err error) {
 	}
 	maps.Copy(env, p.run.GetEnv())
 	maps.Copy(env, p.order.GetEnv())
+	for _, secret := range p.order.GetSecrets() {
+		delete(env, secret.Name)
+	}
 
 	var socket *os.File
 	switch p.run.GetFront() {
@@ -128,6 +131,9 @@ func (s *supervisor) launch(p *program) (err error) {
 	p.template.Port = env["PORT"]
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		p.template.Env = append(p.template.Env, name+"="+expandPort(env[name], p.template.Port))
+	}
+	if err := p.addSecrets(s.dir); err != nil {
+		return fmt.Errorf("was not started: cannot write its secrets: %w", err)
 	}
 
 	command := p.template.command(p.run.GetCommand())
@@ -213,6 +219,7 @@ func (s *supervisor) end(p *program) {
 		p.process.kill()
 		s.logf(p, "stopped")
 	}
+	p.template.removeSecretFiles()
 	s.update(func() {
 		if p.draining() {
 			s.forget(p)

@@ -72,6 +72,7 @@ func serve(dir string) error {
 	debug.SetGCPercent(gcPercent)
 	s := newSupervisor(dir)
 	s.containers = openRuntime(dir)
+	removeLeftSecretFiles(dir)
 	go s.acceptAgents(listener.(*net.UnixListener))
 
 	orphanCheck := time.NewTicker(orphanCheckEvery)

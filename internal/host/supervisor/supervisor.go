@@ -36,6 +36,7 @@ const (
 )
 
 type supervisor struct {
+	dir        string // the service's folder
 	log        *logFile
 	containers contain.Runtime
 	router     *proxy.Router
@@ -54,7 +55,7 @@ type supervisor struct {
 }
 
 func newSupervisor(dir string) *supervisor {
-	s := &supervisor{log: openLog(dir), now: clock.Boot, router: proxy.NewRouter(), fronts: map[string]*proxy.Front{}}
+	s := &supervisor{dir: dir, log: openLog(dir), now: clock.Boot, router: proxy.NewRouter(), fronts: map[string]*proxy.Front{}}
 	s.finished, s.finish = context.WithCancel(context.Background())
 	return s
 }

@@ -28,6 +28,9 @@ func (a *app) watchCommand() *cobra.Command {
 				ctx, cancel = context.WithTimeout(ctx, timeout)
 				defer cancel()
 			}
+			if err := a.awaitSettings(ctx, args[0]); err != nil {
+				return err
+			}
 			rollout, err := a.findRollout(ctx, args[0])
 			if connect.CodeOf(err) == connect.CodeUnavailable {
 				return &exitError{ExitUnknown, err}

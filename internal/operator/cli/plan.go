@@ -37,6 +37,8 @@ type plan struct {
 	Canaries     int   `json:"canaries"`
 	CanaryGroups int   `json:"canary_groups"`
 	EveryMs      int64 `json:"every_ms"`
+	// Settings lists how the run section differs from what hosts run.
+	Settings []settingChange `json:"settings"`
 }
 
 func (a *app) planCommand() *cobra.Command {
@@ -59,6 +61,9 @@ func (a *app) planCommand() *cobra.Command {
 				past, err = a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: service.Name, Limit: planHistory})
 			}
 			if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+				return err
+			}
+			if err := a.pinSecrets(ctx, service); err != nil {
 				return err
 			}
 			p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
@@ -90,6 +95,9 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 			p.Changes = append(p.Changes, "run")
 		}
 		slices.Sort(p.Changes)
+	}
+	if stable := current.GetGoal().GetStable(); stable != nil {
+		p.Settings = diffSettings(stable.Run, next.Run)
 	}
 	for _, h := range hosts {
 		if canary := next.Policy.Canary; h.Node.ExcludedBecause == "" && canary != nil && fleet.Selects(canary.Hosts, h.Node) {
@@ -131,6 +139,12 @@ func (a *app) printPlan(p *plan) {
 		t.add("Service", p.Service+", unchanged")
 	default:
 		t.add("Service", p.Service+", with changes to "+strings.Join(p.Changes, ", "))
+	}
+	if len(p.Settings) > 0 {
+		t.add("Settings", "differ from what hosts run, so applying the file starts a rollout")
+	}
+	for _, change := range p.Settings {
+		t.add("", change.String())
 	}
 	t.addf("Hosts", "%d; a rollout can succeed with %d missing, and %d are silent now",
 		p.Hosts, p.MayBeMissing, p.Silent)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -19,14 +20,14 @@ func (a *app) historyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			t := newTable("ROLLOUT", "SERVICE", "BUILD", "COMMIT", "ACCEPTED", "BY", "TOOK", "OUTCOME")
+			t := newTable("ROLLOUT", "SERVICE", "BUILD", "COMMIT", "ACCEPTED", "BY", "TOOK", "SETTINGS", "OUTCOME")
 			for _, r := range list.Rollouts {
 				took := "-"
 				if r.Ending != nil {
 					took = between(r.Accepted, r.Ending.Ended)
 				}
 				t.add(r.Id, r.Service, short(r.Release.GetBuild()), short(r.Release.GetCommit()), when(r.Accepted),
-					r.OrderedBy, took, outcome(r))
+					r.OrderedBy, took, describeRevision(r.Release), outcome(r))
 			}
 			return a.showf(list, "%s", t)
 		}))
@@ -63,6 +64,12 @@ func (a *app) printRollout(r *api.Rollout) {
 	t.addf("Rollout", "%s of %s, to %s", r.Id, r.Service, count(r.HostCount, "host"))
 	t.addf("Brings", "%s, %s", describeRelease(r.Release), size(r.Release.GetSizeBytes()))
 	t.add("Replaces", describeRelease(r.Previous))
+	t.add("Settings", describeRevision(r.Release))
+	if r.Previous != nil {
+		for _, change := range diffSettings(r.Previous.Run, r.Release.GetRun()) {
+			t.add("", change.String())
+		}
+	}
 	if r.ToSeq > r.FromSeq {
 		t.add("Carries", count(int(r.ToSeq-r.FromSeq), "commit"))
 	}
@@ -133,6 +140,9 @@ func (a *app) printUndone(r *api.Rollout, now *api.GetServiceResponse) {
 		a.printf("Withdrew %s, from rollout %s. Hosts are returning to %s.", describeRelease(r.Release), r.Id, describeRelease(back))
 	default:
 		a.printf("Rolled back rollout %s. Hosts are returning to %s.", r.Id, describeRelease(back))
+	}
+	if back != nil && !proto.Equal(back.Run, r.Release.Run) {
+		a.printf("The settings go back from %s to %s.", describeRevision(r.Release), describeRevision(back))
 	}
 	if pending := now.GetPendingSettings(); pending != nil {
 		a.printf("%s has %s.", r.Service, describePending(pending))

@@ -41,13 +41,13 @@ func (a *app) initCommand() *cobra.Command {
 }
 
 func (a *app) applyCommand() *cobra.Command {
-	var retry bool
+	var retry, hold bool
 	c := a.order("apply FILE", "Create or change a service", func(ctx context.Context, key string, args []string) error {
 		service, err := servicefile.Read(args[0])
 		if err != nil {
 			return err
 		}
-		applied, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key, Service: service, Retry: retry})
+		applied, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key, Service: service, Retry: retry, RollOut: !hold})
 		if err != nil {
 			return orderError(err, key)
 		}
@@ -57,7 +57,8 @@ func (a *app) applyCommand() *cobra.Command {
 				a.printf("No host matches yet: compare its hosts section with `fleetwave hosts`.")
 			}
 			if applied.NeedsRollout {
-				a.printf("The run section has changed. Hosts get the new settings with the next rollout.")
+				a.printf("The run section has changed.")
+				a.printOutlook(service.Name, applied.PendingSettings)
 				if applied.SettingsWithdrawnWith != "" {
 					a.printf("The settings that were applied last were withdrawn with rollout %s: "+
 						"make sure that this file does not bring their fault back.", applied.SettingsWithdrawnWith)
@@ -78,6 +79,7 @@ func (a *app) applyCommand() *cobra.Command {
 			}
 		})
 	})
+	holdFlag(c, &hold)
 	c.Flags().BoolVar(&retry, "retry", false, "lift the bars that were set under the settings that the file replaces")
 	return c
 }

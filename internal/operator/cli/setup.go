@@ -53,6 +53,7 @@ func (a *app) tokenCommand() *cobra.Command {
 	var (
 		roleName, name string
 		ttl            time.Duration
+		labels         []string
 	)
 	create := a.order("create", "Print a token with which nodes or operators can join",
 		func(ctx context.Context, key string, _ []string) error {
@@ -63,8 +64,13 @@ func (a *app) tokenCommand() *cobra.Command {
 			if err != nil {
 				return usageError("%w", err)
 			}
-			created, err := a.client.CreateToken(ctx,
-				&api.CreateTokenRequest{Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name})
+			request := &api.CreateTokenRequest{Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name}
+			if len(labels) > 0 {
+				if request.Labels, err = parseSelector(labels); err != nil {
+					return err
+				}
+			}
+			created, err := a.client.CreateToken(ctx, request)
 			if err != nil {
 				return orderError(err, key)
 			}
@@ -74,6 +80,8 @@ func (a *app) tokenCommand() *cobra.Command {
 		"the `role` that the token grants: host, relay, store, builder, view, deploy or admin")
 	create.Flags().DurationVar(&ttl, "ttl", time.Hour, "how long the token is valid")
 	create.Flags().StringVar(&name, "name", "", "enrol this `name` only, and replace its key if it has one")
+	create.Flags().StringArrayVar(&labels, "label", nil,
+		"enrol only nodes with this label, as `KEY=VALUE[,VALUE]`, and with no labels but those given; may be repeated")
 	create.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(
 		[]string{"host", "relay", "store", "builder", "view", "deploy", "admin"}, cobra.ShellCompDirectiveNoFileComp))
 	revoke := a.order("revoke", "Revoke all tokens", func(ctx context.Context, key string, _ []string) error {

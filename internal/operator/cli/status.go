@@ -89,6 +89,9 @@ func serviceState(s *api.ServiceStatus) string {
 
 func describePending(p *api.PendingSettings) string {
 	outlook := "go out with the next rollout"
+	if p.RollOut {
+		outlook = "will roll out by themselves"
+	}
 	if p.WithdrawnWith != "" {
 		outlook = "were withdrawn with rollout " + p.WithdrawnWith + " and stay out until they are applied again"
 	}

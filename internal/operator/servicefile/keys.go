@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // Each function below is the table of one section: it maps the section's keys to readers that fill in the message.
@@ -43,9 +44,10 @@ func sourceFields(s *api.Source) fields {
 
 func runFields(r *api.Run) fields {
 	return fields{
-		"command": command(&r.Command),
-		"env":     func(v value) { r.Env = environment(v) },
-		"listen":  text(&r.Listen),
+		"command":   command(&r.Command),
+		"env":       func(v value) { r.Env, r.Secrets = environment(v) },
+		"overrides": sections(&r.Overrides, overrideFields),
+		"listen":    text(&r.Listen),
 		"front": func(v value) {
 			name := v.oneOf("http", "tcp", "kernel", "inherit", "none")
 			r.Front = api.Run_Front(api.Run_Front_value["FRONT_"+strings.ToUpper(name)])
@@ -71,6 +73,13 @@ func limitFields(r *api.Resources) fields {
 		"memory":    func(v value) { r.MemoryBytes = v.bytes() },
 		"cpu":       func(v value) { r.CpuMillis = v.millicores() },
 		"processes": func(v value) { r.Processes = v.count() },
+	}
+}
+
+func overrideFields(o *api.Override) fields {
+	return fields{
+		"hosts": func(v value) { o.Hosts = selector(v) },
+		"env":   func(v value) { o.Env, o.Secrets = environment(v) },
 	}
 }
 
@@ -165,15 +174,32 @@ func command(into *[]string) func(value) {
 	}
 }
 
-func environment(v value) map[string]string {
-	env := map[string]string{}
+// environment reads variables. Each is either a value, or a section that names a secret.
+func environment(v value) (env map[string]string, secrets map[string]*api.SecretRef) {
+	env, secrets = map[string]string{}, map[string]*api.SecretRef{}
 	for name, entry := range v.entries() {
 		if name == "" || strings.ContainsAny(name, "=\x00") {
 			entry.complain("is not a name that an environment variable can have")
 		}
-		env[name] = entry.text()
+		if entry.isSection() {
+			secrets[name] = secretRef(entry)
+		} else {
+			env[name] = entry.text()
+		}
 	}
-	return env
+	return env, secrets
+}
+
+func secretRef(v value) *api.SecretRef {
+	var asValue, asFile string
+	v.fields(fields{"secret": text(&asValue), "secret_file": text(&asFile)})
+	name := asValue + asFile
+	if (asValue == "") == (asFile == "") {
+		v.complain("must be a value, {secret: NAME} or {secret_file: NAME}")
+	} else if err := fleet.CheckName("the secret's name", name); err != nil {
+		v.complain("names no secret: %v", err)
+	}
+	return &api.SecretRef{Name: name, AsFile: asFile != ""}
 }
 
 func selector(v value) *api.Selector {

@@ -135,6 +135,8 @@ func (v value) fields(known fields) {
 
 func (v value) isList() bool { return v.node != nil && v.node.Type() == ast.SequenceType }
 
+func (v value) isSection() bool { return v.node != nil && v.node.Type() == ast.MappingType }
+
 // items returns the elements of a list. A single value counts as a list of one.
 func (v value) items() []value {
 	list, ok := v.node.(*ast.SequenceNode)

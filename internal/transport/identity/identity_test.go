@@ -221,7 +221,7 @@ func FuzzAdoptMemberList(f *testing.F) {
 	ours := identitytest.NewFleet(f)
 	id := ours.Identity(host())
 	stranger := identity.NewAuthority()
-	rotated, _ := stranger.Rotate(nil)
+	rotated, _ := stranger.Rotate(nil, nil)
 	for _, signed := range []*api.Signed{
 		id.SignedMemberList(), stranger.Sign(&api.MemberList{Version: 9}), ours.Sign(&api.Goal{Epoch: 9}),
 	} {

@@ -21,11 +21,18 @@ var envelopeInfo = []byte("fleetwave keys 1")
 
 // Rotate makes the fleet's next keys, and encrypts them for each controller. They travel in the member list, so they are as
 // durable as the decision to use them, and only a controller's own key opens them.
-func (a *Authority) Rotate(controllers []*api.Node) (*api.Keys, error) {
+func (a *Authority) Rotate(controllers []*api.Node, present *api.Keys) (*api.Keys, error) {
+	secretKeys, err := a.secretKeys(present)
+	if err != nil {
+		return nil, err
+	}
 	next := newAuthority(a)
-	keys := &api.Keys{Generation: next.Generation(), Root: next.roots.newest().Raw}
+	keys := &api.Keys{
+		Generation: next.Generation(), Root: next.roots.newest().Raw,
+		FormerSecretKeys: newAEAD(next.secretKey()).Seal(nil, nil, secretKeys, formerKeysLabel),
+	}
 	for _, c := range controllers {
-		sealed, err := encryptTo(c.PublicKey, append(next.pack(), a.pack()...))
+		sealed, err := encryptTo(c.PublicKey, envelopeInfo, append(next.pack(), a.pack()...))
 		if err != nil {
 			return nil, fmt.Errorf("encrypting the new keys for %s: %w", c.Name, err)
 		}
@@ -64,7 +71,7 @@ func (id *Identity) authorityUnder(keys *api.Keys) (*Authority, error) {
 	if i < 0 || held != nil && held.Generation() >= keys.Generation {
 		return held, nil
 	}
-	packed, err := decrypt(id.key, keys.Envelopes[i].Sealed)
+	packed, err := decrypt(id.key, envelopeInfo, keys.Envelopes[i].Sealed)
 	if err != nil {
 		return nil, fmt.Errorf("opening the fleet's new keys: %w", err)
 	}
@@ -91,7 +98,7 @@ func unpack(packed []byte, roots rootChain) (_ *Authority, err error) {
 }
 
 // encryptTo encrypts to an Ed25519 key by way of its X25519 twin, u = (1+y)/(1-y), as age and libsodium do.
-func encryptTo(to ed25519.PublicKey, text []byte) ([]byte, error) {
+func encryptTo(to ed25519.PublicKey, info, text []byte) ([]byte, error) {
 	one := big.NewInt(1)
 	prime := new(big.Int).Sub(new(big.Int).Lsh(one, 255), big.NewInt(19))
 	y := new(big.Int).SetBytes(reversed(to))
@@ -105,16 +112,16 @@ func encryptTo(to ed25519.PublicKey, text []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES256GCM(), envelopeInfo, text)
+	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES256GCM(), info, text)
 }
 
-func decrypt(own ed25519.PrivateKey, sealed []byte) ([]byte, error) {
+func decrypt(own ed25519.PrivateKey, info, sealed []byte) ([]byte, error) {
 	expanded := sha512.Sum512(own.Seed())
 	key, err := hpke.DHKEM(ecdh.X25519()).NewPrivateKey(expanded[:32])
 	if err != nil {
 		return nil, err
 	}
-	return hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), envelopeInfo, sealed)
+	return hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), info, sealed)
 }
 
 func reversed(b []byte) []byte {

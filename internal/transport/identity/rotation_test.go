@@ -18,7 +18,7 @@ import (
 func rotate(t *testing.T, c *identity.Identity, retire bool) {
 	memberList := proto.CloneOf(c.MemberList())
 	memberList.Version++
-	memberList.Keys = check(c.Authority().Rotate(memberList.Servers))(t)
+	memberList.Keys = check(c.Authority().Rotate(memberList.Servers, memberList.Keys))(t)
 	if memberList.Keys.OldestTrusted = memberList.Keys.Generation; !retire {
 		memberList.Keys.OldestTrusted--
 	}
@@ -90,7 +90,7 @@ func TestRetiredKeysAreGoodForNothingNew(t *testing.T) {
 		check(0, id.Recall(thief.Sign(&api.BuildSignature{}), &api.BuildSignature{}))(t)
 
 		// The thief's own rotation comes too late.
-		other := check(x509.ParseCertificate(check(thief.Rotate(nil))(t).Root))(t)
+		other := check(x509.ParseCertificate(check(thief.Rotate(nil, nil))(t).Root))(t)
 		if id.Learn([]*x509.Certificate{other}); id.Generation() != 1 {
 			t.Error("took a second successor of the old root")
 		}

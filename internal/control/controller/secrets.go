@@ -1,0 +1,80 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+// SetSecret encrypts the value before it is proposed, so that no log, snapshot or backup has it in the clear.
+func (c control) SetSecret(ctx context.Context, req *api.SetSecretRequest) (*api.SetSecretResponse, error) {
+	if len(req.Value) == 0 || len(req.Value) > fleet.MaxSecretBytes {
+		return nil, wire.Refusal(connect.CodeInvalidArgument,
+			fmt.Errorf("a secret's value must have between 1 and %d bytes", fleet.MaxSecretBytes))
+	}
+	secret := &api.Secret{
+		Service: req.Service, Name: req.Name, Id: rand.Text(), Binary: !utf8.Valid(req.Value) || bytes.ContainsRune(req.Value, 0),
+	}
+	c.Identity.Authority().EncryptSecret(secret, req.Value)
+	cmd := &api.Command{Key: req.Key, RollOut: req.RollOut, Kind: &api.Command_SetSecret{SetSecret: secret}}
+	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.SetSecretResponse, uint64, error) {
+		answer := &api.SetSecretResponse{Version: fleet.NewestSecret(t.state.Secrets(), req.Service, req.Name).GetVersion()}
+		named := func(ref *api.SecretRef) bool { return ref.Name == req.Name }
+		if svc, err := t.state.Service(req.Service); err == nil && slices.ContainsFunc(fleet.SecretRefs(svc.Spec.Run), named) {
+			answer.PendingSettings = svc.PendingSettings()
+		}
+		return answer, 0, nil
+	})
+}
+
+func (control) DeleteSecret(ctx context.Context, req *api.DeleteSecretRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Kind: &api.Command_DeleteSecret{DeleteSecret: req}})
+}
+
+func (control) ListSecrets(ctx context.Context, req *api.ListSecretsRequest) (*api.ListSecretsResponse, error) {
+	return read(ctx, func(t *term) (*api.ListSecretsResponse, uint64, error) {
+		list := &api.ListSecretsResponse{}
+		for _, secret := range t.state.Secrets() {
+			if req.Service == "" || secret.Service == req.Service {
+				secret = proto.CloneOf(secret)
+				secret.Ciphertext = nil
+				list.Secrets = append(list.Secrets, secret)
+			}
+		}
+		return list, t.state.DecidedIndex(), nil
+	})
+}
+
+// FetchSecrets answers from this controller's own copy of the state, so that the controllers share the work and need no
+// majority for it. That is safe because a version never changes: a copy that is behind can give a host only what the host
+// was entitled to at that point in the log.
+func (m membership) FetchSecrets(ctx context.Context, req *api.FetchSecretsRequest) (*api.FetchSecretsResponse, error) {
+	host := caller(ctx)
+	m.machine.Lock()
+	secrets := m.machine.state.SecretsFor(host, req.Service, req.Ids[:min(len(req.Ids), fleet.MaxSecretVariables)])
+	m.machine.Unlock()
+	if len(secrets) == 0 {
+		// Another controller may be further along, and this code makes the client ask it.
+		return nil, wire.Refusal(connect.CodeUnavailable,
+			fmt.Errorf("the settings of %.128s do not give these secrets to %s", req.Service, host.Name))
+	}
+	answer := &api.FetchSecretsResponse{Values: map[string][]byte{}}
+	for _, secret := range secrets {
+		value, err := m.Identity.Authority().SecretFor(host, secret, m.Identity.MemberList().GetKeys())
+		if err != nil {
+			return nil, wire.Refusal(connect.CodeUnavailable, err)
+		}
+		answer.Values[secret.Id] = value
+	}
+	return answer, nil
+}

@@ -1,0 +1,145 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// maxSecretStoreBytes limits all of the fleet's secrets together, since they are in every snapshot.
+const maxSecretStoreBytes = 32 << 20
+
+// Secrets returns the versions of secrets that are kept, oldest first. The state never has their values in the clear.
+func (s *State) Secrets() []*api.Secret { return s.data.Secrets }
+
+// PinSecrets points a service's references at the newest version of each secret, in place.
+func (s *State) PinSecrets(spec *api.Service) error {
+	if err := fleet.PinSecrets(spec, s.data.Secrets); err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	return nil
+}
+
+// setSecret adds a version of a secret. If the service's settings use that secret, they get a new revision.
+func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
+	if err := errors.Join(fleet.CheckName("the service", secret.Service), fleet.CheckName("the name", secret.Name)); err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	if proto.Size(&api.Snapshot{Secrets: s.data.Secrets}) > maxSecretStoreBytes {
+		return reject(Conflict, "the fleet's secrets take %d MiB, which is the limit: delete some", maxSecretStoreBytes>>20)
+	}
+	secret = proto.CloneOf(secret)
+	secret.Version = fleet.NewestSecret(s.data.Secrets, secret.Service, secret.Name).GetVersion() + 1
+	secret.Set, secret.SetBy = s.data.Now, cmd.By
+	secrets := append(slices.Clone(s.data.Secrets), secret)
+
+	svc, _ := s.Service(secret.Service)
+	if svc != nil && slices.ContainsFunc(fleet.SecretRefs(svc.Spec.Run), func(ref *api.SecretRef) bool { return ref.Name == secret.Name }) {
+		spec := proto.CloneOf(svc.Spec)
+		if err := fleet.PinSecrets(spec, secrets); err != nil {
+			return reject(Invalid, "%v", err)
+		}
+		s.reviseSecrets(svc, spec, cmd)
+	}
+	s.data.Secrets = secrets
+	s.dropSecrets(func(old *api.Secret) bool {
+		return old != secret && old.Service == secret.Service && old.Name == secret.Name && !svc.usesSecret(old)
+	})
+	s.record(cmd.By, "set secret %s of %s, to version %d", secret.Name, secret.Service, secret.Version)
+	return nil
+}
+
+// reviseSecrets makes a revision in which only the version of a secret differs. If the settings had been withdrawn, they
+// stay so unless new versions have replaced everything that the undone release changed.
+func (s *State) reviseSecrets(svc *Service, spec *api.Service, cmd *api.Command) {
+	svc.Spec = spec
+	svc.SettingsRevision++
+	if svc.SettingsWithdrawnWith != "" {
+		_, undone, err := s.FindRollout(svc.SettingsWithdrawnWith)
+		if err == nil && !svc.keepsChanges(undone.Release, svc.Stable()) {
+			svc.SettingsWithdrawnWith = ""
+		}
+	}
+	s.requestSettings(svc, cmd)
+	s.refresh(svc)
+}
+
+func (s *State) deleteSecret(by string, req *api.DeleteSecretRequest) error {
+	named := func(secret *api.Secret) bool { return secret.Service == req.Service && secret.Name == req.Name }
+	if !slices.ContainsFunc(s.data.Secrets, named) {
+		return reject(NotFound, "%s has no secret called %s: see `fleetwave secret list`", req.Service, req.Name)
+	}
+	svc, _ := s.Service(req.Service)
+	if slices.ContainsFunc(s.data.Secrets, func(secret *api.Secret) bool { return named(secret) && svc.usesSecret(secret) }) {
+		return reject(Conflict, "secret %s is used by the settings of %s, or by one of the %d releases that a rollback could return to",
+			req.Name, req.Service, keptGoodReleases)
+	}
+	s.dropSecrets(named)
+	s.record(by, "deleted secret %s of %s", req.Name, req.Service)
+	return nil
+}
+
+// dropSecrets replaces the list instead of changing it, because a dry run shares it with the real state.
+func (s *State) dropSecrets(drop func(*api.Secret) bool) {
+	s.data.Secrets = slices.DeleteFunc(slices.Clone(s.data.Secrets), drop)
+}
+
+// liveSettings returns all the settings that a host could be told to run. A nil service has none.
+func (svc *Service) liveSettings() []*api.Run {
+	if svc == nil {
+		return nil
+	}
+	runs := []*api.Run{svc.Spec.Run, svc.Running().GetRelease().GetRun()}
+	for _, release := range slices.Concat(svc.Good, fleet.Releases(svc.Goal)) {
+		runs = append(runs, release.Run)
+	}
+	return runs
+}
+
+func refersTo(secret *api.Secret) func(*api.SecretRef) bool {
+	return func(ref *api.SecretRef) bool { return ref.Id == secret.Id }
+}
+
+func (svc *Service) usesSecret(secret *api.Secret) bool {
+	return slices.ContainsFunc(svc.liveSettings(), func(run *api.Run) bool {
+		return slices.ContainsFunc(fleet.SecretRefs(run), refersTo(secret))
+	})
+}
+
+// upcomingSecrets returns the variables of the newest settings, if those use other secrets than the stable release does.
+// Hosts then fetch the secrets while they wait for their wave.
+func (svc *Service) upcomingSecrets() *api.Run {
+	next := svc.settings()
+	refs := fleet.SecretRefs(next)
+	same := func(a, b *api.SecretRef) bool { return a.Id == b.Id }
+	if svc.Deleted || len(refs) == 0 || slices.EqualFunc(refs, fleet.SecretRefs(svc.Stable().GetRun()), same) {
+		return nil
+	}
+	return &api.Run{Secrets: next.Secrets, Overrides: next.Overrides}
+}
+
+// SecretsFor returns those of the named versions that a service's settings give to a host. It goes by the labels on
+// record, and not by those in the caller's certificate, which may be out of date.
+func (s *State) SecretsFor(caller *api.Node, service string, ids []string) (secrets []*api.Secret) {
+	host := s.Node(caller.GetName())
+	svc, _ := s.Service(service)
+	known := host.GetRole() == api.Role_ROLE_HOST && bytes.Equal(host.PublicKey, caller.PublicKey) && !s.Revoked(host.PublicKey)
+	if svc == nil || !known || !fleet.Member(svc.Goal, host) {
+		return nil
+	}
+	var allowed []*api.SecretRef
+	for _, run := range svc.liveSettings() {
+		allowed = append(allowed, fleet.SecretsOn(run, host)...)
+	}
+	for _, secret := range s.data.Secrets {
+		if secret.Service == service && slices.Contains(ids, secret.Id) && slices.ContainsFunc(allowed, refersTo(secret)) {
+			secrets = append(secrets, secret)
+		}
+	}
+	return secrets
+}

@@ -1,0 +1,93 @@
+package state_test
+
+import (
+	"fmt"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+)
+
+func setSecret(name, id string) *api.Command {
+	return &api.Command{By: "ann", RollOut: true, Kind: &api.Command_SetSecret{SetSecret: &api.Secret{Service: ServiceName, Name: name, Id: id}}}
+}
+
+// withPasswords returns a service of three hosts, in which region b has a password of its own.
+func withPasswords(t *testing.T) *Log {
+	l := New(t, 3, nil)
+	l.Must(setSecret("main", "main-1"))
+	l.Must(setSecret("b", "b-1"))
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Run.Secrets = map[string]*api.SecretRef{"PASSWORD": {Name: "main"}}
+	spec.Run.Overrides = []*api.Override{{
+		Hosts:   &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{"b"}}}},
+		Secrets: map[string]*api.SecretRef{"PASSWORD": {Name: "b"}},
+	}}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	shipped(l, "v1")
+	return l
+}
+
+func secretIDs(secrets []*api.Secret) string {
+	var ids []string
+	for _, secret := range secrets {
+		ids = append(ids, secret.Id)
+	}
+	return fmt.Sprint(ids)
+}
+
+// settingsOpened starts the rollout of the waiting settings, and opens its first wave.
+func settingsOpened(l *Log) string {
+	l.T.Helper()
+	id := l.Must(&api.Command{Kind: &api.Command_RollOutSettings{RollOutSettings: l.Svc().SettingsRevision}}).Rollout
+	l.Must(open(id, 0))
+	return id
+}
+
+func TestAHostGetsOnlyTheSecretsThatItsOwnVariablesUse(t *testing.T) {
+	l := withPasswords(t)
+	l.Must(setSecret("unused", "unused-1"))
+	for _, c := range []struct {
+		caller *api.Node
+		want   string
+	}{
+		{l.Node("h1"), "[main-1]"},
+		{l.Node("h2"), "[b-1]"},
+		{&api.Node{Name: "h1", Region: "b", PublicKey: l.Node("h1").PublicKey}, "[main-1]"},
+		{&api.Node{Name: "h1", PublicKey: Hash("another key")}, "[]"},
+		{l.Node("store-a"), "[]"},
+	} {
+		if got := secretIDs(l.SecretsFor(c.caller, ServiceName, []string{"main-1", "b-1", "unused-1"})); got != c.want {
+			t.Errorf("%v gets %s, want %s", c.caller, got, c.want)
+		}
+	}
+}
+
+func TestAGoodSecretReplacesARejectedOneButBringsNothingElseBack(t *testing.T) {
+	l := withPasswords(t)
+	l.Must(setSecret("main", "main-2"))
+	if l.Svc().Goal.UpcomingSecrets.GetSecrets()["PASSWORD"].GetId() != "main-2" {
+		t.Errorf("hosts are not told to fetch the new version: %v", l.Svc().Goal)
+	}
+	l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
+	if l.Svc().SettingsWaiting() || l.Svc().Barred(BuildID("v1")) != nil {
+		t.Fatal("the rejected secret is tried again, or the build is barred for it")
+	}
+	l.Must(setSecret("main", "main-3"))
+	l.Must(succeed(settingsOpened(l), 3))
+	// The first version is kept for a rollback, and the rejected one is not.
+	l.Must(setSecret("main", "main-4"))
+	if got := secretIDs(l.Secrets()); got != "[main-1 b-1 main-3 main-4]" {
+		t.Errorf("the versions that are kept are %s", got)
+	}
+
+	setEnv(l, "MODE", "bad")
+	l.Must(setSecret("main", "main-5"))
+	l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
+	l.Must(setSecret("main", "main-6"))
+	if l.Svc().SettingsWaiting() {
+		t.Error("setting a secret brings back a variable that was withdrawn")
+	}
+}

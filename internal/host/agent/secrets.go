@@ -1,0 +1,230 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/reconcile"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+const (
+	secretsDir = "secrets"
+
+	// upcomingSecretGap is the time between two hosts' requests for a secret that they do not need yet. It spreads the
+	// requests out to 2,000 a second, over all controllers.
+	upcomingSecretGap = 500 * time.Microsecond
+	// The pause after a failed request doubles from the first of these to the second.
+	firstSecretPause, maxSecretPause = 200 * time.Millisecond, 15 * time.Second
+)
+
+var errNotFetched = errors.New("it has not been fetched yet")
+
+// A secretStore is the hostdriver.Secrets of a real host. It fetches each version of a secret once, straight from any
+// controller, and keeps it on disk encrypted to the host's key, so that a host which is cut off can still restart.
+type secretStore struct {
+	ctx     context.Context
+	id      *identity.Identity
+	root    string // has a folder for each service; empty if nothing is kept on disk
+	changed func() // called, from another goroutine, when Missing may have something new to say
+
+	mu       sync.Mutex
+	services map[string]*serviceSecrets
+}
+
+// serviceSecrets is guarded by its store's lock.
+type serviceSecrets struct {
+	name   string
+	values map[string][]byte // by id
+	wants  reconcile.SecretWants
+	// unsaved holds the ciphertexts that have not been written yet, by id. Only the service's goroutine uses it.
+	unsaved map[string][]byte
+	trouble error // why the last request failed
+	// wake is nil until the service's goroutine has been started.
+	wake chan struct{}
+}
+
+func newSecretStore(ctx context.Context, id *identity.Identity, root string, changed func()) *secretStore {
+	return &secretStore{ctx: ctx, id: id, root: root, changed: changed, services: map[string]*serviceSecrets{}}
+}
+
+func (s *secretStore) path(service, id string) string {
+	return filepath.Join(s.root, service, secretsDir, id)
+}
+
+// service returns a service's secrets, which it reads from the disk the first time. The caller holds the lock.
+func (s *secretStore) service(name string) *serviceSecrets {
+	if svc := s.services[name]; svc != nil {
+		return svc
+	}
+	svc := &serviceSecrets{name: name, values: map[string][]byte{}, unsaved: map[string][]byte{}, trouble: errNotFetched}
+	s.services[name] = svc
+	if s.root == "" {
+		return svc
+	}
+	// A file that is unreadable, damaged or for an earlier key of this host is fetched again.
+	files, _ := os.ReadDir(s.path(name, ""))
+	for _, file := range files {
+		encrypted, _ := os.ReadFile(s.path(name, file.Name()))
+		if value, err := s.id.OpenSecret(name, file.Name(), encrypted); err == nil {
+			svc.values[file.Name()] = value
+		}
+	}
+	return svc
+}
+
+func (s *secretStore) Want(service string, wants reconcile.SecretWants) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	svc := s.service(service)
+	svc.wants = wants
+	if svc.wake == nil && len(wants.Needed)+len(wants.Upcoming)+len(svc.values) > 0 {
+		svc.wake = make(chan struct{}, 1)
+		go s.maintain(svc)
+	}
+	wait.Nudge(svc.wake)
+}
+
+func (s *secretStore) Missing(service string, refs []*api.SecretRef) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	svc := s.service(service)
+	for _, ref := range refs {
+		if svc.values[ref.Id] == nil {
+			return fmt.Errorf("this host lacks version %d of secret %s: %w", ref.Version, ref.Name, svc.trouble)
+		}
+	}
+	return nil
+}
+
+// variables returns the values for a program's variables. The host starts no release while one is missing.
+func (s *secretStore) variables(service string, refs map[string]*api.SecretRef) (variables []*api.SecretVariable) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(refs)) {
+		value := s.service(service).values[refs[name].Id]
+		variables = append(variables, &api.SecretVariable{Name: name, Value: value, AsFile: refs[name].AsFile})
+	}
+	return variables
+}
+
+// maintain fetches, saves and removes a service's secrets, until the agent stops.
+func (s *secretStore) maintain(svc *serviceSecrets) {
+	var fetchUpcomingAt time.Time
+	for pause := firstSecretPause; s.ctx.Err() == nil; {
+		s.removeUnwanted(svc)
+		err := s.save(svc)
+		needed, upcoming := s.lacking(svc)
+		if len(upcoming) == 0 {
+			fetchUpcomingAt = time.Time{}
+		} else if fetchUpcomingAt.IsZero() {
+			fetchUpcomingAt = time.Now().Add(time.Duration(s.id.Node().Number) * upcomingSecretGap)
+		}
+		if len(needed) > 0 || len(upcoming) > 0 && !time.Now().Before(fetchUpcomingAt) {
+			if err = s.fetch(svc, slices.Concat(needed, upcoming)); err == nil {
+				pause = firstSecretPause
+				continue
+			}
+		}
+		switch {
+		case err != nil:
+			wait.SleepUnless(s.ctx, pause/2+rand.N(pause), svc.wake)
+			pause = min(2*pause, maxSecretPause)
+		case len(upcoming) > 0:
+			wait.SleepUnless(s.ctx, time.Until(fetchUpcomingAt), svc.wake)
+		default:
+			wait.For(s.ctx, svc.wake)
+		}
+	}
+}
+
+// lacking returns the ids of the wanted secrets that the host does not have.
+func (s *secretStore) lacking(svc *serviceSecrets) (needed, upcoming []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ids := func(refs []*api.SecretRef) (ids []string) {
+		for _, ref := range refs {
+			if svc.values[ref.Id] == nil && !slices.Contains(ids, ref.Id) {
+				ids = append(ids, ref.Id)
+			}
+		}
+		return ids
+	}
+	return ids(svc.wants.Needed), ids(svc.wants.Upcoming)
+}
+
+// fetch asks the controllers once. If it returns nil, the host has at least one more of the secrets.
+func (s *secretStore) fetch(svc *serviceSecrets, ids []string) error {
+	controllers := client.New(s.id)
+	defer controllers.Close()
+	answer, err := controllers.FetchSecrets(s.ctx, &api.FetchSecretsRequest{Service: svc.name, Ids: ids})
+
+	values := map[string][]byte{}
+	for _, id := range ids {
+		if value, err := s.id.OpenSecret(svc.name, id, answer.GetValues()[id]); err == nil {
+			values[id], svc.unsaved[id] = value, answer.Values[id]
+		}
+	}
+	if err == nil && len(values) == 0 {
+		err = errors.New("the controller's answer cannot be decrypted")
+	}
+	_ = s.save(svc) // The secrets are used even if this fails, and maintain tries again.
+
+	s.mu.Lock()
+	maps.Copy(svc.values, values)
+	svc.trouble = errNotFetched
+	if err != nil {
+		svc.trouble = errors.New(client.Message(err))
+	}
+	s.mu.Unlock()
+	s.changed()
+	return err
+}
+
+// save writes the fetched secrets to the disk.
+func (s *secretStore) save(svc *serviceSecrets) error {
+	if s.root == "" {
+		return nil
+	}
+	for id, encrypted := range svc.unsaved {
+		if err := atomicfile.MkdirAll(s.path(svc.name, ""), 0o700); err != nil {
+			return err
+		}
+		if err := atomicfile.WriteFile(s.path(svc.name, id), encrypted, 0o600); err != nil {
+			return err
+		}
+		delete(svc.unsaved, id)
+	}
+	return nil
+}
+
+func (s *secretStore) removeUnwanted(svc *serviceSecrets) {
+	var removed []string
+	s.mu.Lock()
+	wanted := slices.Concat(svc.wants.Needed, svc.wants.Upcoming)
+	for id := range svc.values {
+		if svc.wants.Complete && !slices.ContainsFunc(wanted, func(ref *api.SecretRef) bool { return ref.Id == id }) {
+			delete(svc.values, id)
+			delete(svc.unsaved, id)
+			removed = append(removed, id)
+		}
+	}
+	s.mu.Unlock()
+	for _, id := range removed {
+		if s.root != "" {
+			os.Remove(s.path(svc.name, id))
+		}
+	}
+}

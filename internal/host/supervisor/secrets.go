@@ -1,0 +1,66 @@
+package supervisor
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// secretFilesRoot is in memory, so that a secret file never reaches a disk, and every user can pass through it.
+const secretFilesRoot = "/dev/shm"
+
+// secretFilesPattern matches the folders of secret files that belong to the supervisor of a service's folder.
+func secretFilesPattern(serviceDir string) string {
+	sum := sha256.Sum256([]byte(serviceDir))
+	return fmt.Sprintf("fleetwave-secrets-%x-*", sum[:8])
+}
+
+// addSecrets gives the program the variables that come from secrets. The program's user must have been chosen.
+func (p *program) addSecrets(serviceDir string) (err error) {
+	for _, secret := range p.order.GetSecrets() {
+		p.template.secrets.Add(string(secret.Value))
+		// A file gets the exact bytes. A variable does without the line break that echo and editors add.
+		value := strings.TrimSuffix(string(secret.Value), "\n")
+		if secret.AsFile {
+			if value, err = p.template.writeSecretFile(serviceDir, secret.Name, secret.Value); err != nil {
+				return err
+			}
+		}
+		p.template.Env = append(p.template.Env, secret.Name+"="+value)
+	}
+	return nil
+}
+
+// writeSecretFile writes a file that only the program's user can read. The folder stays the supervisor's own, so the
+// program cannot put a link where the next file will be written.
+func (s *spec) writeSecretFile(serviceDir, name string, value []byte) (path string, err error) {
+	if s.SecretsDir == "" {
+		if s.SecretsDir, err = os.MkdirTemp(secretFilesRoot, secretFilesPattern(serviceDir)); err != nil {
+			return "", err
+		}
+		if err := os.Chmod(s.SecretsDir, 0o711); err != nil {
+			return "", err
+		}
+	}
+	path = filepath.Join(s.SecretsDir, name)
+	if err := os.WriteFile(path, value, 0o400); err != nil {
+		return "", err
+	}
+	return path, os.Chown(path, int(s.uid()), -1)
+}
+
+func (s *spec) removeSecretFiles() {
+	if s.SecretsDir != "" {
+		os.RemoveAll(s.SecretsDir)
+	}
+}
+
+// removeLeftSecretFiles removes the files of a supervisor that was killed. Its programs died with it.
+func removeLeftSecretFiles(serviceDir string) {
+	left, _ := filepath.Glob(filepath.Join(secretFilesRoot, secretFilesPattern(serviceDir)))
+	for _, dir := range left {
+		os.RemoveAll(dir)
+	}
+}
