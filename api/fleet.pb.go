@@ -363,6 +363,53 @@ func (Run_Replace) EnumDescriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{10, 1}
 }
 
+type Run_Runtime int32
+
+const (
+	Run_RUNTIME_PROCESS Run_Runtime = 0
+	// Every build is a container image, and command may be empty.
+	Run_RUNTIME_CONTAINER Run_Runtime = 1
+)
+
+// Enum value maps for Run_Runtime.
+var (
+	Run_Runtime_name = map[int32]string{
+		0: "RUNTIME_PROCESS",
+		1: "RUNTIME_CONTAINER",
+	}
+	Run_Runtime_value = map[string]int32{
+		"RUNTIME_PROCESS":   0,
+		"RUNTIME_CONTAINER": 1,
+	}
+)
+
+func (x Run_Runtime) Enum() *Run_Runtime {
+	p := new(Run_Runtime)
+	*p = x
+	return p
+}
+
+func (x Run_Runtime) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Run_Runtime) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[6].Descriptor()
+}
+
+func (Run_Runtime) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[6]
+}
+
+func (x Run_Runtime) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Run_Runtime.Descriptor instead.
+func (Run_Runtime) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{10, 2}
+}
+
 type CanaryRun_Result int32
 
 const (
@@ -402,11 +449,11 @@ func (x CanaryRun_Result) String() string {
 }
 
 func (CanaryRun_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[6].Descriptor()
+	return file_fleet_proto_enumTypes[7].Descriptor()
 }
 
 func (CanaryRun_Result) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[6]
+	return &file_fleet_proto_enumTypes[7]
 }
 
 func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
@@ -1269,8 +1316,11 @@ type Run struct {
 	Replace    Run_Replace `protobuf:"varint,9,opt,name=replace,proto3,enum=fleetwave.v1.Run_Replace" json:"replace,omitempty"`
 	// The version of the PROXY protocol, 1 or 2, in which the tcp front tells the program each client's address. Zero
 	// means that it does not.
-	ProxyProtocol uint32     `protobuf:"varint,10,opt,name=proxy_protocol,json=proxyProtocol,proto3" json:"proxy_protocol,omitempty"`
-	Limits        *Resources `protobuf:"bytes,41,opt,name=limits,proto3" json:"limits,omitempty"`
+	ProxyProtocol uint32      `protobuf:"varint,10,opt,name=proxy_protocol,json=proxyProtocol,proto3" json:"proxy_protocol,omitempty"`
+	Limits        *Resources  `protobuf:"bytes,41,opt,name=limits,proto3" json:"limits,omitempty"`
+	Runtime       Run_Runtime `protobuf:"varint,42,opt,name=runtime,proto3,enum=fleetwave.v1.Run_Runtime" json:"runtime,omitempty"`
+	// Paths of the host that a container sees, at the same place.
+	Mounts        []string `protobuf:"bytes,43,rep,name=mounts,proto3" json:"mounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1392,6 +1442,20 @@ func (x *Run) GetProxyProtocol() uint32 {
 func (x *Run) GetLimits() *Resources {
 	if x != nil {
 		return x.Limits
+	}
+	return nil
+}
+
+func (x *Run) GetRuntime() Run_Runtime {
+	if x != nil {
+		return x.Runtime
+	}
+	return Run_RUNTIME_PROCESS
+}
+
+func (x *Run) GetMounts() []string {
+	if x != nil {
+		return x.Mounts
 	}
 	return nil
 }
@@ -3949,7 +4013,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05paths\x18\x17 \x03(\tR\x05paths\"7\n" +
 	"\tOnCulprit\x12\x13\n" +
 	"\x0fON_CULPRIT_WAIT\x10\x00\x12\x15\n" +
-	"\x11ON_CULPRIT_REVERT\x10\x01\"\xcc\x06\n" +
+	"\x11ON_CULPRIT_REVERT\x10\x01\"\xd0\a\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x128\n" +
@@ -3965,7 +4029,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\areplace\x18\t \x01(\x0e2\x19.fleetwave.v1.Run.ReplaceR\areplace\x12%\n" +
 	"\x0eproxy_protocol\x18\n" +
 	" \x01(\rR\rproxyProtocol\x12/\n" +
-	"\x06limits\x18) \x01(\v2\x17.fleetwave.v1.ResourcesR\x06limits\x1a6\n" +
+	"\x06limits\x18) \x01(\v2\x17.fleetwave.v1.ResourcesR\x06limits\x123\n" +
+	"\aruntime\x18* \x01(\x0e2\x19.fleetwave.v1.Run.RuntimeR\aruntime\x12\x16\n" +
+	"\x06mounts\x18+ \x03(\tR\x06mounts\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aS\n" +
@@ -3983,7 +4049,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\fFRONT_KERNEL\x10\x05\":\n" +
 	"\aReplace\x12\x17\n" +
 	"\x13REPLACE_START_FIRST\x10\x00\x12\x16\n" +
-	"\x12REPLACE_STOP_FIRST\x10\x01\"k\n" +
+	"\x12REPLACE_STOP_FIRST\x10\x01\"5\n" +
+	"\aRuntime\x12\x13\n" +
+	"\x0fRUNTIME_PROCESS\x10\x00\x12\x15\n" +
+	"\x11RUNTIME_CONTAINER\x10\x01\"k\n" +
 	"\tResources\x12!\n" +
 	"\fmemory_bytes\x18\x01 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
@@ -4278,7 +4347,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
 var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
@@ -4287,134 +4356,136 @@ var file_fleet_proto_goTypes = []any{
 	(Source_OnCulprit)(0), // 3: fleetwave.v1.Source.OnCulprit
 	(Run_Front)(0),        // 4: fleetwave.v1.Run.Front
 	(Run_Replace)(0),      // 5: fleetwave.v1.Run.Replace
-	(CanaryRun_Result)(0), // 6: fleetwave.v1.CanaryRun.Result
-	(*Signed)(nil),        // 7: fleetwave.v1.Signed
-	(*Stamp)(nil),         // 8: fleetwave.v1.Stamp
-	(*Node)(nil),          // 9: fleetwave.v1.Node
-	(*MemberList)(nil),    // 10: fleetwave.v1.MemberList
-	(*Keys)(nil),          // 11: fleetwave.v1.Keys
-	(*Envelope)(nil),      // 12: fleetwave.v1.Envelope
-	(*Limits)(nil),        // 13: fleetwave.v1.Limits
-	(*WanLimit)(nil),      // 14: fleetwave.v1.WanLimit
-	(*Service)(nil),       // 15: fleetwave.v1.Service
-	(*Source)(nil),        // 16: fleetwave.v1.Source
-	(*Run)(nil),           // 17: fleetwave.v1.Run
-	(*Resources)(nil),     // 18: fleetwave.v1.Resources
-	(*Override)(nil),      // 19: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 20: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 21: fleetwave.v1.Health
-	(*Selector)(nil),      // 22: fleetwave.v1.Selector
-	(*Values)(nil),        // 23: fleetwave.v1.Values
-	(*Policy)(nil),        // 24: fleetwave.v1.Policy
-	(*Canaries)(nil),      // 25: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 26: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 27: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 28: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 29: fleetwave.v1.Comparison
-	(*Build)(nil),         // 30: fleetwave.v1.Build
-	(*Release)(nil),       // 31: fleetwave.v1.Release
-	(*Stage)(nil),         // 32: fleetwave.v1.Stage
-	(*Goal)(nil),          // 33: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 34: fleetwave.v1.Assignment
-	(*PermitScope)(nil),   // 35: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 36: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 37: fleetwave.v1.Wave
-	(*Ending)(nil),        // 38: fleetwave.v1.Ending
-	(*Notification)(nil),  // 39: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 40: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 41: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 42: fleetwave.v1.Revert
-	(*Commit)(nil),        // 43: fleetwave.v1.Commit
-	nil,                   // 44: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 45: fleetwave.v1.Run.EnvEntry
-	nil,                   // 46: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 47: fleetwave.v1.Override.EnvEntry
-	nil,                   // 48: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 49: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 50: fleetwave.v1.Goal.UnchangedSinceEntry
+	(Run_Runtime)(0),      // 6: fleetwave.v1.Run.Runtime
+	(CanaryRun_Result)(0), // 7: fleetwave.v1.CanaryRun.Result
+	(*Signed)(nil),        // 8: fleetwave.v1.Signed
+	(*Stamp)(nil),         // 9: fleetwave.v1.Stamp
+	(*Node)(nil),          // 10: fleetwave.v1.Node
+	(*MemberList)(nil),    // 11: fleetwave.v1.MemberList
+	(*Keys)(nil),          // 12: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 13: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 14: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 15: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 16: fleetwave.v1.Service
+	(*Source)(nil),        // 17: fleetwave.v1.Source
+	(*Run)(nil),           // 18: fleetwave.v1.Run
+	(*Resources)(nil),     // 19: fleetwave.v1.Resources
+	(*Override)(nil),      // 20: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 21: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 22: fleetwave.v1.Health
+	(*Selector)(nil),      // 23: fleetwave.v1.Selector
+	(*Values)(nil),        // 24: fleetwave.v1.Values
+	(*Policy)(nil),        // 25: fleetwave.v1.Policy
+	(*Canaries)(nil),      // 26: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 27: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 28: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 29: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 30: fleetwave.v1.Comparison
+	(*Build)(nil),         // 31: fleetwave.v1.Build
+	(*Release)(nil),       // 32: fleetwave.v1.Release
+	(*Stage)(nil),         // 33: fleetwave.v1.Stage
+	(*Goal)(nil),          // 34: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 35: fleetwave.v1.Assignment
+	(*PermitScope)(nil),   // 36: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 37: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 38: fleetwave.v1.Wave
+	(*Ending)(nil),        // 39: fleetwave.v1.Ending
+	(*Notification)(nil),  // 40: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 41: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 42: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 43: fleetwave.v1.Revert
+	(*Commit)(nil),        // 44: fleetwave.v1.Commit
+	nil,                   // 45: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 46: fleetwave.v1.Run.EnvEntry
+	nil,                   // 47: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 48: fleetwave.v1.Override.EnvEntry
+	nil,                   // 49: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 50: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 51: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	44, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	9,  // 2: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	13, // 3: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	11, // 4: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	8,  // 5: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	12, // 6: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	14, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	16, // 8: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	17, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	22, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	24, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	45, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	10, // 2: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	14, // 3: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	12, // 4: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	9,  // 5: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	13, // 6: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	15, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	17, // 8: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	18, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	23, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	25, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
 	3,  // 12: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	45, // 13: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	46, // 14: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	19, // 15: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	46, // 13: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	47, // 14: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	20, // 15: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
 	4,  // 16: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	21, // 17: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	22, // 17: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	5,  // 18: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	18, // 19: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	22, // 20: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	47, // 21: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	48, // 22: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	49, // 23: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	29, // 24: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	27, // 25: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	25, // 26: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	22, // 27: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	8,  // 28: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	8,  // 29: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	8,  // 30: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	6,  // 31: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	8,  // 32: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	8,  // 33: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	17, // 34: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	22, // 35: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	34, // 36: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	31, // 37: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	31, // 38: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	50, // 39: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	32, // 40: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	17, // 41: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	27, // 42: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	31, // 43: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	31, // 44: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	32, // 45: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	31, // 46: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	31, // 47: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	24, // 48: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	8,  // 49: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	37, // 50: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	38, // 51: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	41, // 52: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	8,  // 53: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	8,  // 54: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 55: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 56: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	8,  // 57: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	8,  // 58: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	40, // 59: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	36, // 60: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	26, // 61: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	43, // 62: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	43, // 63: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	8,  // 64: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	8,  // 65: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	8,  // 66: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	8,  // 67: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	8,  // 68: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	8,  // 69: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	42, // 70: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	8,  // 71: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	26, // 72: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	20, // 73: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	20, // 74: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	23, // 75: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	19, // 19: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	6,  // 20: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	23, // 21: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	48, // 22: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	49, // 23: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	50, // 24: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	30, // 25: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	28, // 26: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	26, // 27: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	23, // 28: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	9,  // 29: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	9,  // 30: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	9,  // 31: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	7,  // 32: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	9,  // 33: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	9,  // 34: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	18, // 35: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	23, // 36: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	35, // 37: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	32, // 38: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	32, // 39: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	51, // 40: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	33, // 41: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	18, // 42: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	28, // 43: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	32, // 44: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	32, // 45: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	33, // 46: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	32, // 47: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	32, // 48: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	25, // 49: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	9,  // 50: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	38, // 51: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	39, // 52: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	42, // 53: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	9,  // 54: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	9,  // 55: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 56: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 57: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	9,  // 58: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	9,  // 59: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	41, // 60: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	37, // 61: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	27, // 62: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	44, // 63: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	44, // 64: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	9,  // 65: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	9,  // 66: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	9,  // 67: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	9,  // 68: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	9,  // 69: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	9,  // 70: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	43, // 71: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	9,  // 72: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	27, // 73: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	21, // 74: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	21, // 75: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	24, // 76: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -4428,7 +4499,7 @@ func file_fleet_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      7,
+			NumEnums:      8,
 			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,

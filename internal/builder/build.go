@@ -156,7 +156,8 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, log i
 
 	bases, releaseBases := space.outputs.bases()
 	defer releaseBases()
-	if kept, release := space.outputs.keep(tree, service.Source.Output, output); kept != nil {
+	folder, path := tree.filesToShip(service)
+	if kept, release := space.outputs.keep(checkout{dir: folder}, path, output); kept != nil {
 		free()
 		output, free = kept, release
 	}
@@ -215,7 +216,12 @@ func (a attempt) makeOutput(ctx context.Context) (*artifact.Source, error) {
 	if err := a.runBuildCommand(ctx); err != nil {
 		return nil, err
 	}
-	output, err := a.tree.cut(src.Output)
+	var output *artifact.Source
+	if buildsImages(a.service) {
+		output, err = a.tree.unpackImage(ctx, a.service)
+	} else {
+		output, err = a.tree.cut(src.Output)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -196,6 +196,12 @@ func (c checkout) cut(output string) (*artifact.Source, error) {
 		return nil, badCommit("the output %s is a link that leads out of the checkout: have the build command copy it", output)
 	}
 	source, err := artifact.CutInside(root, path)
+	if err == nil {
+		var changed bool
+		if changed, err = relocate(root, path, source.Manifest.Files); changed {
+			source, err = artifact.CutInside(root, path)
+		}
+	}
 	if _, fromDisk := errors.AsType[syscall.Errno](err); err != nil && !fromDisk {
 		return nil, badCommit("the output %s cannot be shipped: %v", output, err)
 	}

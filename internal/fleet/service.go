@@ -117,7 +117,14 @@ func CheckService(s *api.Service) error {
 	}
 
 	run, health := s.GetRun(), s.GetRun().GetHealth()
-	need(len(run.GetCommand()) > 0, "run.command is missing: give the command that starts the program")
+	inContainer := run.GetRuntime() == api.Run_RUNTIME_CONTAINER
+	need(inContainer || run.GetRuntime() == api.Run_RUNTIME_PROCESS, "run.runtime must be process or container")
+	need(inContainer || len(run.GetCommand()) > 0, "run.command is missing: give the command that starts the program")
+	need(inContainer || len(run.GetMounts()) == 0, "run.mounts is only for containers: a process sees the whole host")
+	for _, path := range run.GetMounts() {
+		need(filepath.IsAbs(path) && path == filepath.Clean(path) && path != "/",
+			"run.mounts has %q, and must have absolute paths such as /srv/files", path)
+	}
 	if run.GetFront() == api.Run_FRONT_NONE {
 		need(run.GetListen() == "" && health.GetHttpPath() == "",
 			"run.front is none, so run.listen and run.health.http have no use")

@@ -43,7 +43,7 @@ func (p *program) drain(wasReady bool) {
 		p.awaitClients(limit / 2)
 		p.backend.CloseIdleConnections()
 	}
-	p.process.signal(stopSignal(p.run.GetStopSignal()))
+	p.process.signal(p.stopSignal())
 
 	ctx, cancel := withRunningTimeout(p.grace, limit-min(time.Since(began), limit/2))
 	defer cancel()

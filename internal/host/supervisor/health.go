@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -126,7 +125,7 @@ func (s *supervisor) checksFor(p *program) (checks []health.Check) {
 		checks = append(checks, health.TCP(p.backend.Dial))
 	}
 	if command := settings.GetCommand(); len(command) > 0 {
-		checks = append(checks, func(ctx context.Context) error { return s.runHealthCommand(ctx, p.template.command(command)) })
+		checks = append(checks, func(ctx context.Context) error { return s.runHealthCommand(ctx, p, command) })
 	}
 	return checks
 }
@@ -167,8 +166,8 @@ func (s *supervisor) alone(p *program) bool {
 	})
 }
 
-func (s *supervisor) runHealthCommand(ctx context.Context, launch spec) error {
-	command, err := startProcess(s.containers, launch, nil, io.Discard)
+func (s *supervisor) runHealthCommand(ctx context.Context, p *program, args []string) error {
+	command, err := s.startBeside(p, p.template.command(args))
 	if err != nil {
 		return fmt.Errorf("the health command %w", err)
 	}

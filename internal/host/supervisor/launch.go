@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,6 +40,8 @@ type spec struct {
 	Passwd     string   // the line for /etc/passwd of a user that the host does not list
 	Shared     []string // folders of the host that the program must be able to reach, besides Dir
 	Limits     contain.Limits
+	Container  *containerSpec // set if the launcher is to run runc
+	Inside     bool           // the launcher is in a container already
 	Inherits   bool
 	PermitEnds time.Duration  // on the boot clock; zero for a health command, which needs no permit
 	SecretsDir string         // the folder with the program's secret files, if it has any
@@ -48,6 +51,7 @@ type spec struct {
 // A launcherStatus tells the supervisor that the launcher is about to call exec, or why it cannot.
 type launcherStatus struct {
 	Executing bool
+	Entering  bool // it is about to become runc, and the container needs a spec of its own
 	Why       string
 	HostFault bool
 }
@@ -76,19 +80,21 @@ func launcherMain() int {
 		return 1
 	}
 	send := json.NewEncoder(control).Encode
-	err := s.exec(func() { _ = send(launcherStatus{Executing: true}) })
+	var err error
+	if s.Container != nil {
+		_ = send(launcherStatus{Entering: true})
+		err = hostError{fmt.Errorf("was not started: %w", s.execRunc())}
+	} else {
+		err = s.exec(func() { _ = send(launcherStatus{Executing: true}) })
+	}
 	_ = send(launcherStatus{Why: err.Error(), HostFault: errors.As(err, new(hostError))})
 	return 1
 }
 
 // exec replaces this process with the command, and calls announce just before. It returns only if it fails.
 func (s spec) exec(announce func()) error {
-	if err := contain.ViewReadOnly(s.Dir); errors.Is(err, contain.ErrNoView) {
-		// Only file modes protect the build now, and Python gets round those: it replaces a stale cache by renaming.
-		s.Env = append(s.Env, "PYTHONDONTWRITEBYTECODE=1")
-	} else if err != nil {
-		return hostError{fmt.Errorf("was not started: %w", err)}
-	} else if err := s.admitOwnUser(); err != nil {
+	runtime.LockOSThread() // Some of what follows holds only for the thread that will call exec.
+	if err := s.makeView(); err != nil {
 		return hostError{fmt.Errorf("was not started: %w", err)}
 	}
 	// The folder is entered before the user is changed, since the user may have no way through its parents.
@@ -132,10 +138,23 @@ func (s spec) exec(announce func()) error {
 	return err
 }
 
-// admitOwnUser makes the launcher's mount namespace fit for a user that the host does not know.
-func (s spec) admitOwnUser() error {
-	if s.Passwd == "" {
+// makeView arranges what the program can see of the host.
+func (s *spec) makeView() error {
+	if s.Inside {
+		syscall.CloseOnExec(selfFD)
+		if !s.Inherits {
+			syscall.CloseOnExec(listenFD)
+		}
 		return nil
+	}
+	err := contain.ViewReadOnly(s.Dir)
+	if errors.Is(err, contain.ErrNoView) {
+		// Only file modes protect the build now, and Python gets round those: it replaces a stale cache by renaming.
+		s.Env = append(s.Env, "PYTHONDONTWRITEBYTECODE=1")
+		return nil
+	}
+	if err != nil || s.Passwd == "" {
+		return err
 	}
 	if err := contain.OpenWayTo(append([]string{s.Dir}, s.Shared...)); err != nil {
 		return err
@@ -147,6 +166,8 @@ func setUser(user *syscall.Credential) error {
 	if user == nil {
 		return nil
 	}
+	// Programs such as nginx open /dev/stdout again, which only the pipe's owner may do.
+	_ = unix.Fchown(unix.Stdout, int(user.Uid), int(user.Gid))
 	var groups []int
 	for _, gid := range user.Groups {
 		groups = append(groups, int(gid))

@@ -51,11 +51,10 @@ type process struct {
 }
 
 func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Writer) (*process, error) {
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	control, theirControl, err := controlPair()
 	if err != nil {
-		return nil, fmt.Errorf("was not started: %w", err)
+		return nil, err
 	}
-	control, theirControl := os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control")
 	defer theirControl.Close()
 	output, theirOutput, err := os.Pipe()
 	if err != nil {
@@ -64,16 +63,14 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	}
 	defer theirOutput.Close()
 
-	launcher := &exec.Cmd{
-		Path:        selfPath,
-		Args:        []string{"fleetwave", "supervisor", "launch"},
-		Env:         []string{"GOMAXPROCS=1"},
-		Stdin:       os.Stdin,
-		Stdout:      theirOutput,
-		Stderr:      theirOutput,
-		ExtraFiles:  []*os.File{listenFD - 3: socket, controlFD - 3: theirControl},
-		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	launcher := launcherCommand(theirOutput, socket, theirControl)
+	release, err := addContainerFiles(launcher, s.Container)
+	if err != nil {
+		control.Close()
+		output.Close()
+		return nil, fmt.Errorf("was not started: %w", err)
 	}
+	defer release()
 	container, err := containers.Start(launcher)
 	if err != nil {
 		control.Close()
@@ -110,15 +107,40 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	return p, nil
 }
 
+func controlPair() (ours, theirs *os.File, err error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, fmt.Errorf("was not started: %w", err)
+	}
+	return os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control"), nil
+}
+
+func launcherCommand(output, socket, control *os.File) *exec.Cmd {
+	return &exec.Cmd{
+		Path:        selfPath,
+		Args:        []string{"fleetwave", "supervisor", "launch"},
+		Env:         []string{"GOMAXPROCS=1"},
+		Stdin:       os.Stdin,
+		Stdout:      output,
+		Stderr:      output,
+		ExtraFiles:  []*os.File{listenFD - 3: socket, controlFD - 3: control},
+		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	}
+}
+
 // awaitExit gives the launcher its spec, waits for the process to exit, and returns why it did.
 func awaitExit(child *os.Process, control *os.File, s spec) error {
 	_ = json.NewEncoder(control).Encode(s)
 	var last launcherStatus
 	for in := json.NewDecoder(control); in.Decode(&last) == nil; {
+		if last.Entering && s.Container != nil {
+			_ = json.NewEncoder(control).Encode(s.inside())
+		}
 	}
 	control.Close()
-	// Both exec and the permit's timer close the connection. If it closed before the permit ended, exec did.
-	late := s.PermitEnds != 0 && clock.Boot() >= s.PermitEnds
+	// Both exec and the permit's timer close the connection. If it closed before the permit ended, exec did. In a
+	// container it is the init that sees this, and reports it.
+	late := s.Container == nil && s.PermitEnds != 0 && clock.Boot() >= s.PermitEnds
 	closedAt := time.Now()
 
 	state, err := child.Wait()

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/image"
 	"github.com/fleetwave/fleetwave/internal/host/health"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
 )
@@ -68,7 +69,11 @@ func (p *program) inherits() bool { return p.run.GetFront() == api.Run_FRONT_INH
 func (s *supervisor) run(p *program) {
 	defer s.end(p)
 	if err := s.launch(p); err != nil {
-		s.update(func() { s.recordFault(p, api.Program_FAULT_HOST, err.Error()) })
+		fault := api.Program_FAULT_HOST
+		if errors.Is(err, image.ErrInvalid) {
+			fault, err = api.Program_FAULT_CRASHED, fmt.Errorf("could not be run: %w", err)
+		}
+		s.update(func() { s.recordFault(p, fault, err.Error()) })
 		return
 	}
 	s.logf(p, "started as process %d", p.process.pid)
@@ -91,12 +96,20 @@ func (s *supervisor) run(p *program) {
 	}
 }
 
-// launch starts the program's process. Any error is the host's fault.
+// launch starts the program's process. Any error but an invalid image is the host's fault.
 func (s *supervisor) launch(p *program) (err error) {
 	env := map[string]string{"PATH": os.Getenv("PATH")}
 	p.template.Dir = p.order.GetDir()
-	if err := p.template.chooseUser(p.order, env); err != nil {
+	if p.inContainer() {
+		err = s.prepareContainer(p, env)
+	} else {
+		err = p.template.chooseUser(p.order, env)
+	}
+	if err != nil {
 		return err
+	}
+	if c := p.template.Container; c != nil {
+		defer c.namespace.Close()
 	}
 	maps.Copy(env, p.run.GetEnv())
 	maps.Copy(env, p.order.GetEnv())
@@ -136,7 +149,7 @@ func (s *supervisor) launch(p *program) (err error) {
 		return fmt.Errorf("was not started: cannot write its secrets: %w", err)
 	}
 
-	command := p.template.command(p.run.GetCommand())
+	command := p.template.command(p.commandLine())
 	command.Limits = limitsOf(p.run)
 	command.PermitEnds = time.Duration(p.order.GetByNs())
 	if p.process, err = startProcess(s.containers, command, socket, s.log); err != nil {

@@ -47,6 +47,8 @@ func Main(args []string) int {
 		err = serve(args[1])
 	case len(args) == 1 && args[0] == "launch":
 		return launcherMain()
+	case len(args) == 1 && args[0] == "init":
+		return initMain()
 	default:
 		err = errors.New(`this command is the agent's own: run "fleetwave agent" instead`)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/oci"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -39,6 +40,7 @@ type supervisor struct {
 	dir        string // the service's folder
 	log        *logFile
 	containers contain.Runtime
+	layers     oci.Layers
 	router     *proxy.Router
 	now        func() time.Duration // the boot clock
 	finished   context.Context

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -21,14 +23,15 @@ const abortTimeout = 15 * time.Second
 
 func (a *app) shipCommand() *cobra.Command {
 	var (
-		request api.StartRolloutRequest
-		detach  bool
-		base    string
+		request         api.StartRolloutRequest
+		detach          bool
+		base            string
+		image, platform string
 	)
 	c := a.order("ship [PATH]", "Roll out a program built elsewhere, and follow it to its end",
 		func(ctx context.Context, key string, args []string) error {
-			if chosen := len(args) + min(len(request.Build), 1) + min(len(request.Commit), 1); chosen != 1 {
-				return usageError("give one of PATH, --build and --commit")
+			if chosen := len(args) + min(len(image), 1) + min(len(request.Build), 1) + min(len(request.Commit), 1); chosen != 1 {
+				return usageError("give one of PATH, --image, --build and --commit")
 			}
 			request.Key = key
 			view := a.newProgress()
@@ -39,6 +42,17 @@ func (a *app) shipCommand() *cobra.Command {
 				upload  func(context.Context) error
 				err     error
 			)
+			if image != "" {
+				scratch, err := os.MkdirTemp("", "fleetwave-image")
+				if err != nil {
+					return err
+				}
+				defer os.RemoveAll(scratch)
+				args = []string{""}
+				if args[0], base, err = a.unpackImages(ctx, request.Service, image, base, platform, scratch); err != nil {
+					return err
+				}
+			}
 			if len(args) > 0 {
 				if request.Build, upload, err = a.register(ctx, request.Service, args[0], base, view); err != nil {
 					return err
@@ -65,6 +79,8 @@ func (a *app) shipCommand() *cobra.Command {
 			return a.follow(ctx, rollout, uploaded, detach, view)
 		})
 	a.serviceFlag(c, &request.Service, "the `service` to roll out")
+	c.Flags().StringVar(&image, "image", "", "instead of PATH, a container `image`: a name in a registry, an OCI layout or a docker save file")
+	c.Flags().StringVar(&platform, "platform", "linux/"+runtime.GOARCH, "the hosts' `platform`, for an image that has several")
 	c.Flags().StringVar(&request.Build, "build", "", "instead of PATH, a `build` that the stores have")
 	c.Flags().StringVar(&request.Commit, "commit", "", "instead of PATH, a built `commit` to send ahead of the queue")
 	c.Flags().StringVar(&base, "base", "", "the `path` of a program that was shipped earlier; only the differences from it are uploaded")

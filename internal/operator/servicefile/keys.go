@@ -64,6 +64,12 @@ func runFields(r *api.Run) fields {
 			r.StopSignal = v.oneOf("SIGTERM", "SIGINT", "SIGQUIT", "SIGHUP", "SIGUSR1", "SIGUSR2", "SIGWINCH", "SIGKILL")
 		},
 		"health": section(&r.Health, healthFields),
+		"runtime": func(v value) {
+			if v.oneOf("process", "container") == "container" {
+				r.Runtime = api.Run_RUNTIME_CONTAINER
+			}
+		},
+		"mounts": func(v value) { r.Mounts = v.texts() },
 		"limits": section(&r.Limits, limitFields),
 	}
 }

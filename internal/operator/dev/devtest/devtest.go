@@ -27,7 +27,7 @@ func Start(t *testing.T) Fleet {
 		t.Fatal(err)
 	}
 	program := filepath.Join(dir, "fleetwave")
-	Run(t, "go", "build", "-o", program, "github.com/fleetwave/fleetwave/cmd/fleetwave")
+	Run(t, "env", "CGO_ENABLED=0", "go", "build", "-o", program, "github.com/fleetwave/fleetwave/cmd/fleetwave")
 	fleet, err := dev.Start(t.Context(), dev.Config{
 		Dir: filepath.Join(dir, "fleet"), Program: program, HostsPerRegion: 1, Log: slog.New(slog.DiscardHandler),
 	})

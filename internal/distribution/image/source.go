@@ -1,0 +1,225 @@
+package image
+
+import (
+	"archive/tar"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/google/go-containerregistry/pkg/authn"
+	"github.com/google/go-containerregistry/pkg/name"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
+)
+
+const (
+	maxJSONBytes  = 16 << 20
+	maxIndexDepth = 4
+)
+
+// A source is an image as it was found: its configuration, and a way to read each layer, compressed or not.
+type source struct {
+	config *v1.ConfigFile
+	layers []func() (io.ReadCloser, error)
+}
+
+// Unpack makes a build in an empty folder from an image. The reference is the path of an OCI layout or of an archive such as
+// `docker save` writes, or else a name in a registry, for which Docker's and Podman's credentials are used. The platform,
+// such as linux/arm64, chooses among the images of an index.
+func Unpack(ctx context.Context, reference, platform, build string) error {
+	wanted, err := v1.ParsePlatform(platform)
+	if err != nil {
+		return err
+	}
+	local, err := filepath.EvalSymlinks(reference)
+	if err == nil {
+		return UnpackInside(ctx, filepath.Dir(local), filepath.Base(local), platform, build)
+	} else if filepath.IsAbs(reference) || strings.HasPrefix(reference, ".") || strings.HasSuffix(reference, ".tar") {
+		return err
+	}
+	s, err := pull(ctx, reference, *wanted)
+	if err != nil {
+		return fmt.Errorf("there is no such file, and no registry gave the image: %w", err)
+	}
+	return s.unpack(ctx, build)
+}
+
+// UnpackInside is Unpack for a layout or an archive inside a folder that a less trusted process can change. It reads
+// nothing from outside that folder.
+func UnpackInside(ctx context.Context, folder, name, platform, build string) error {
+	wanted, err := v1.ParsePlatform(platform)
+	if err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(folder)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	// Without O_NONBLOCK, a named pipe would keep the caller waiting for ever.
+	const flags = os.O_RDONLY | syscall.O_NONBLOCK
+	file, err := root.OpenFile(name, flags, 0)
+	if err != nil {
+		return invalid("%v", err)
+	}
+	defer file.Close()
+
+	files := opener(func(member string) (io.ReadCloser, error) { return root.OpenFile(path.Join(name, member), flags, 0) })
+	if info, err := file.Stat(); err != nil || !info.IsDir() {
+		if files, err = openArchive(file); err != nil {
+			return invalid("it is neither a folder nor an uncompressed tar file: %v", err)
+		}
+	}
+	s, err := files.readLayout(*wanted)
+	if errors.Is(err, errNoIndex) {
+		s, err = files.readDockerArchive()
+	}
+	if err != nil {
+		return invalid("%v", err)
+	}
+	return s.unpack(ctx, build)
+}
+
+func pull(ctx context.Context, reference string, platform v1.Platform) (*source, error) {
+	parsed, err := name.ParseReference(reference)
+	if err != nil {
+		return nil, err
+	}
+	image, err := remote.Image(parsed,
+		remote.WithContext(ctx), remote.WithPlatform(platform), remote.WithAuthFromKeychain(authn.DefaultKeychain))
+	if err != nil {
+		return nil, err
+	}
+	s := new(source)
+	if s.config, err = image.ConfigFile(); err != nil {
+		return nil, err
+	}
+	layers, err := image.Layers()
+	for _, layer := range layers {
+		s.layers = append(s.layers, layer.Compressed)
+	}
+	return s, err
+}
+
+// An opener opens the members of a folder or of an archive.
+type opener func(name string) (io.ReadCloser, error)
+
+// openArchive notes where each member of a tar file is, so that they can be read in any order.
+func openArchive(file *os.File) (opener, error) {
+	members, links := map[string]*io.SectionReader{}, map[string]string{}
+	for archive := tar.NewReader(file); ; {
+		header, err := archive.Next()
+		if err == io.EOF {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		offset, err := file.Seek(0, io.SeekCurrent)
+		if err != nil {
+			return nil, err
+		}
+		if name := path.Clean(header.Name); header.Typeflag == tar.TypeSymlink {
+			links[name] = path.Join(path.Dir(name), header.Linkname) // Docker stores a repeated layer once.
+		} else {
+			members[name] = io.NewSectionReader(file, offset, header.Size)
+		}
+	}
+	return func(name string) (io.ReadCloser, error) {
+		name = path.Clean(name)
+		if target, ok := links[name]; ok {
+			name = target
+		}
+		if members[name] == nil {
+			return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+		}
+		return io.NopCloser(io.NewSectionReader(members[name].Outer())), nil
+	}, nil
+}
+
+func (open opener) decode(name string, into any) error {
+	file, err := open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := json.NewDecoder(io.LimitReader(file, maxJSONBytes)).Decode(into); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func (open opener) source(config string, layers []string) (*source, error) {
+	s := &source{config: new(v1.ConfigFile)}
+	for _, layer := range layers {
+		s.layers = append(s.layers, func() (io.ReadCloser, error) {
+			file, err := open(layer)
+			if err != nil {
+				return nil, invalid("%v", err)
+			}
+			return file, nil
+		})
+	}
+	return s, open.decode(config, s.config)
+}
+
+var errNoIndex = errors.New("it has no index.json")
+
+// readLayout follows an OCI layout's indexes down to its one image for the platform.
+func (open opener) readLayout(platform v1.Platform) (*source, error) {
+	blob := func(d v1.Descriptor) string { return path.Join("blobs", d.Digest.Algorithm, d.Digest.Hex) }
+	name := "index.json"
+	for depth := range maxIndexDepth {
+		var document struct {
+			Manifests, Layers []v1.Descriptor
+			Config            *v1.Descriptor
+		}
+		if err := open.decode(name, &document); depth == 0 && errors.Is(err, fs.ErrNotExist) {
+			return nil, errNoIndex
+		} else if err != nil {
+			return nil, err
+		}
+		if document.Config != nil {
+			var layers []string
+			for _, layer := range document.Layers {
+				layers = append(layers, blob(layer))
+			}
+			return open.source(blob(*document.Config), layers)
+		}
+		var choices []string
+		for _, d := range document.Manifests {
+			if (d.Platform == nil || d.Platform.Satisfies(platform)) && !slices.Contains(choices, blob(d)) {
+				choices = append(choices, blob(d))
+			}
+		}
+		if len(choices) != 1 {
+			return nil, fmt.Errorf("it holds %d images for %s, and must hold one", len(choices), &platform)
+		}
+		name = choices[0]
+	}
+	return nil, errors.New("its indexes are nested too deeply")
+}
+
+func (open opener) readDockerArchive() (*source, error) {
+	var images []struct {
+		Config string
+		Layers []string
+	}
+	if err := open.decode("manifest.json", &images); errors.Is(err, fs.ErrNotExist) {
+		return nil, errors.New("it has neither the index.json of an OCI layout nor the manifest.json of `docker save`")
+	} else if err != nil {
+		return nil, err
+	}
+	if len(images) != 1 {
+		return nil, fmt.Errorf("it holds %d images, and must hold one", len(images))
+	}
+	return open.source(images[0].Config, images[0].Layers)
+}

@@ -1,0 +1,232 @@
+package supervisor
+
+import (
+	"cmp"
+	"debug/elf"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/image"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/oci"
+)
+
+// A program in an OCI container is started by the same launcher as any other, so its permit holds just as exactly. This
+// binary is static, and reaches the container as an open file. The chain of processes is:
+//
+//	launcher   mounts the container's root, and becomes runc
+//	init       the container's first process, which the kernel would shield from the permit's timer and the stop signal
+//	launcher   changes to the image's user, and becomes the program
+//
+// A health command goes from runc straight to the second launcher.
+
+// The further file descriptors that a container's first launcher inherits.
+const (
+	selfFD      = 5 // this binary
+	namespaceFD = 6 // the mount namespace to start from, which is not passed on
+)
+
+const defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+
+// A containerSpec is the part of a spec that concerns its container.
+type containerSpec struct {
+	oci.Container
+	Joins bool // the container is already running
+
+	config    image.Config
+	user      *syscall.Credential // as the container sees it
+	namespace *os.File
+}
+
+// prepareContainer makes the program's template run in a container, and puts the image's variables in env.
+func (s *supervisor) prepareContainer(p *program, env map[string]string) (err error) {
+	c := &containerSpec{Container: oci.Container{Build: p.order.GetDir()}}
+	if c.Runc, err = oci.FindRunc(); err != nil {
+		return err
+	}
+	if os.Geteuid() != 0 {
+		return errors.New("containers need an agent that runs as root")
+	}
+	if isDynamic() {
+		return errors.New("containers need a static fleetwave: build it with make, or with CGO_ENABLED=0")
+	}
+	// With run.user the container has the host's users, and runs as that one. Otherwise it has its service's own.
+	if name := p.run.GetUser(); name != "" {
+		err = p.template.runAs(name, map[string]string{})
+	} else {
+		c.FirstID, err = claimIDs(p.order)
+	}
+	if err != nil {
+		return err
+	}
+	if c.config, c.namespace, err = s.layers.Open(c.Build, c.FirstID); err != nil {
+		return err
+	}
+	p.template.Container = c
+	p.template.Shared = append(p.template.Shared, p.run.GetMounts()...)
+	c.user = p.template.User
+	if c.FirstID != 0 {
+		c.user = &syscall.Credential{Uid: c.config.UID, Gid: c.config.GID, Groups: c.config.Groups}
+		p.template.User = &syscall.Credential{Uid: c.FirstID + c.user.Uid, Gid: c.FirstID + c.user.Gid}
+	}
+
+	env["PATH"], env["HOME"] = defaultPath, cmp.Or(c.config.Home, "/")
+	for _, variable := range c.config.Env {
+		if name, value, ok := strings.Cut(variable, "="); ok {
+			env[name] = value
+		}
+	}
+	return nil
+}
+
+// isDynamic reports whether this binary needs libraries, which an image would then supply.
+var isDynamic = sync.OnceValue(func() bool {
+	self, err := elf.Open(selfPath)
+	if err != nil {
+		return false
+	}
+	defer self.Close()
+	return self.Section(".interp") != nil
+})
+
+func (p *program) inContainer() bool { return p.run.GetRuntime() == api.Run_RUNTIME_CONTAINER }
+
+// commandLine is run.command, or else the image's entry point.
+func (p *program) commandLine() []string {
+	if c := p.template.Container; c != nil && len(p.run.GetCommand()) == 0 {
+		return c.config.Command
+	}
+	return p.run.GetCommand()
+}
+
+// stopSignal is run.stop_signal. If that has its default, an image may name another.
+func (p *program) stopSignal() syscall.Signal {
+	signal := stopSignal(p.run.GetStopSignal())
+	if c := p.template.Container; c != nil && signal == syscall.SIGTERM {
+		return stopSignal(c.config.StopSignal)
+	}
+	return signal
+}
+
+// startBeside starts a command that sees what the program sees.
+func (s *supervisor) startBeside(p *program, command spec) (*process, error) {
+	if command.Container != nil {
+		namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/mnt", p.process.pid))
+		if err != nil {
+			return nil, fmt.Errorf("was not started: %w", err)
+		}
+		defer namespace.Close()
+		joining := *command.Container
+		joining.Joins, joining.namespace = true, namespace
+		command.Container = &joining
+	}
+	return startProcess(s.containers, command, nil, io.Discard)
+}
+
+// addContainerFiles gives a launcher the files that it needs for a container. runc passes on only an unbroken run of
+// files, so this binary also stands in for a socket that is absent.
+func addContainerFiles(launcher *exec.Cmd, c *containerSpec) (release func(), err error) {
+	if c == nil {
+		return func() {}, nil
+	}
+	self, err := os.OpenFile(selfPath, unix.O_PATH, 0)
+	if err != nil {
+		return nil, err
+	}
+	launcher.ExtraFiles[listenFD-3] = cmp.Or(launcher.ExtraFiles[listenFD-3], self)
+	launcher.ExtraFiles = append(launcher.ExtraFiles, self, c.namespace)
+	return func() { self.Close() }, nil
+}
+
+// inside returns the spec for the launcher inside the container.
+func (s spec) inside() spec {
+	s.Dir, s.User = path.Join("/", s.Container.config.WorkingDir), s.Container.user
+	s.Container, s.Inside = nil, true
+	return s
+}
+
+// execRunc replaces the first launcher with runc. It returns only if it fails.
+func (s spec) execRunc() error {
+	if _, err := unix.FcntlInt(controlFD, unix.F_SETFD, 0); err != nil {
+		return err
+	}
+	c := s.Container.Container
+	c.Shared = slices.Compact(slices.Sorted(slices.Values(s.Shared)))
+	self, files := fmt.Sprint("/proc/self/fd/", selfFD), selfFD-2
+	if s.Container.Joins {
+		return c.Join(namespaceFD, oci.Command{Args: []string{self, "supervisor", "launch"}, Files: files})
+	}
+	return c.Start(namespaceFD, oci.Command{Args: []string{self, "supervisor", "init"}, Files: files})
+}
+
+// initMain is a container's first process. It runs the program through the launcher, and tells the supervisor how that
+// ended. When it exits, the kernel kills the rest of the container.
+func initMain() int {
+	// The container dies with runc, which is tethered to the supervisor. The program cannot trace this process to undo that.
+	runtime.LockOSThread()
+	_ = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0)
+	_ = unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
+	signal.Notify(make(chan os.Signal, 1)) // The supervisor signals the program itself.
+	for fd := listenFD; fd <= selfFD; fd++ {
+		syscall.CloseOnExec(fd)
+	}
+
+	control := os.NewFile(controlFD, "control")
+	var s spec
+	if err := json.NewDecoder(control).Decode(&s); err != nil {
+		fmt.Fprintln(os.Stderr, "fleetwave supervisor: only a supervisor can start a container:", err)
+		return 1
+	}
+	send := json.NewEncoder(control).Encode
+	_ = send(launcherStatus{Executing: true})
+	if err := s.runUnderInit(); err != nil {
+		_ = send(launcherStatus{Why: err.Error(), HostFault: errors.As(err, new(hostError))})
+		return 1
+	}
+	return 0
+}
+
+func (s spec) runUnderInit() error {
+	control, theirControl, err := controlPair()
+	if err != nil {
+		return hostError{err}
+	}
+	socket := os.NewFile(listenFD, "socket")
+	launcher := launcherCommand(os.Stdout, socket, theirControl)
+	err = launcher.Start()
+	theirControl.Close()
+	socket.Close()
+	if err != nil {
+		return hostError{fmt.Errorf("was not started: %w", err)}
+	}
+	go reapAllBut(launcher.Process.Pid)
+	return awaitExit(launcher.Process, control, s)
+}
+
+// reapAllBut reaps the container's orphans as they end.
+func reapAllBut(program int) {
+	childEnded := make(chan os.Signal, 1)
+	signal.Notify(childEnded, unix.SIGCHLD)
+	for range childEnded {
+		entries, _ := os.ReadDir("/proc")
+		for _, entry := range entries {
+			var pid int
+			if _, err := fmt.Sscan(entry.Name(), &pid); err == nil && pid != program {
+				_, _ = unix.Wait4(pid, nil, unix.WNOHANG, nil)
+			}
+		}
+	}
+}
