@@ -45,6 +45,9 @@ type checker struct {
 	lastShown uint64
 	// knownToAll is a build whose withdrawal every host is able to hear of, or else empty.
 	knownToAll string
+	// crashed has every program that has crashed, and blamed the culprits that have been checked.
+	crashed map[hostAndBuild]bool
+	blamed  map[string]bool
 }
 
 // A watched is what the checker knows of one rollout.
@@ -66,8 +69,8 @@ type watched struct {
 
 // A period is a time in which a host served one release, healthy and without a break. An open one has no end.
 type period struct {
-	release  string
-	from, to time.Duration
+	release, build string
+	from, to       time.Duration
 }
 
 // knowledge is what an agent knew when it gave an order.
@@ -80,6 +83,7 @@ func newChecker(w *run) *checker {
 	return &checker{
 		w: w, started: map[string]string{}, goals: map[uint64]*api.Goal{}, succeeded: map[string]bool{},
 		periods: map[*host][]period{}, offGoal: map[*host]time.Duration{}, orders: map[*api.SupervisorOrder]knowledge{},
+		crashed: map[hostAndBuild]bool{}, blamed: map[string]bool{},
 	}
 }
 
@@ -126,7 +130,12 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 		c.watching(r.Id)
 		c.checkOnBranch(r)
 	}
+	c.checkCulprits()
 	switch kind := cmd.Kind.(type) {
+	case *api.Command_EndCanaryRun:
+		c.checkCanaryEnding(kind.EndCanaryRun)
+	case *api.Command_Depart:
+		c.checkPassedCanaries(svc.Running())
 	case *api.Command_StartRollout:
 		if first := c.started[cmd.Key]; first != result.Rollout &&
 			slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == first }) {
@@ -157,10 +166,17 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 
 // checkSuccess counts the hosts that really were healthy through the last bake.
 func (c *checker) checkSuccess(r *api.Rollout) {
-	w, healthy := c.w, 0
+	w, healthy, counted := c.w, 0, 0
 	c.succeeded[r.Release.Build] = true
 	decidedAt := c.watching(r.Id).successAt
 	for _, h := range w.hosts {
+		if h.isCanary() {
+			if !slices.Contains(r.Ending.Canaries, h.Name) {
+				w.violate("P6", "rollout %s does not name the canary %s", r.Id, h.Name)
+			}
+			continue
+		}
+		counted++
 		baked := slices.ContainsFunc(c.periods[h], func(s period) bool {
 			if s.to == 0 {
 				s.to = w.now()
@@ -176,8 +192,8 @@ func (c *checker) checkSuccess(r *api.Rollout) {
 			w.violate("P6", "rollout %s counted %s, which was not healthy on it through the last bake", r.Id, h.Name)
 		}
 	}
-	if healthy*1000 < len(w.hosts)*995 {
-		w.violate("P6", "rollout %s succeeded with %d of %d hosts healthy", r.Id, healthy, len(w.hosts))
+	if healthy*1000 < counted*995 {
+		w.violate("P6", "rollout %s succeeded with %d of %d hosts healthy", r.Id, healthy, counted)
 	}
 }
 
@@ -257,6 +273,8 @@ func (c *checker) ProgramChanging(e world.ProgramEvent) {
 		c.checkAlone(e.Supervisor, e.Program)
 		c.checkIntact(h, p.Release)
 		c.checkActivation(h, p.Release, known.goal, known.cutOff)
+	case e.Change == world.Crashes:
+		c.crashed[hostAndBuild{h.Name, p.Release.Build}] = true
 	case e.Change == world.TakesTraffic:
 		c.checkActivation(h, p.Release, known.goal, known.cutOff)
 		c.nowServing(h, p.Release)
@@ -320,7 +338,7 @@ func (c *checker) nowServing(h *host, release *api.Release) {
 		periods[len(periods)-1].to = c.w.now()
 	}
 	if release != nil {
-		c.periods[h] = append(c.periods[h], period{release: release.Id, from: c.w.now()})
+		c.periods[h] = append(c.periods[h], period{release: release.Id, build: release.Build, from: c.w.now()})
 	}
 }
 

@@ -44,7 +44,7 @@ type Report struct {
 // Counts says how much a run exercised.
 type Counts struct {
 	Faults, Elections, LossyElections, Successes, Rollbacks, Withdrawals, Activations, CutOffStarts, StopsFirst int
-	Reverts                                                                                                     int
+	Reverts, CanaryPasses, CanaryFailures                                                                       int
 }
 
 // Add adds another run's counts.
@@ -52,21 +52,21 @@ func (c *Counts) Add(d Counts) {
 	*c = Counts{
 		c.Faults + d.Faults, c.Elections + d.Elections, c.LossyElections + d.LossyElections, c.Successes + d.Successes,
 		c.Rollbacks + d.Rollbacks, c.Withdrawals + d.Withdrawals, c.Activations + d.Activations, c.CutOffStarts + d.CutOffStarts,
-		c.StopsFirst + d.StopsFirst, c.Reverts + d.Reverts,
+		c.StopsFirst + d.StopsFirst, c.Reverts + d.Reverts, c.CanaryPasses + d.CanaryPasses, c.CanaryFailures + d.CanaryFailures,
 	}
 }
 
 func (c Counts) String() string {
 	return fmt.Sprintf("%d faults, %d elections (%d lost entries), %d successes, %d rollbacks, %d withdrawals, "+
-		"%d activations (%d while cut off), %d stops that made way, %d reverts",
+		"%d activations (%d while cut off), %d stops that made way, %d reverts, %d canary passes and %d failures",
 		c.Faults, c.Elections, c.LossyElections, c.Successes, c.Rollbacks, c.Withdrawals, c.Activations, c.CutOffStarts, c.StopsFirst,
-		c.Reverts)
+		c.Reverts, c.CanaryPasses, c.CanaryFailures)
 }
 
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.
 func Run(seed uint64, trace io.Writer) Report {
 	w := newRun(seed, trace)
-	w.populate(revertsCulprits(seed))
+	w.populate(revertsCulprits(seed), hasCanaries(seed))
 	if seed >= FirstStopFirstSeed {
 		w.keepChangingReplace(proto.CloneOf(w.service().Spec))
 	}
@@ -110,7 +110,7 @@ func (w *run) converge() {
 }
 
 // populate draws the fleet. Now and then it is large enough for a rollout to succeed although one host is missing.
-func (w *run) populate(reverts bool) {
+func (w *run) populate(reverts, canaries bool) {
 	hosts := 3 + w.Random.IntN(8)
 	if w.chance(0.01) {
 		hosts = 200
@@ -140,6 +140,12 @@ func (w *run) populate(reverts bool) {
 		host := node(api.Role_ROLE_HOST, i+1, i%3)
 		host.Rack = fmt.Sprint("rack-", i/6)
 		members = append(members, host)
+	}
+	if canaries {
+		members = append(members, w.addCanaries(policy, func() *api.Node {
+			hosts++
+			return node(api.Role_ROLE_HOST, hosts, hosts%3)
+		})...)
 	}
 	define := &api.Command{Service: serviceName, Kind: &api.Command_ApplyService{ApplyService: &api.Service{
 		Name: serviceName, Policy: policy,

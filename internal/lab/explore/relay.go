@@ -60,6 +60,12 @@ func (r *relay) ToLeader(honest *api.ToLeader) *api.ToLeader {
 			{Fact: &api.Fact{Kind: api.Fact_KIND_HEALTHY, Subject: release.Id}, Hosts: everyone},
 		}}}}
 	}
+	if lies := r.forgeCanaryReports(fleet.EncodeHosts(all)); len(lies) > 0 {
+		if len(m.Summary.GetAggregates()) == 0 {
+			m.Summary = &api.Summary{PresentHosts: fleet.EncodeHosts(all), Aggregates: []*api.Aggregate{{Service: serviceName}}}
+		}
+		m.Summary.Aggregates[0].Facts = append(m.Summary.Aggregates[0].Facts, lies...)
+	}
 	for _, batch := range m.Proofs {
 		for _, number := range all.ToArray() {
 			batch.Hosts, batch.Macs = append(batch.Hosts, number), append(batch.Macs, batch.Macs[0])

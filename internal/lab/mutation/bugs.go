@@ -118,6 +118,21 @@ var Bugs = []Bug{
 		Check: []string{"explore", "--first", "500000000", "--seeds", "200"},
 	},
 	{
+		Name: "believe-the-relay", Promise: "P11", What: "a canary run fails on a relay's word, without the hosts' proofs",
+		Edits: []Edit{{"internal/control/rollout/canaryrun.go", "roaring.And(r.evidence.recovered, r.failure.proven)", "r.evidence.recovered"}},
+		Check: []string{"explore", "--first", "250000000", "--seeds", "100"},
+	},
+	{
+		Name: "skip-the-canaries", Promise: "P6", What: "a canary run passes without the hosts' proofs of a whole bake",
+		Edits: []Edit{{"internal/control/rollout/canaryrun.go", "proven := roaring.And(baked, r.health.proven)", "proven := baked"}},
+		Check: []string{"explore", "--first", "250000000", "--seeds", "100"},
+	},
+	{
+		Name: "blame-the-child", Promise: "P9", What: "a commit that fails on the canaries is blamed although its parent has not passed",
+		Edits: []Edit{{"internal/control/state/culprits.go", " && svc.CanaryResults(parent.Build).PassedIn(ConfinedTo(failure))", ""}},
+		Check: []string{"explore", "--first", "250000000", "--seeds", "40"},
+	},
+	{
 		Name: "drop-the-boot-guard", Promise: "P10", What: "a controller trusts its own disk",
 		Edits: []Edit{{
 			"internal/control/consensus/boot.go", "\tif v.floor.below(markOf(mark)) {",
