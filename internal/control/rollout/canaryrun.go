@@ -163,7 +163,7 @@ func (r *canaryRun) decideAfterBake(svc *state.Service) *api.Command {
 	}
 	if proven.IsEmpty() || r.needsSecondHost(witnesses, proven) {
 		return r.end(api.CanaryRun_RESULT_CANCELLED, "the build failed on too few hosts to tell whether it or the host is at fault, "+
-			"and this group has no other host to try it on there ("+cmp.Or(r.output, "a flaky host failed")+")")
+			"and this group has no other host to try it on there ("+cmp.Or(r.output, "the host gave no reason")+")")
 	}
 	if silent := roaring.AndNot(r.started, r.reports.Present()); count(silent) >= count(proven) {
 		return r.end(api.CanaryRun_RESULT_CANCELLED, "canaries fell silent after they started the build: "+

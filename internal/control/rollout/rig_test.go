@@ -131,9 +131,11 @@ func (r *rig) step() {
 	}
 }
 
-func (r *rig) granted(release *api.Release) bool {
-	asks := &api.AskBatch{Wanted: []*api.Activation{{Service: service, Release: release.Id}}}
-	return fleet.Life(r.leader.Grant(r.Stamp(), asks), r.goal, fleet.Scope{Release: release.Id}) > 0
+func (r *rig) granted(release *api.Release) bool { return r.grantedIn("", release) }
+
+func (r *rig) grantedIn(group string, release *api.Release) bool {
+	asks := &api.AskBatch{Wanted: []*api.Activation{{Service: service, Group: group, Release: release.Id}}}
+	return fleet.Life(r.leader.Grant(r.Stamp(), asks), r.goal, fleet.Scope{Group: group, Release: release.Id}) > 0
 }
 
 func (r *rig) follow(h *host) {
@@ -146,7 +148,7 @@ func (r *rig) follow(h *host) {
 	} else if want.Id == h.serving.GetId() {
 		h.started[want.Rollout] = true
 		h.dead = r.kills(h, want.Build)
-	} else if r.granted(want) {
+	} else if r.grantedIn(fleet.Assign(r.goal, h.Node).Group, want) {
 		h.started[want.Rollout] = true
 		if r.crashes(h, want.Build) {
 			h.fail(want)
@@ -216,6 +218,12 @@ func (r *rig) answer(c *api.Challenge) {
 	batch := &api.ProofBatch{Nonce: c.Nonce}
 	for _, h := range r.hosts {
 		if h.mute {
+			continue
+		}
+		if c.FailedIn != "" {
+			if h.failed == c.FailedIn && !h.dead {
+				batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, fleet.Prove(fleet.ProofKey(secret, h.Node), c))
+			}
 			continue
 		}
 		prover := h

@@ -117,6 +117,12 @@ func (st *step) sayTrain(r *shown) {
 	}
 	st.w.log.Info("train", "commit", r.ToSeq, "merged", (c.Began - st.began).Round(100*ms), "then_left", since(r.Accepted),
 		"waves", waves, "ended", since(r.Ending.GetEnded()), "outcome", r.outcome(), "because", r.ChosenBecause)
+	record, _ := st.w.world.Log.Truth.Service(st.service.Name)
+	if taken := record.Commit(r.ToSeq); taken.GetCanary().GetOpened() != nil && record.Commit(r.FromSeq+1) != nil {
+		st.w.log.Info("canaries", "commit", r.ToSeq, "built", since(taken.Built), "fetching", since(taken.Canary.Started),
+			"told_to_run", since(taken.Canary.Opened), "ended", since(taken.Canary.Ended),
+			"oldest_commit_took", (world.TimeOf(r.Ending.GetEnded()) - world.TimeOf(record.Commit(r.FromSeq+1).Seen)).Round(100*ms))
+	}
 }
 
 // retried is when the build of a rollout was next rolled out. What happens to it after that is not counted against this one.

@@ -1,0 +1,245 @@
+package rollout_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const canaryBake = 5 * time.Second
+
+// newCanaryRig returns a fleet that runs the commit "base". Its first hosts are canaries, and three more count. The hosts
+// are dealt round the regions a, b and c.
+func newCanaryRig(t *testing.T, canaries int, groupSize uint32) *rig {
+	t.Parallel()
+	names := &api.Values{}
+	for i := range canaries {
+		names.AnyOf = append(names.AnyOf, fmt.Sprint("h", i+1))
+	}
+	r := newRig(t, canaries+3, &api.Policy{
+		BakeMs: canaryBake.Milliseconds(),
+		Canary: &api.Canaries{Hosts: &api.Selector{Labels: map[string]*api.Values{"name": names}}, GroupSize: groupSize},
+	})
+	r.land("base")
+	r.untilShipped("base")
+	r.runFor(fleet.ReportLife)
+	return r
+}
+
+// land merges and builds commits.
+func (r *rig) land(ids ...string) {
+	r.Merge(ids...)
+	r.Built(ids...)
+}
+
+func (r *rig) untilShipped(id string) {
+	r.T.Helper()
+	r.runUntil(id+" shipping", func() bool { return r.Svc().CommitByID(id).Shipped != nil })
+}
+
+// settle runs until the canaries have nothing left to do, and checks the culprits and that no rollout has failed.
+func (r *rig) settle(culprits ...string) {
+	r.T.Helper()
+	r.runFor(20 * canaryBake)
+	if running := r.leader.Status(r.Svc()).Canaries.Running; len(running) > 0 {
+		r.T.Errorf("the canaries are still at work: %v", running)
+	}
+	if !slices.Equal(r.Culprits(), culprits) {
+		r.T.Errorf("the culprits are %v, and should be %v", r.Culprits(), culprits)
+	}
+	for _, rollout := range r.Svc().Rollouts {
+		if rollout.Ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+			r.T.Errorf("the rollout of %s got past the canaries: %v", rollout.Release.Commit, rollout.Ending)
+		}
+	}
+}
+
+func (r *rig) runsOf(id string) []*api.CanaryRun {
+	return r.Svc().CanaryResults(statetest.BuildID(id)).Ended
+}
+
+func TestCanariesSpanTheRegionsAndAreOutOfTheCount(t *testing.T) {
+	r := newCanaryRig(t, 6, 3)
+	for _, g := range r.Svc().CanaryGroups {
+		if regions := r.RegionsOf(state.Hosts(g.Hosts)); len(regions) != 3 {
+			t.Errorf("a group is only in %v", regions)
+		}
+	}
+	run, success := r.runsOf("base")[0], r.Svc().Latest()
+	if took := fleet.Millis(run.Ended.FleetMs - run.Opened.FleetMs); took < canaryBake || success.Accepted.FleetMs < run.Ended.FleetMs {
+		t.Errorf("the run took %v, or the train did not wait for it", took)
+	}
+	if success.HostCount != 3 || len(success.Ending.Canaries) != 6 || !strings.Contains(success.Ending.Reason, "33.3% of 9") {
+		t.Errorf("the ending is %v", success.Ending)
+	}
+	if troubled := r.leader.Troubled(r.Svc()); !troubled.IsEmpty() {
+		t.Errorf("the hosts %v do not follow the stable build", troubled)
+	}
+}
+
+func TestCulpritsAreNamedAfterTheirFixesHaveShipped(t *testing.T) {
+	r := newCanaryRig(t, 3, 3)
+	r.crashes = is("bad1", "on-top", "bad2")
+	r.land("good", "bad1", "on-top", "fix1", "bad2", "fix2")
+	r.untilShipped("fix2")
+	if r.runsOf("good") != nil {
+		t.Error("the newest commit did not go first")
+	}
+	r.settle("bad1", "bad2")
+	if c := r.Svc().CommitByID("bad1"); len(c.CulpritProvedBy) < 2 || r.Svc().Barred(c.Build) == nil {
+		t.Errorf("the culprit has no proofs, or no bar: %v", c)
+	}
+}
+
+func TestTheSuspectGoesBeforeNewerCommits(t *testing.T) {
+	r := newCanaryRig(t, 3, 3)
+	r.crashes = is("bad", "newer")
+	r.land("parent", "bad")
+	r.runUntil("a run", func() bool { return r.Svc().CommitByID("bad").Canary != nil })
+	r.land("newer")
+	r.runUntil("a culprit", func() bool { return r.Culprits() != nil })
+	if r.runsOf("newer") != nil {
+		t.Error("a newer commit was tried before the suspect")
+	}
+}
+
+func TestIdenticalBytesAreTriedOnce(t *testing.T) {
+	r := newCanaryRig(t, 6, 3)
+	r.land("a")
+	r.Merge("same")
+	r.Must(&api.Command{Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: "same", Build: statetest.BuildID("a")}}})
+	r.untilShipped("same")
+	r.settle()
+	if runs := r.runsOf("a"); len(runs) != 1 {
+		t.Errorf("the runs are %v", runs)
+	}
+}
+
+func TestAFlakyCanaryBlamesNobody(t *testing.T) {
+	r := newCanaryRig(t, 6, 3)
+	r.crashes = func(h *host, build string) bool { return h.Name == "h1" && !is("base")(h, build) }
+	for _, id := range []string{"a", "b", "c"} {
+		r.land(id)
+		r.untilShipped(id)
+	}
+	r.settle()
+}
+
+func TestAFaultInOneRegionIsTriedOnASecondHostThere(t *testing.T) {
+	// Each group has two hosts, so it misses a region, and has one host in each of the others.
+	r := newCanaryRig(t, 6, 2)
+	r.crashes = func(h *host, build string) bool {
+		return h.Region == "a" && is("bad", "top1", "top2", "top3")(h, build)
+	}
+	r.land("top0", "bad")
+	r.runUntil("a culprit", func() bool { return r.Culprits() != nil })
+	r.land("top1", "top2", "top3")
+	r.settle("bad")
+	r.land("fix")
+	r.untilShipped("fix")
+	r.settle("bad")
+}
+
+func TestAParentThatPassedOnlyElsewhereDoesNotClearItself(t *testing.T) {
+	r := newCanaryRig(t, 6, 2)
+	r.crashes = func(h *host, build string) bool { return h.Region == "b" && is("bad", "child")(h, build) }
+	r.Svc().Spec.Policy.EveryMs = time.Hour.Milliseconds() // The train would otherwise find the fault first.
+	r.land("bad")
+	r.runUntil("a pass", func() bool { return r.runsOf("bad") != nil })
+	if r.Svc().CanaryResults(statetest.BuildID("bad")).PassedIn("b") || r.runsOf("bad")[0].Result != api.CanaryRun_RESULT_PASSED {
+		t.Fatalf("the test needs a first run that passes outside region b: %v", r.runsOf("bad"))
+	}
+	r.land("child")
+	r.settle("bad")
+}
+
+func TestARelayCannotFailACanaryRun(t *testing.T) {
+	r := newCanaryRig(t, 3, 3)
+	r.lie = func(a *api.Aggregate) {
+		if run := r.Svc().CanaryGroups[0].Run; run != nil {
+			lie := &api.Fact{Kind: api.Fact_KIND_FAILED, Subject: run.Id}
+			a.Facts = append(a.Facts, &api.FactSet{Fact: lie, Hosts: fleet.EncodeHosts(roaring.BitmapOf(1, 2, 3))})
+		}
+	}
+	r.land("sound")
+	r.untilShipped("sound")
+	r.settle()
+}
+
+func TestTheTrainGoesOnWithoutCanaries(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.land("a")
+	r.runUntil("a run", func() bool { return r.Svc().CommitByID("a").Canary != nil })
+	r.hosts[0].dead, r.hosts[1].dead = true, true
+	r.untilShipped("a")
+	r.settle()
+	if because := r.Svc().Latest().ChosenBecause; !strings.Contains(because, "no live canary") || r.leader.Status(r.Svc()).Canaries.LiveGroups != 0 {
+		t.Errorf("the train does not say that the canaries are dead: %q", because)
+	}
+}
+
+func TestARunSurvivesAFailover(t *testing.T) {
+	r := newCanaryRig(t, 3, 3)
+	r.land("a")
+	r.runFor(canaryBake - time.Second)
+	r.elect()
+	r.untilShipped("a")
+	if runs := r.runsOf("a"); len(runs) != 1 || runs[0].Result != api.CanaryRun_RESULT_PASSED {
+		t.Errorf("the runs are %v", runs)
+	}
+}
+
+func TestAHotfixDoesNotWaitForTheCanaries(t *testing.T) {
+	r := newCanaryRig(t, 3, 3)
+	for _, h := range r.hosts[:3] {
+		h.slow = true
+	}
+	r.land("hotfix")
+	r.order(&api.Command{By: "ann", Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Commit: "hotfix"}}})
+	r.untilShipped("hotfix")
+	if runs := r.runsOf("hotfix"); runs != nil {
+		t.Errorf("it waited for %v", runs)
+	}
+}
+
+func TestRejectedBuildsAreCollected(t *testing.T) {
+	r := newCanaryRig(t, 3, 3)
+	r.crashes = func(h *host, build string) bool { return !is("base")(h, build) }
+	for i := range 15 {
+		id := fmt.Sprint("bad", i)
+		r.land(id)
+		r.runUntil("a failure", func() bool { return r.runsOf(id) != nil })
+	}
+	if r.Svc().Build(statetest.BuildID("bad1")) != nil {
+		t.Error("the stores must still keep a build that will never ship")
+	}
+}
+
+func TestEveryKeepsRolloutsApart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, &api.Policy{EveryMs: time.Minute.Milliseconds()})
+	r.land("a")
+	r.untilShipped("a")
+	first := proto.CloneOf(r.Svc().Latest())
+	r.land("b")
+	r.runFor(10 * time.Second)
+	if !strings.Contains(r.waitingFor(), "rollout.every") {
+		t.Errorf("the service is waiting for %q", r.waitingFor())
+	}
+	r.land("c")
+	r.untilShipped("b")
+	next := r.Svc().Latest()
+	if gap := fleet.Millis(next.Accepted.FleetMs - first.Accepted.FleetMs); gap < time.Minute || gap > 61*time.Second || next.Release.Commit != "c" {
+		t.Errorf("after %v the train took %s", gap, next.Release.Commit)
+	}
+}
