@@ -97,6 +97,18 @@ func TestProgramsThatMisbehave(t *testing.T) {
 	}
 }
 
+func TestCulpritsAreRevertedOnRealProcesses(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	r := runLab(t, buildLab(t), "run", "../../scenarios/faults/two-culprits.yaml")
+	if !r.OK {
+		t.Fatal("want an ok run")
+	}
+	if s := r.Steps[0]; len(s.Reverted) == 0 || s.HostsOnBadBuilds > 0 || s.BuilderCopies == nil {
+		t.Error("want a revert, no bad build beyond the canaries, and a count of the builders' bytes")
+	}
+}
+
 func TestARunFailsForAWrongEndingAndAFaultThatNeverFired(t *testing.T) {
 	r := runLab(t, buildLab(t), "run", "testdata/wrong.yaml", "--unshaped")
 	got := strings.Join(r.Violations, "\n")

@@ -84,6 +84,14 @@ var Bugs = []Bug{
 		Check: scenario("dead-host"),
 	},
 	{
+		Name: "trim-the-canary-bake", Promise: "P6", What: "a canary run passes after a quarter of its bake",
+		Edits: []Edit{
+			{"internal/control/rollout/canaryrun.go", "if bake := svc.Spec.Policy.BakeMs; r.health", "if bake := svc.Spec.Policy.BakeMs / 4; r.health"},
+			{"internal/control/rollout/canaryrun.go", "r.healthySince[host]+fleet.Millis(svc.Spec.Policy.BakeMs)", "r.healthySince[host]+fleet.Millis(svc.Spec.Policy.BakeMs/4)"},
+		},
+		Check: scenario("two-culprits"),
+	},
+	{
 		Name: "ready-in-one-region", Promise: "P7", What: "one store makes a build ready",
 		Edits: []Edit{{"internal/control/state/builds.go", "ReadyRegions = 2", "ReadyRegions = 1"}},
 		Check: scenario("store-repair"),
