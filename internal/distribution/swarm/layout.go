@@ -18,6 +18,10 @@ const (
 	// are small because a host shares its link among all who request from it, so more neighbours make each hop slower.
 	rackRings   = 3
 	stripeRings = 2
+	// The stripes share ringOrders orders of their rings. In racks so small that a host is the rack gateway of several
+	// stripes, those stripes then use the same links. With an order for each stripe, a host that is alone in its rack
+	// would have 32 neighbours.
+	ringOrders = 2
 	// A ring links each host to the one that is a fixed number of places further on, and that number is its stride.
 	// maxStrideGrowth is the largest ratio between one ring's stride and that of the ring before. If a group is so large
 	// that its strides would grow faster, join shuffles the hosts anew for each ring instead.
@@ -155,6 +159,13 @@ func (l *Layout) group(hosts []*api.Node) []*region {
 
 func (k *rack) arrange() {
 	k.rackGateways = assignStripes(k.hosts, func(p *place) uint64 { return p.hash })
+	if size := len(k.hosts); size*ringOrders < stripes {
+		// Each host owns more stripes than there are ring orders. Repeat the owners in a fixed pattern, so that the
+		// host has the same stripes as its neighbours in other racks of this size, and shares its links among them.
+		for stripe := size; stripe < stripes; stripe++ {
+			k.rackGateways[stripe] = k.rackGateways[stripe-size]
+		}
+	}
 	join(k.hosts, rackRings, 0)
 	introduce(k.rackGateways)
 }
@@ -175,7 +186,7 @@ func (r *region) arrange() {
 		for i, k := range r.racks {
 			rackGateways[i] = k.rackGateways[stripe]
 		}
-		join(rackGateways, stripeRings, uint64(stripe))
+		join(rackGateways, stripeRings, uint64(stripe*ringOrders/stripes))
 	}
 	for _, c := range r.gatewayGroups {
 		introduce(c)

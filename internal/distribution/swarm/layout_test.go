@@ -168,3 +168,19 @@ func TestARegionsPlacesDependOnlyOnWhatIsSeenFromIt(t *testing.T) {
 		}
 	}
 }
+
+func TestHostsOfSmallRacksHaveFewNeighboursInTheirRegion(t *testing.T) {
+	for size := 1; size <= 4; size++ {
+		var hosts []*api.Node
+		for i := range 100 * size {
+			hosts = append(hosts, &api.Node{Name: fmt.Sprint("h", i), Region: "east", Rack: fmt.Sprint("r", i/size)})
+		}
+		layout := NewLayout("search", hosts, nil)
+		for _, h := range hosts {
+			place := layout.Neighbourhood(h.Name)
+			if links, most := len(place.Neighbours)-len(place.Quiet), size-1+2*stripeRings*ringOrders; links > most {
+				t.Fatalf("in racks of %d, %s exchanges pieces with %d hosts, and the limit is %d", size, h.Name, links, most)
+			}
+		}
+	}
+}
