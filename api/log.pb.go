@@ -1919,6 +1919,9 @@ type ServiceRecord struct {
 	Next *Pick `protobuf:"bytes,15,opt,name=next,proto3" json:"next,omitempty"`
 	// The newest commit at the time of the last thaw.
 	ThawedSeq uint64 `protobuf:"varint,35,opt,name=thawed_seq,json=thawedSeq,proto3" json:"thawed_seq,omitempty"`
+	// The oldest culprit whose revert is pending, or zero. The train takes nothing from there on, since that would only
+	// expose more hosts to the fault.
+	RevertingSeq uint64 `protobuf:"varint,60,opt,name=reverting_seq,json=revertingSeq,proto3" json:"reverting_seq,omitempty"`
 	// The webhooks that have yet to be delivered, oldest first.
 	Outbox []*Notice `protobuf:"bytes,17,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	// Counts the changes to the run section of spec.
@@ -2083,6 +2086,13 @@ func (x *ServiceRecord) GetNext() *Pick {
 func (x *ServiceRecord) GetThawedSeq() uint64 {
 	if x != nil {
 		return x.ThawedSeq
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetRevertingSeq() uint64 {
+	if x != nil {
+		return x.RevertingSeq
 	}
 	return 0
 }
@@ -2636,7 +2646,7 @@ const file_log_proto_rawDesc = "" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
 	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12.\n" +
 	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
-	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xae\b\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xd3\b\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -2659,7 +2669,8 @@ const file_log_proto_rawDesc = "" +
 	"shippedSeq\x12&\n" +
 	"\x04next\x18\x0f \x01(\v2\x12.fleetwave.v1.PickR\x04next\x12\x1d\n" +
 	"\n" +
-	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12,\n" +
+	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12#\n" +
+	"\rreverting_seq\x18< \x01(\x04R\frevertingSeq\x12,\n" +
 	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x12+\n" +
 	"\x11settings_revision\x18( \x01(\rR\x10settingsRevision\x126\n" +
 	"\x17settings_withdrawn_with\x18) \x01(\tR\x15settingsWithdrawnWith\x12B\n" +

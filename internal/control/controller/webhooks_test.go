@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -117,5 +118,57 @@ func TestARedirectIsNoDelivery(t *testing.T) {
 	fleet.Do(t, "ship", build, "--service", "s")
 	if first, second := <-requests, <-requests; first != "POST /hook" || second != first {
 		t.Errorf("the receiver got %q and then %q, want the same POST again", first, second)
+	}
+}
+
+func TestAWebhookNamesTheCommitsThatMustLandAgain(t *testing.T) {
+	devtest.Need(t, "git")
+	fleet, origin, work := devtest.Start(t), t.TempDir(), t.TempDir()
+	told := make(chan *api.Notification, 100)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		n := &api.Notification{}
+		if err := protojson.Unmarshal(body, n); err != nil {
+			t.Errorf("the body is %s (%v)", body, err)
+		}
+		told <- n
+	}))
+	defer receiver.Close()
+	await := func(event string) *api.Notification {
+		for timeout := time.After(2 * time.Minute); ; {
+			select {
+			case n := <-told:
+				if n.Type == event {
+					return n
+				}
+			case <-timeout:
+				t.Fatalf("no %s webhook came", event)
+			}
+		}
+	}
+	commit := func(author, program string) {
+		const script = `cd "$0" && echo "$2" >run && git add run && git -c user.name="$1" -c user.email=a@example.com commit -qm "$2"`
+		devtest.Run(t, "sh", "-c", script, work, author, program)
+	}
+	devtest.Run(t, "git", "init", "--bare", "-b", "main", origin)
+	devtest.Run(t, "git", "init", "-b", "main", work)
+	commit("Ann", "exec sleep 600")
+	devtest.Run(t, "git", "-C", work, "push", origin, "main")
+	spec := &api.Service{
+		Name: "s", Run: &api.Run{Command: []string{"sh", "out"}}, Policy: &api.Policy{BakeMs: 2000}, Notify: []string{receiver.URL},
+		Source: &api.Source{Repository: origin, BuildCommand: "cp run out", Output: "out", OnCulprit: api.Source_ON_CULPRIT_REVERT},
+	}
+	if _, err := client.New(load(t, fleet.Admin())).ApplyService(t.Context(), &api.ApplyServiceRequest{Service: spec}); err != nil {
+		t.Fatal(err)
+	}
+	await("rollout.succeeded")
+	commit("Bob", "exit 1")
+	commit("Cat", "exit 2")
+	devtest.Run(t, "git", "-C", work, "push", origin, "main")
+
+	n := await("commit.reverted")
+	if n.Service != "s" || n.Culprit.GetAuthor() != "Bob" || n.Culprit.GetRevert().GetCommit() == "" ||
+		len(n.LandAgain) != 2 || n.LandAgain[1].Author != "Cat" {
+		t.Errorf("the webhook is %v", n)
 	}
 }

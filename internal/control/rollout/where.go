@@ -131,10 +131,10 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 	culprit, claim, latest := culpritBefore(svc, c), s.builds.ClaimOn(s.now(), svc, c), svc.Latest()
 	failedItself := c.BuildFailure != "" || barOn(svc, c) != nil
 	switch {
-	case c.Ignored && !c.Dropped:
-		return "ignored", "it changes nothing under source.paths"
 	case c.RevertedBy != "" && !c.Dropped:
 		return "reverted", explainRevert(svc, c)
+	case c.Ignored && !c.Dropped:
+		return "ignored", "it changes nothing under source.paths"
 	case c.ShippedIn != "" && c.Dropped:
 		return "dropped", "it shipped in rollout " + c.ShippedIn + ", and then a force push took it off the branch"
 	case c.ShippedIn != "":
@@ -188,9 +188,9 @@ func explainRevert(svc *state.Service, c *api.Commit) string {
 	case svc.CommitByID(c.RevertedBy).GetRevertedBy() != "":
 		return fmt.Sprintf("commit %s reverted it, and has been reverted in turn: follow commit %s",
 			by, fleet.Short(svc.CommitByID(c.RevertedBy).RevertedBy))
-	case c.RevertedWith == "":
+	case c.RevertedWith == "" && c.CulpritBecause == "":
 		return fmt.Sprintf("commit %s reverts it", by)
-	case c.RevertedWith != c.Id:
+	case c.CulpritBecause == "":
 		return fmt.Sprintf("it conflicts with reverting the culprit %s, so commit %s reverts both: land it again",
 			fleet.Short(c.RevertedWith), by)
 	}

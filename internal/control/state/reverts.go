@@ -27,20 +27,27 @@ func Skipped(c *api.Commit) bool {
 
 // decideReverts makes one decision about each culprit: to revert it, or not to and why.
 func (s *State) decideReverts(svc *Service) {
+	svc.RevertingSeq = 0
 	if svc.Spec.Source.GetOnCulprit() != api.Source_ON_CULPRIT_REVERT {
 		return
 	}
 	for _, c := range svc.Queue() {
-		if c.Revert != nil || !svc.needsRevert(c) {
-			continue
+		if c.Revert == nil && svc.needsRevert(c) {
+			s.decideRevert(svc, c)
 		}
-		witnesses := slices.Compact(slices.Sorted(slices.Values(c.CulpritProvedBy)))
-		if why := s.whyNotRevert(svc, c, witnesses); why != "" {
-			c.Revert = &api.Revert{Decided: s.data.Now}
-			s.refuseRevert(svc, c, why)
-		} else {
-			c.Revert = &api.Revert{Decided: s.data.Now, ProvedBy: witnesses}
+		if svc.RevertingSeq == 0 && svc.RevertPending(c) {
+			svc.RevertingSeq = c.Seq
 		}
+	}
+}
+
+func (s *State) decideRevert(svc *Service, c *api.Commit) {
+	witnesses := slices.Compact(slices.Sorted(slices.Values(c.CulpritProvedBy)))
+	c.Revert = &api.Revert{Decided: s.data.Now}
+	if why := s.whyNotRevert(svc, c, witnesses); why != "" {
+		s.refuseRevert(svc, c, why)
+	} else {
+		c.Revert.ProvedBy = witnesses
 	}
 }
 
@@ -74,8 +81,8 @@ func (s *State) whyNotRevert(svc *Service, c *api.Commit, witnesses []string) st
 	switch {
 	case svc.neighbour(c, -1) == nil:
 		return "no earlier commit is known to be sound"
-	case svc.isOwnRevert(c):
-		return "it is one of Fleetwave's own reverts, and undoing it would bring its culprit back"
+	case svc.revertsCulprit(c):
+		return "it reverts another culprit, which undoing it would bring back"
 	case len(witnesses) < witnessesToRevert && c.BuildFailure != "":
 		return "its build has failed on only one builder, and a revert needs two"
 	case len(witnesses) < witnessesToRevert:
@@ -86,7 +93,7 @@ func (s *State) whyNotRevert(svc *Service, c *api.Commit, witnesses []string) st
 	return ""
 }
 
-func (svc *Service) isOwnRevert(c *api.Commit) bool {
+func (svc *Service) revertsCulprit(c *api.Commit) bool {
 	return slices.ContainsFunc(c.Reverts, func(id string) bool { return svc.CommitByID(id).GetRevert().GetCommit() == c.Id })
 }
 
@@ -112,12 +119,9 @@ func (svc *Service) RevertPending(c *api.Commit) bool {
 	return svc.RevertWanted(c) && c.Revert.Refusal == ""
 }
 
-// awaitsRevert reports whether a commit contains a culprit whose revert is pending. Trying it would only expose more hosts
-// to the fault.
+// awaitsRevert reports whether a commit contains a culprit whose revert is pending.
 func (svc *Service) awaitsRevert(c *api.Commit) bool {
-	return slices.ContainsFunc(svc.Queue(), func(earlier *api.Commit) bool {
-		return earlier.Revert != nil && earlier.Seq <= c.Seq && svc.RevertPending(earlier)
-	})
+	return svc.RevertingSeq != 0 && c.Seq >= svc.RevertingSeq
 }
 
 // Change returns a commit together with the one that the branch had before it, which is what undoing it goes back to. That

@@ -91,6 +91,36 @@ func TestACulpritWhoseFixHasBeenBuiltIsNotReverted(t *testing.T) {
 	}
 }
 
+func TestACulpritWhoseFixHasPassedTheCanariesIsNotReverted(t *testing.T) {
+	l := reverting(t, 10)
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Policy.Canary = &api.Canaries{
+		Hosts: &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1", "h2"}}}}, GroupSize: 2,
+	}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	l.Must(&api.Command{Kind: &api.Command_GroupCanaries{GroupCanaries: &api.GroupCanaries{Groups: [][]byte{hostsUpTo(2)}}}})
+	try := func(id string, result api.CanaryRun_Result) {
+		l.Must(&api.Command{Kind: &api.Command_StartCanaryRun{StartCanaryRun: &api.StartCanaryRun{Group: 1, Commit: id, Build: BuildID(id)}}})
+		end := &api.EndCanaryRun{Run: l.Svc().CanaryGroups[0].Run.Id, Result: result, HealthyHosts: hostsUpTo(2)}
+		if result == api.CanaryRun_RESULT_FAILED {
+			end.FailedHosts = hostsUpTo(2)
+		}
+		l.Must(&api.Command{Kind: &api.Command_EndCanaryRun{EndCanaryRun: end}})
+	}
+	l.Merge("bad", "fix")
+	l.Built("bad", "fix")
+	fix := l.Svc().CommitByID("fix")
+	try("sound", api.CanaryRun_RESULT_PASSED)
+	try("bad", api.CanaryRun_RESULT_FAILED)
+	if !pending(l, "bad") || l.Svc().Shippable(fix) {
+		t.Fatalf("while the fix is untried, the commits are %v", l.Svc().Commits)
+	}
+	try("fix", api.CanaryRun_RESULT_PASSED)
+	if pending(l, "bad") || !l.Svc().Shippable(fix) {
+		t.Errorf("once the fix has passed, the commits are %v", l.Svc().Commits)
+	}
+}
+
 func TestAFailureThatTwoNodesHaveNotProvedIsNotReverted(t *testing.T) {
 	l := reverting(t, 10)
 	l.Merge("bad")

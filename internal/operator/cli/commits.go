@@ -162,14 +162,14 @@ func commitState(c *api.Commit) string {
 	switch {
 	case c.Dropped:
 		return "dropped by a force push"
-	case c.Ignored:
-		return "ignored: it changes nothing under source.paths"
-	case c.RevertedWith == c.Id:
+	case c.RevertedBy != "" && c.CulpritBecause != "":
 		return fmt.Sprintf("culprit, reverted by %s: %s", short(c.RevertedBy), c.CulpritBecause)
 	case c.RevertedWith != "":
 		return fmt.Sprintf("reverted by %s with the culprit %s: land it again", short(c.RevertedBy), short(c.RevertedWith))
 	case c.RevertedBy != "":
 		return "reverted by " + short(c.RevertedBy)
+	case c.Ignored:
+		return "ignored: it changes nothing under source.paths"
 	case c.CulpritBecause != "" && c.Revert.GetRefusal() != "":
 		return "culprit, not reverted (`fleetwave where` says why): " + c.CulpritBecause
 	case c.CulpritBecause != "":
