@@ -273,9 +273,9 @@ func (s *Scenario) Service(name string) *Service {
 	return nil
 }
 
-// HasSource reports whether a service has a repository, which it does if it has canaries or a step merges commits into it.
+// HasSource reports whether a service has a repository, which it does if a step merges commits into it, or its keys need one.
 func (s *Scenario) HasSource(service *Service) bool {
-	return service.Canary.Groups > 0 ||
+	return service.Canary.Groups > 0 || service.Every > 0 ||
 		slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Commits != nil && step.Commits.Service == service.Name })
 }
 

@@ -163,7 +163,8 @@ func (s *Service) apply(ctx context.Context, spec *api.Service) error {
 func (s *Service) start(ctx context.Context) error {
 	// A policy that the product refuses should fail the run now, and not after the first build.
 	first := s.Spec()
-	first.Source, first.Policy.Canary = nil, nil // Canaries need a source.
+	first.Source = nil
+	first.Policy.Canary, first.Policy.EveryMs = nil, 0 // These need a source.
 	if err := s.apply(ctx, first); err != nil {
 		return err
 	}
