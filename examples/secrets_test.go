@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -214,6 +215,76 @@ func TestSecretsChangeAndRollBackUnderLoadAndAppearNowhere(t *testing.T) {
 	writeFile(t, planted, base64.StdEncoding.EncodeToString([]byte("x"+secondKey)))
 	if !slices.Contains(r.leaks(), planted) {
 		t.Error("the search does not find a value that was planted")
+	}
+}
+
+// The program of each runtime prints both of its secrets, serves them, and checks them in its health command.
+const revealingService = `
+name: %[1]s
+run:
+  runtime: %[1]s
+  command: |
+    set -e
+    text="$AS_VALUE $(cat $AS_FILE) $AS_FILE"
+    echo "starting with $text"
+    cd $(mktemp -d)
+    trap 'rm -r $PWD' EXIT
+    trap : QUIT
+    while read -r line; do
+      case $line in listen*) echo "listen 127.0.0.1:$PORT;" ;; root*) echo "return 200 '$text';" ;; worker_*) ;; *) echo "$line" ;; esac
+    done <$OLDPWD/nginx.conf >nginx.conf
+    /usr/sbin/nginx -p $PWD -c nginx.conf -e stderr
+  listen: ":%[2]s"
+  stop_signal: SIGQUIT
+  env: {AS_VALUE: {secret: one}, AS_FILE: {secret_file: two}}
+  health: {command: 'test -n "$AS_VALUE" && test -r "$AS_FILE"', timeout: 1m}
+`
+
+func TestSecretsReachContainersAndProgramsWithAUserOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	devtest.Need(t, "runc", "/usr/sbin/nginx")
+	fleet := devtest.Start(t)
+	host := fleet.Of(api.Role_ROLE_HOST)[0]
+	image := filepath.Join(t.TempDir(), "image.tar")
+	devtest.Run(t, "sh", "container/make-image.sh", image)
+
+	for _, c := range []struct {
+		runtime, port string
+		build         []string
+	}{{"process", "8797", []string{"container"}}, {"container", "8798", []string{"--image", image}}} {
+		t.Run(c.runtime, func(t *testing.T) {
+			t.Parallel()
+			one, two := rand.Text(), rand.Text()
+			for name, value := range map[string]string{"one": one, "two": two} {
+				set := fleet.Command("secret", "set", c.runtime, name)
+				set.Stdin = strings.NewReader(value)
+				if output, err := set.CombinedOutput(); err != nil {
+					t.Fatalf("%v\n%s", err, output)
+				}
+			}
+			file := filepath.Join(t.TempDir(), "service.yaml")
+			writeFile(t, file, fmt.Sprintf(revealingService, c.runtime, c.port)+"hosts: {name: "+host.Name+"}")
+			fleet.Do(t, "apply", file)
+			fleet.Do(t, append([]string{"ship", "--service", c.runtime}, c.build...)...)
+
+			answer := supervisortest.Get(portOn(host, c.port), "/")
+			path, ok := strings.CutPrefix(answer, one+" "+two+" ")
+			info, err := os.Stat(path)
+			if !ok || err != nil {
+				t.Fatalf("the program answers %q: %v", answer, err)
+			}
+			if owner := info.Sys().(*syscall.Stat_t).Uid; owner == 0 || info.Mode() != 0o400 {
+				t.Errorf("the file belongs to user %d, and has the mode %v", owner, info.Mode())
+			}
+			mustMatch(t, fleet.Do(t, "logs", "program", c.runtime, host.Name), `starting with \[secret\] \[secret\] `)
+			fleet.Do(t, "delete", c.runtime, "--reason", "done")
+			supervisortest.Eventually(t, "the host has no copy left", func() bool {
+				_, err := os.Stat(path)
+				copies, _ := os.ReadDir(filepath.Join(fleet.Dir, "data", host.Name, "services", c.runtime, "secrets"))
+				return err != nil && len(copies) == 0
+			})
+		})
 	}
 }
 

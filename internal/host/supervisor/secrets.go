@@ -43,6 +43,7 @@ func (s *spec) writeSecretFile(serviceDir, name string, value []byte) (path stri
 		if err := os.Chmod(s.SecretsDir, 0o711); err != nil {
 			return "", err
 		}
+		s.Shared = append(s.Shared, s.SecretsDir)
 	}
 	path = filepath.Join(s.SecretsDir, name)
 	if err := os.WriteFile(path, value, 0o400); err != nil {
