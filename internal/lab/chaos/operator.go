@@ -90,9 +90,13 @@ func (o *operator) work(ctx, during context.Context) (err error) {
 }
 
 // drawBehaviour passes over programs that write to their build in a run without namespaces, where nothing need stop them.
+// It also passes over what cannot be done from a container: to outlive the first process, or to reach the supervisor.
 func (o *operator) drawBehaviour(from []scenario.Behaviour) scenario.Behaviour {
 	for {
-		if b := pick(o.rng, from); b.Kind != scenario.WritesToBuild || o.bed.Network.Shaped() {
+		switch b := pick(o.rng, from); {
+		case b.Kind == scenario.WritesToBuild && !o.bed.Network.Shaped():
+		case (b.Kind == scenario.ForksAway || b.Kind == scenario.KillsSupervisor) && o.InContainer():
+		default:
 			return b
 		}
 	}

@@ -134,7 +134,7 @@ func load(dir string, started time.Duration) *server {
 		Host:    os.Getenv("FLEETWAVE_HOST"),
 		Service: os.Getenv("FLEETWAVE_SERVICE"),
 		Build:   os.Getenv("FLEETWAVE_BUILD"),
-		PID:     os.Getpid(),
+		PID:     ownPID(),
 		Forked:  forked(),
 	}}
 	text, err := os.ReadFile(filepath.Join(dir, cardFile))

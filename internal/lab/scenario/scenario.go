@@ -89,6 +89,8 @@ type Service struct {
 	RollbackDeadline Seconds   `json:"rollback_deadline_s,omitempty"`
 	// Front is "http" (the default), "tcp" or "kernel" for a program on $PORT, and "inherit" for one that inherits its socket.
 	Front string `json:"front,omitempty"`
+	// Container makes the service's builds images, which hosts run with runc. Such a service takes no commits.
+	Container bool `json:"container,omitempty"`
 	// Files is how many files the payload has. Zero means one.
 	Files  int    `json:"files,omitempty"`
 	Canary Canary `json:"canary,omitzero"`

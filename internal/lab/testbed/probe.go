@@ -132,9 +132,16 @@ func (s *Service) Serving(builds ...string) (hosts []string) {
 
 func (b *Bed) processLog() string { return b.Scratch("processes.jsonl") }
 
+// procLink is a symlink to /proc, by which the lab's /proc is mounted in containers beside their own.
+func (b *Bed) procLink() string { return b.Scratch("proc") }
+
 // followProcessLog copies the events that programs log into the history, and tracks their processes.
 func (b *Bed) followProcessLog() error {
 	file, err := os.Create(b.processLog())
+	if err == nil {
+		_ = os.Symlink("/proc", b.procLink())
+		err = file.Chmod(0o666) // Programs in containers run as other users.
+	}
 	if err != nil {
 		return err
 	}

@@ -103,6 +103,12 @@ func (s *Service) remember(buildOrCommit string, r program.Recipe) {
 // HasSource reports whether the service has a repository.
 func (s *Service) HasSource() bool { return s.bed.Scenario.HasSource(s.Service) }
 
+// InContainer reports whether the service's programs run in containers. Without root, or on separate machines, they run as
+// plain processes whatever the scenario says.
+func (s *Service) InContainer() bool {
+	return s.Container && !s.HasSource() && s.bed.Network.Shaped() && !s.bed.driving()
+}
+
 // Spec returns the service's definition for ApplyService.
 func (s *Service) Spec() *api.Service {
 	b := s.bed
@@ -125,6 +131,11 @@ func (s *Service) Spec() *api.Service {
 			DrainMs: millis(s.Drain()), Health: &api.Health{HttpPath: program.HealthPath, StartTimeoutMs: millis(startTimeout)},
 		},
 		Hosts: program.Selector(&b.Scenario.Fleet, s.Service), Policy: program.Policy(s.Service),
+	}
+	if s.InContainer() {
+		spec.Run.Runtime, spec.Run.User, spec.Run.Command = api.Run_RUNTIME_CONTAINER, "", nil
+		spec.Run.Mounts = []string{b.lab, b.processLog(), b.procLink()}
+		env[program.EnvProc] = b.procLink()
 	}
 	if s.HasSource() {
 		spec.Source = &api.Source{

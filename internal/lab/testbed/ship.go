@@ -42,7 +42,11 @@ func (s *Service) Pack(r program.Recipe, step int) (p *Bundle, err error) {
 	if p.dir, err = os.MkdirTemp(s.bed.Scratch(), "bundle"); err != nil {
 		return nil, err
 	}
-	p.SizeBytes, err = r.Make(p.dir, s.bed.Scratch("cache"))
+	if s.InContainer() {
+		p.SizeBytes, err = r.MakeImage(p.dir, s.bed.Scratch("cache"), []string{s.bed.lab, serveCommand, "."})
+	} else {
+		p.SizeBytes, err = r.Make(p.dir, s.bed.Scratch("cache"))
+	}
 	return p, err
 }
 

@@ -1,0 +1,289 @@
+package examples
+
+import (
+	"archive/tar"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/mutate"
+	"github.com/google/go-containerregistry/pkg/v1/tarball"
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/image/imagetest"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+)
+
+func TestContainers(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	devtest.Need(t, "runc", "/usr/sbin/nginx", "docker-registry", "htpasswd", "skopeo", "wrk")
+	archive := filepath.Join(t.TempDir(), "image.tar")
+	devtest.Run(t, "sh", "container/make-image.sh", archive)
+	debian := must(tarball.ImageFromPath(archive, nil))
+	fleet := devtest.Start(t)
+	for name, test := range map[string]func(*testing.T, devtest.Fleet, v1.Image){
+		"a small change to a large layer moves little, from a registry": testRegistry,
+		"an image has its own files, user and environment":              testFidelity,
+		"a hostile image gets nowhere":                                  testHostileImage,
+		"a container has limits, and dies with its supervisor":          testContainerLimits,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, fleet, debian)
+		})
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// applyRun creates a service from the text of its run section.
+func applyRun(t *testing.T, fleet devtest.Fleet, name, run string) {
+	file := filepath.Join(t.TempDir(), "service.yaml")
+	if err := os.WriteFile(file, fmt.Appendf(nil, "name: %s\nrun: %s\n", name, run), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	fleet.Do(t, "apply", file)
+}
+
+// startRegistry starts a registry that demands a password. It returns its address, and a folder in which Docker's
+// configuration has the password.
+func startRegistry(t *testing.T) (address, dockerConfig string) {
+	dir := t.TempDir()
+	address = supervisortest.Address()
+	devtest.Run(t, "htpasswd", "-Bbc", dir+"/users", "ann", "secret")
+	config := fmt.Sprintf("{version: '0.1', storage: {filesystem: {rootdirectory: %s/blobs}}, http: {addr: '%s'}, "+
+		"auth: {htpasswd: {realm: test, path: %[1]s/users}}}", dir, address)
+	if err := os.WriteFile(dir+"/registry.yaml", []byte(config), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	registry := exec.CommandContext(t.Context(), "docker-registry", "serve", dir+"/registry.yaml")
+	if err := registry.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = registry.Wait() })
+	supervisortest.Eventually(t, "the registry listens", func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	})
+	devtest.Run(t, "skopeo", "login", "--tls-verify=false", "--authfile", dir+"/config.json", "-u", "ann", "-p", "secret", address)
+	return address, dir
+}
+
+var hostsReceived = regexp.MustCompile(`hosts received ([\d.]+) (k|M|)B in all`)
+
+func testRegistry(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
+	registry, credentials := startRegistry(t)
+	model := make([]byte, 20<<20)
+	rand.NewChaCha8([32]byte{}).Read(model)
+	// The large layer is in the middle, under one that stays the same.
+	push := func(version string) (reference string, layerBytes int64) {
+		changed := slices.Concat(model[:7<<20], []byte(version), model[7<<20:])
+		image := imagetest.AddLayer(t, debian, imagetest.File("srv/model", string(changed)), imagetest.File("srv/site/index.html", version))
+		layerBytes = must(must(image.Layers())[2].Size())
+		image = imagetest.AddLayer(t, image, imagetest.File("srv/site/top", "the same"))
+		reference = registry + "/web:" + version
+		devtest.Run(t, "skopeo", "--insecure-policy", "copy", "--dest-tls-verify=false", "--authfile", credentials+"/config.json",
+			"docker-archive:"+imagetest.Save(t, image), "docker://"+reference)
+		return reference, layerBytes
+	}
+	ship := func(reference string, flags ...string) string {
+		command := fleet.Command(append([]string{"ship", "--image", reference, "--service", "web"}, flags...)...)
+		return devtest.Run(t, "env", append([]string{"DOCKER_CONFIG=" + credentials}, command.Args...)...)
+	}
+	service := deployed{fleet, "web", "8805"}
+	applyRun(t, fleet, "web", `{runtime: container, listen: ":8805", health: {http: /}}`)
+
+	first, _ := push("one")
+	if output, err := fleet.Command("ship", "--image", first, "--service", "web").CombinedOutput(); err == nil ||
+		!strings.Contains(string(output), "UNAUTHORIZED") {
+		t.Fatalf("without the password, ship said %s", output)
+	}
+	ship(first)
+	stopLoad := startWrk(t, service.address(), "8")
+	second, layerBytes := push("second")
+	output := ship(second, "--base", first)
+	service.awaitOnly(t, "second")
+
+	moved := hostsReceived.FindStringSubmatch(output)
+	if moved == nil {
+		t.Fatalf("ship did not say how much moved:\n%s", output)
+	}
+	perHost := must(strconv.ParseFloat(moved[1], 64)) * map[string]float64{"": 1, "k": 1e3, "M": 1e6}[moved[2]] / 3
+	t.Logf("the changed layer has %d bytes, and each host received %.0f\n%s", layerBytes, perHost, output)
+	if perHost > float64(layerBytes)/100 {
+		t.Error("over a hundredth of the layer moved")
+	}
+	fleet.Do(t, "rollback", "web")
+	service.awaitOnly(t, "one")
+	stopLoad()
+}
+
+// withScript makes an image run a script as a user. The script is followed by a line that says so, and the container stays.
+func withScript(t *testing.T, image v1.Image, user, script string) v1.Image {
+	image = imagetest.AddLayer(t, image, imagetest.File("script", script+"\necho the script has ended\ntouch /tmp/ready\nexec sleep 600\n"))
+	return must(mutate.Config(image, v1.Config{
+		Entrypoint: []string{"sh"}, Cmd: []string{"/script", "argument"}, User: user, WorkingDir: "/srv", Env: []string{"A=image", "B=image"},
+	}))
+}
+
+// runScript ships an image from withScript, and fails the test unless the script writes each of some lines.
+func (d deployed) runScript(t *testing.T, reference string, lines ...string) {
+	t.Helper()
+	d.fleet.Do(t, "ship", "--image", reference, "--service", d.name)
+	supervisortest.Eventually(t, "the script ends", func() bool { return strings.Contains(d.log(), "the script has ended") })
+	log := d.log()
+	for _, line := range lines {
+		if !strings.Contains(log, "\n"+line+"\n") {
+			t.Errorf("the line %q is missing from:\n%s", line, log)
+		}
+	}
+}
+
+// processes returns the ids of the supervisor, of runc, of the container's init and of its program.
+func (d deployed) processes() (supervisor, runc, init, program int) {
+	starts := regexp.MustCompile(`started as process (\d+)`).FindAllStringSubmatch(d.log(), -1)
+	runc = must(strconv.Atoi(starts[len(starts)-1][1]))
+	child := func(parent int) (pid int) {
+		for _, path := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parent))) {
+			text, _ := os.ReadFile(path)
+			fmt.Sscan(string(text), &pid)
+		}
+		return pid
+	}
+	_, parent, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", runc)))), "PPid:")
+	fmt.Sscan(parent, &supervisor)
+	return supervisor, runc, child(runc), child(child(runc))
+}
+
+// setuidID is a copy of the program id that belongs to root, and is set-uid.
+func setuidID() imagetest.Entry {
+	e := imagetest.File("srv/id", string(must(os.ReadFile("/usr/bin/id"))))
+	e.Mode = 0o4755
+	return e
+}
+
+func testFidelity(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
+	private := imagetest.File("srv/private", "mine\n")
+	private.Mode, private.Uid, private.Gid, private.ModTime = 0o640, 33, 34, time.Unix(1_000_000_000, 0)
+	private.PAXRecords = map[string]string{"SCHILY.xattr.user.colour": "green"}
+	image := imagetest.AddLayer(t, debian, private, setuidID(),
+		imagetest.Other(tar.TypeLink, "srv/twin", "srv/private"), imagetest.Other(tar.TypeSymlink, "srv/link", "/srv/twin"))
+	image = withScript(t, image, "www-data", `
+		echo $(id -un) in $PWD with $1 $A $B $HOME
+		stat -c '%n %a %u:%g %h %Y' private twin
+		test private -ef twin && echo one inode
+		cat link
+		test "$(cat $KEY_FILE)" = hunter2-hunter2 && test $KEY = hunter2-hunter2 && echo it has its secrets
+		echo set-uid gives $(./id -u)
+		touch new 2>/dev/null || echo srv is root\'s`)
+	layout := t.TempDir()
+	devtest.Run(t, "skopeo", "--insecure-policy", "copy", "--dest-compress-format", "zstd",
+		"docker-archive:"+imagetest.Save(t, image), "oci:"+layout)
+
+	service := deployed{fleet: fleet, name: "faithful"}
+	set := fleet.Command("secret", "set", service.name, "key")
+	set.Stdin = strings.NewReader("hunter2-hunter2")
+	if output, err := set.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	applyRun(t, fleet, service.name, `{runtime: container, env: {B: file, KEY: {secret: key}, KEY_FILE: {secret_file: key}}, `+
+		`health: {command: test -e /tmp/ready, interval: 2s, timeout: 1m}}`)
+	service.runScript(t, layout, "www-data in /srv with argument image file /var/www",
+		"private 640 33:34 2 1000000000", "twin 640 33:34 2 1000000000", "one inode", "mine", "set-uid gives 0", "srv is root's",
+		"it has its secrets")
+
+	_, _, _, program := service.processes()
+	colour := make([]byte, 5)
+	if _, err := unix.Getxattr(fmt.Sprintf("/proc/%d/root/srv/private", program), "user.colour", colour); string(colour) != "green" {
+		t.Errorf("the extended attribute is %q: %v", colour, err)
+	}
+	_ = filepath.WalkDir(fleet.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if info, err := os.Lstat(path); err == nil && info.Mode()&fs.ModeSetuid != 0 {
+			t.Errorf("%s is set-uid on the host", path)
+		}
+		return nil
+	})
+}
+
+func testHostileImage(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
+	// Only the host's root may write to this folder.
+	shared := t.TempDir()
+	image := imagetest.AddLayer(t, debian, setuidID(),
+		imagetest.Other(tar.TypeSymlink, "keys", fleet.Admin()), imagetest.File("usr/bin/unshare", string(must(os.ReadFile("/usr/bin/unshare")))))
+	image = withScript(t, image, "root", `
+		refused() { if sh -c "$1" >/dev/null 2>&1; then echo "ESCAPED: $1"; fi; }
+		chmod +x /usr/bin/unshare; unshare --version >/dev/null || echo "ESCAPED: unshare is broken, so this proves nothing"
+		refused 'ls /keys/'
+		refused 'ls /proc/1/root/..`+fleet.Dir+`'
+		refused 'readlink /proc/1/fd/5'
+		refused 'test -e /proc/$PPID/fd/5'
+		refused 'touch `+shared+`/file'
+		refused 'mknod /tmp/disk b 8 0'
+		refused 'unshare --user true'
+		refused 'echo 3 >/proc/sys/vm/drop_caches'
+		refused 'mkdir /sys/fs/cgroup/pids/mine || mkdir /sys/fs/cgroup/mine'
+		refused 'echo >>/etc/hosts'
+		echo I am $(id -u), and set-uid gives $(./id -u)
+		echo changed >site/index.html`)
+	archive := imagetest.Save(t, image)
+
+	service := deployed{fleet: fleet, name: "hostile"}
+	applyRun(t, fleet, service.name, `{runtime: container, mounts: [`+shared+`]}`)
+	service.runScript(t, archive, "I am 0, and set-uid gives 0")
+	_, _, _, program := service.processes()
+	if uid := must(os.Stat(fmt.Sprint("/proc/", program))).Sys().(*syscall.Stat_t).Uid; uid < 2e9 {
+		t.Errorf("the container's root is the host's user %d", uid)
+	}
+	for _, page := range must(filepath.Glob(fleet.Dir + "/data/*/builds/*/tree/rootfs/srv/site/index.html")) {
+		if text, _ := os.ReadFile(page); string(text) == "changed\n" {
+			t.Errorf("the container has written to %s", page)
+		}
+	}
+
+	// As a user of the host, the image must not become the host's root.
+	named := deployed{fleet: fleet, name: "hostile-nobody"}
+	applyRun(t, fleet, named.name, `{runtime: container, user: nobody, mounts: [`+shared+`]}`)
+	named.runScript(t, archive, "I am 65534, and set-uid gives 65534")
+	if log := service.log() + strings.ReplaceAll(named.log(), "ESCAPED: unshare is broken", ""); strings.Contains(log, "ESCAPED") {
+		t.Error(log)
+	}
+}
+
+func testContainerLimits(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
+	service := deployed{fleet: fleet, name: "limited"}
+	applyRun(t, fleet, service.name, `{runtime: container, limits: {memory: 96MiB, processes: 64}}`)
+	service.runScript(t, imagetest.Save(t, withScript(t, debian, "root", "")))
+
+	supervisor, runc, init, program := service.processes()
+	if err := syscall.Kill(supervisor, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	supervisortest.Eventually(t, "the container dies, and another starts", func() bool {
+		return !slices.ContainsFunc([]int{runc, init, program}, supervisortest.Alive) && strings.Count(service.log(), "has ended") == 2
+	})
+
+	greedy := imagetest.Save(t, withScript(t, debian, "root", "exec tail /dev/zero"))
+	applyRun(t, fleet, "greedy", `{runtime: container, limits: {memory: 96MiB}, health: {command: test -e /tmp/ready, timeout: 1m}}`)
+	if output, _ := fleet.Command("ship", "--image", greedy, "--service", "greedy").CombinedOutput(); !strings.Contains(string(output), "ran out of memory") {
+		t.Errorf("an image that needs too much memory gave:\n%s", output)
+	}
+}

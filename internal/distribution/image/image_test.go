@@ -1,0 +1,169 @@
+package image
+
+import (
+	"archive/tar"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/empty"
+	"github.com/google/go-containerregistry/pkg/v1/layout"
+	"github.com/google/go-containerregistry/pkg/v1/mutate"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/image/imagetest"
+)
+
+var file, other = imagetest.File, imagetest.Other
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func imageOf(t *testing.T, layers ...[]imagetest.Entry) (image v1.Image) {
+	image = empty.Image
+	for _, entries := range layers {
+		image = imagetest.AddLayer(t, image, entries...)
+	}
+	return image
+}
+
+// listing unpacks an image, and describes each entry in a line. It fails if the build has anything but plain files.
+func listing(t *testing.T, reference string) (lines []string, err error) {
+	build := t.TempDir()
+	if err := Unpack(t.Context(), reference, "linux/amd64", build); err != nil {
+		return nil, err
+	}
+	check(t, filepath.WalkDir(build, func(path string, entry fs.DirEntry, _ error) error {
+		if info, err := entry.Info(); err != nil || info.Mode()&^(fs.ModeDir|0o755) != 0 {
+			t.Errorf("%s is not a plain file or folder", path)
+		}
+		return nil
+	}))
+	d, err := Read(build)
+	check(t, err)
+	for _, e := range d.Entries {
+		content, _ := os.ReadFile(filepath.Join(build, RootFS, e.Path))
+		if e.Type != Folder {
+			lines = append(lines, fmt.Sprint(e.Path, " ", e.Type, " ", e.Target, string(content)))
+		}
+	}
+	return lines, nil
+}
+
+func TestLayersAreAppliedInOrder(t *testing.T) {
+	got, err := listing(t, imagetest.Save(t, imageOf(t,
+		[]imagetest.Entry{
+			file("usr/lib/old", "1"), other(tar.TypeSymlink, "lib", "/usr/lib"), file("gone/file", "2"), file("opaque/d/old", "3"),
+			file("a", "shared"), other(tar.TypeLink, "b", "a"), other(tar.TypeLink, "c", "a"),
+		},
+		[]imagetest.Entry{
+			file("lib/new", "4"), file(".wh.gone", ""), file("opaque/d/new", "5"), file("opaque/.wh..wh..opq", ""),
+			file("a", "replaced"),
+		})))
+	check(t, err)
+	want := []string{
+		"a file replaced", "b file shared", "c link b", "lib symlink /usr/lib", "opaque/d/new file 5", "usr/lib/new file 4",
+		"usr/lib/old file 1",
+	}
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestAHostileImageTouchesNothingOutsideItsBuild(t *testing.T) {
+	outside := t.TempDir()
+	victim, up := filepath.Join(outside, "victim"), strings.Repeat("../", 20)
+	check(t, os.WriteFile(victim, []byte("intact"), 0o600))
+	setuid := file("su", "x")
+	setuid.Mode, setuid.PAXRecords = 0o6777, map[string]string{"SCHILY.xattr.trusted.overlay.redirect": victim}
+
+	for name, c := range map[string]struct {
+		entries []imagetest.Entry
+		refused bool
+	}{
+		"a path that climbs":         {entries: []imagetest.Entry{file(up+victim, "x"), file(victim, "x")}},
+		"a write through a symlink":  {entries: []imagetest.Entry{other(tar.TypeSymlink, "l", outside), file("l/victim", "x")}},
+		"a climbing symlink":         {entries: []imagetest.Entry{other(tar.TypeSymlink, "l", up+outside), file("l/new", "x")}},
+		"a write over a symlink":     {entries: []imagetest.Entry{other(tar.TypeSymlink, "l", victim), file("l", "x")}},
+		"a whiteout through a link":  {entries: []imagetest.Entry{other(tar.TypeSymlink, "l", outside), file("l/.wh.victim", "")}},
+		"a whiteout of the parent":   {entries: []imagetest.Entry{file(".wh...", "")}},
+		"devices and set-uid files":  {entries: []imagetest.Entry{other(tar.TypeBlock, "disk", ""), setuid}},
+		"a hard link to the host":    {[]imagetest.Entry{other(tar.TypeLink, "l", up+victim)}, true},
+		"a loop of symlinks":         {[]imagetest.Entry{other(tar.TypeSymlink, "l", "l"), file("l/x", "")}, true},
+		"a symlink in place of proc": {[]imagetest.Entry{other(tar.TypeSymlink, "proc", "/tmp")}, true},
+	} {
+		_, err := listing(t, imagetest.Save(t, imageOf(t, c.entries)))
+		if c.refused && !errors.Is(err, ErrInvalid) || !c.refused && err != nil {
+			t.Errorf("%s: got the error %v", name, err)
+		}
+		entries, _ := os.ReadDir(outside)
+		if text, _ := os.ReadFile(victim); string(text) != "intact" || len(entries) != 1 {
+			t.Fatalf("%s has reached outside the build", name)
+		}
+	}
+}
+
+func TestAHandWrittenDescriptionIsNotTrusted(t *testing.T) {
+	link := Entry{Path: "l", Type: Symlink, Target: "/etc"}
+	for name, entries := range map[string][]Entry{
+		"a path that climbs":        {{Path: "../x", Type: File}},
+		"a file under a symlink":    {link, {Path: "l/x", Type: File}},
+		"a folder over a symlink":   {link, {Path: "l", Type: Folder}},
+		"a hard link to the host":   {link, {Path: "x", Type: HardLink, Target: "l/shadow"}},
+		"another service's user":    {{Path: "x", Type: File, UID: MaxID + 1}},
+		"a device in the mode":      {{Path: "x", Type: File, Mode: 0o60666}},
+		"an overlayfs attribute":    {{Path: "x", Type: File, Xattrs: map[string][]byte{"trusted.overlay.redirect": nil}}},
+		"a root that is the host's": nil,
+	} {
+		build := t.TempDir()
+		text, _ := json.Marshal(Description{Entries: entries})
+		check(t, os.WriteFile(filepath.Join(build, descriptionName), text, 0o644))
+		if entries == nil {
+			check(t, os.Symlink("/", filepath.Join(build, RootFS)))
+		} else {
+			check(t, os.Mkdir(filepath.Join(build, RootFS), 0o755))
+		}
+		if _, err := Read(build); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%s: got the error %v", name, err)
+		}
+	}
+}
+
+func TestALayoutGivesTheImageOfThePlatformAndIsChecked(t *testing.T) {
+	index, dir := v1.ImageIndex(empty.Index), t.TempDir()
+	blobs := map[string]string{}
+	for _, processor := range []string{"arm64", "amd64"} {
+		image := imageOf(t, []imagetest.Entry{file("processor", processor)})
+		platform := &v1.Platform{OS: "linux", Architecture: processor}
+		index = mutate.AppendManifests(index, mutate.IndexAddendum{Add: image, Descriptor: v1.Descriptor{Platform: platform}})
+		manifest, err := image.Manifest()
+		check(t, err)
+		blobs[processor] = filepath.Join(dir, "blobs/sha256", manifest.Layers[0].Digest.Hex)
+	}
+	_, err := layout.Write(dir, index)
+	check(t, err)
+	if got, err := listing(t, dir); err != nil || got[0] != "processor file amd64" {
+		t.Fatalf("got %q and the error %v", got, err)
+	}
+
+	// A builder must not read a layer from outside the checkout, even the right one.
+	elsewhere := filepath.Join(t.TempDir(), "layer")
+	check(t, errors.Join(os.Rename(blobs["amd64"], elsewhere), os.Symlink(elsewhere, blobs["amd64"])))
+	if err := UnpackInside(t.Context(), dir, ".", "linux/amd64", t.TempDir()); !errors.Is(err, ErrInvalid) {
+		t.Errorf("a layer outside the folder gave the error %v", err)
+	}
+	check(t, os.Rename(blobs["arm64"], blobs["amd64"]))
+	if _, err := listing(t, dir); err == nil || !strings.Contains(err.Error(), "digest") {
+		t.Errorf("the wrong layer gave the error %v", err)
+	}
+}
