@@ -58,10 +58,10 @@ func TestNoRequestFailsThroughACommitAndARollback(t *testing.T) {
 			if e.name == "limits" {
 				fleet.Do(t, "thaw", e.name)
 				repository.replace("server.py", "CACHE_MIB = 8", "CACHE_MIB = 400")
-				_ = fleet.Command("where", repository.commit(), "--service", e.name, "--wait", "10m").Run()
-				if history := fleet.Do(t, "history", e.name, "--json"); !strings.Contains(history, "ran out of memory") {
-					t.Errorf("a version that needs too much memory ended otherwise:\n%s", history)
-				}
+				repository.commit()
+				supervisortest.Eventually(t, "a version is rolled back for lack of memory", func() bool {
+					return strings.Contains(fleet.Do(t, "history", e.name, "--json"), "ran out of memory")
+				})
 			}
 			stopLoad()
 		})

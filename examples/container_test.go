@@ -70,8 +70,8 @@ func startRegistry(t *testing.T) (address, dockerConfig string) {
 	dir := t.TempDir()
 	address = supervisortest.Address()
 	devtest.Run(t, "htpasswd", "-Bbc", dir+"/users", "ann", "secret")
-	config := fmt.Sprintf("{version: '0.1', storage: {filesystem: {rootdirectory: %s/blobs}}, http: {addr: '%s'}, "+
-		"auth: {htpasswd: {realm: test, path: %[1]s/users}}}", dir, address)
+	config := fmt.Sprintf("{version: '0.1', storage: {filesystem: {rootdirectory: '%s/blobs'}}, http: {addr: '%s'}, "+
+		"auth: {htpasswd: {realm: test, path: '%[1]s/users'}}}", dir, address)
 	if err := os.WriteFile(dir+"/registry.yaml", []byte(config), 0o644); err != nil {
 		t.Fatal(err)
 	}
