@@ -68,7 +68,9 @@ func applyRun(t *testing.T, fleet devtest.Fleet, name, run string) {
 // configuration has the password.
 func startRegistry(t *testing.T) (address, dockerConfig string) {
 	dir := t.TempDir()
-	address = supervisortest.Address()
+	// Of the loopback addresses, only this one may serve a registry without TLS.
+	_, port, _ := net.SplitHostPort(supervisortest.Address())
+	address = net.JoinHostPort("127.0.0.1", port)
 	devtest.Run(t, "htpasswd", "-Bbc", dir+"/users", "ann", "secret")
 	config := fmt.Sprintf("{version: '0.1', storage: {filesystem: {rootdirectory: '%s/blobs'}}, http: {addr: '%s'}, "+
 		"auth: {htpasswd: {realm: test, path: '%[1]s/users'}}}", dir, address)
