@@ -116,10 +116,7 @@ func (b *Branch) Compose(plan *Plan) program.Tree {
 
 	last, faults := tree[len(tree)-1], head.Faults()
 	for _, p := range b.plans {
-		if faults.Find(p.number) < 0 {
-			continue
-		}
-		if p.isFixedBy(latest) {
+		if faults.Find(p.number) >= 0 && p.isFixedBy(latest) {
 			last.Fixes = append(last.Fixes, p.number)
 		}
 	}

@@ -46,12 +46,21 @@ func (b *Branch) arrivals(step int, successes []Success) (all []arrival) {
 		}
 	}
 	for i, c := range b.Commits {
-		// An author's commit only adds to the tree, so the last of a run of sound ones stands for them all.
-		if c.Sound && c.Step == step && (c == b.Head() || !b.Commits[i+1].Sound || b.Commits[i+1].Position == 0 || b.Commits[i+1].Step != step) {
+		if c.Sound && c.Step == step && !b.nextExtends(i) {
 			forChangesOf(c, func(a *arrival) { a.canShip = true })
 		}
 	}
 	return all
+}
+
+// nextExtends reports whether the commit after the one at index i is a sound one of the same step that only adds to its tree.
+// The later one can then stand for both.
+func (b *Branch) nextExtends(i int) bool {
+	if i+1 == len(b.Commits) {
+		return false
+	}
+	next := b.Commits[i+1]
+	return next.Sound && !next.ByFleetwave && next.Step == b.Commits[i].Step
 }
 
 // Unshipped lists the positions of a step's commits that could have shipped, and that no success contains.

@@ -115,7 +115,8 @@ func (t *trigger) awaitCulprit(ctx context.Context) {
 	c, isCommits := t.r.steps[t.spec.When.Step-1].kind.(*commits)
 	for isCommits && !t.culpritNamed.Load() && wait.Sleep(ctx, readyPoll) {
 		for _, id := range c.badCommits() {
-			if answer, _ := t.r.API.GetCommit(ctx, &api.GetCommitRequest{Service: c.service.Name, Commit: id}); answer.GetCommit().GetCulpritBecause() != "" {
+			answer, _ := t.r.API.GetCommit(ctx, &api.GetCommitRequest{Service: c.service.Name, Commit: id})
+			if answer.GetCommit().GetCulpritBecause() != "" {
 				t.culpritNamed.Store(true)
 			}
 		}
