@@ -18,6 +18,8 @@ type builder struct {
 	*machine
 	// diskFreeAt is when the jobs so far will have read their output. They share one disk, and take turns.
 	diskFreeAt time.Duration
+	// outputs has each service's latest two builds, newest first, against which the next can be sent as a delta.
+	outputs map[string][]*build
 }
 
 func (w *run) addBuilder(m *machine) {
@@ -27,7 +29,7 @@ func (w *run) addBuilder(m *machine) {
 			services = append(services, svc.Name)
 		}
 	}
-	w.world.AddBuilder(m.Process, &builder{machine: m}, services)
+	w.world.AddBuilder(m.Process, &builder{machine: m, outputs: map[string][]*build{}}, services)
 }
 
 func (b *builder) Branch(service string) (merged []string) {
@@ -86,11 +88,13 @@ func (b *builder) publish(job *world.Job, output *build, then func()) {
 	output.builtAt = cmp.Or(output.builtAt, b.Now())
 	b.diskFreeAt = max(b.diskFreeAt, b.Now()) + readTime(output.size, b.w.Fleet.DiskMBPerS)
 	b.After(b.diskFreeAt-b.Now(), func() {
-		b.register(output, job.Commit, "", func(r state.Result) {
+		bases := b.outputs[output.service]
+		b.outputs[output.service] = append([]*build{output}, bases[:min(len(bases), 1)]...)
+		b.register(output, bases, job.Commit, "", func(r state.Result) {
 			if r.Err != nil {
 				job.End()
 			} else if !job.Over {
-				b.upload(output, then)
+				b.upload(output, bases, then)
 			}
 		})
 	})

@@ -268,12 +268,12 @@ func (svc *service) ship(b *build, shipper scenario.Shipper, then func(rollout s
 		return
 	}
 	p.After(reading, func() {
-		p.register(b, "", registerKey, func(r state.Result) {
+		p.register(b, nil, "", registerKey, func(r state.Result) {
 			if r.Err != nil {
 				then("", r.Err)
 				return
 			}
-			p.upload(b, func() {})
+			p.upload(b, nil, func() {})
 			p.Order(&api.Command{Key: startKey, Service: svc.Name, Kind: &api.Command_StartRollout{StartRollout: start}},
 				func(r state.Result) { then(r.Rollout, r.Err) })
 		})

@@ -12,6 +12,8 @@ import (
 const (
 	// uploadRate is the bytes a second that a store takes from a publisher, as measured in journal/upload.md.
 	uploadRate = 1200e6
+	// patchRate is the bytes a second of a build that a store makes from deltas. Writing to one file sets it.
+	patchRate  = 1800e6
 	uploadStep = 10 * ms
 	// uploadPatience is how often a publisher looks whether its store is still there.
 	uploadPatience = 500 * ms
@@ -37,14 +39,17 @@ func (s *store) Fetch(catalogue *api.Catalogue) {
 }
 
 // register makes a build known to the leader. A builder names the commit, and an operator gives the order a key.
-func (p *machine) register(b *build, commit, key string, then func(state.Result)) {
+func (p *machine) register(b *build, bases []*build, commit, key string, then func(state.Result)) {
 	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size, Commit: commit}
+	for _, base := range bases {
+		req.Bases = append(req.Bases, base.ID)
+	}
 	p.Order(&api.Command{Key: key, Service: b.service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}, then)
 }
 
 // upload puts a build into the first store that answers, and into the next if that one fails. Across regions it goes
 // at the link's rate, but neither waits for other traffic nor is counted with it.
-func (p *machine) upload(b *build, then func()) {
+func (p *machine) upload(b *build, bases []*build, then func()) {
 	var to *store
 	life, done := 0, false
 	try := func() bool {
@@ -58,7 +63,7 @@ func (p *machine) upload(b *build, then func()) {
 		s, own := p.w.stores[i], p.Life()
 		to, life = s, s.Life()
 		p.Send(s.Process, func() {
-			s.receive(p, own, b, 0, func() {
+			s.receive(p, own, b, s.firstHeld(bases), 0, func() {
 				s.Send(p.Process, func() {
 					if !done {
 						done = true
@@ -73,8 +78,19 @@ func (p *machine) upload(b *build, then func()) {
 	p.While(uploadPatience, try)
 }
 
-// receive writes an upload from the piece first onwards, for as long as the given life of the sender lasts.
-func (s *store) receive(from *machine, life int, b *build, first int, done func()) {
+// firstHeld returns the id of the first of the builds that the store has, or "".
+func (s *store) firstHeld(builds []*build) string {
+	for _, b := range builds {
+		if s.bytes.Holds(b.ID) {
+			return b.ID
+		}
+	}
+	return ""
+}
+
+// receive writes an upload from the piece first onwards, for as long as the given life of the sender lasts. The pieces
+// are deltas against base, unless that is "".
+func (s *store) receive(from *machine, life int, b *build, base string, first int, done func()) {
 	if from.Life() != life || !from.Talks(s.Process) {
 		return
 	}
@@ -92,9 +108,18 @@ func (s *store) receive(from *machine, life int, b *build, first int, done func(
 	}
 	end := min(b.Pieces, first+max(1, int(rate*uploadStep.Seconds())/b.ChunkBytes))
 	bytes := (end - first) * b.ChunkBytes
-	s.After(max(time.Duration(float64(bytes)/rate*float64(time.Second)), s.bytes.Write(bytes)), func() {
+	sent := bytes
+	if base != "" {
+		s.bytes.ReceivesDeltas(b.Build, base)
+		sent = 0
+		for piece := first; piece < end; piece++ {
+			sent += b.DeltaBytes(base, piece)
+		}
+	}
+	seconds := max(float64(sent)/rate, float64(bytes)/patchRate)
+	s.After(max(time.Duration(seconds*float64(time.Second)), s.bytes.Write(bytes)), func() {
 		s.bytes.Put(b.Build, first, end)
-		b.uploadedBytes.Add(int64(bytes))
-		s.receive(from, life, b, end, done)
+		b.uploadedBytes.Add(int64(sent))
+		s.receive(from, life, b, base, end, done)
 	})
 }

@@ -73,3 +73,10 @@ type encoding struct {
 	base  string
 	piece int
 }
+
+// ReceivesDeltas records that a build is being uploaded as deltas against base, which the machine can then forward.
+func (m *Machine) ReceivesDeltas(b *Build, base string) {
+	if c := m.copies[b.ID]; c != nil {
+		c.deltasAgainst = base
+	}
+}
