@@ -245,24 +245,23 @@ func (q *Queue) reservedForAnother(now time.Duration, svc *state.Service, c *api
 	return false
 }
 
-// leftForWarmBuilder reports whether this builder has no recent checkout of the service, while one that has is idle and may
-// take the commit. A cold builder has to clone the repository and build from nothing, so it is used only when the warm ones are
-// busy.
+// leftForWarmBuilder reports whether a builder with a more recent checkout of the service is idle and may take the commit.
+// The more recent the checkout, the less there is to rebuild, and the smaller the delta that is uploaded. A cold builder has to
+// clone the repository and build from nothing, so it is used only when the warm ones are busy.
 func (q *Queue) leftForWarmBuilder(now time.Duration, svc *state.Service, c *api.Commit, builder string) bool {
-	warm := map[string]bool{}
-	for _, built := range svc.Commits[max(0, len(svc.Commits)-warmCommits):] {
-		warm[built.Builder] = warm[built.Builder] || built.Build != ""
-	}
-	if warm[builder] {
-		return false
+	warmth := map[string]int{}
+	for i, built := range svc.Commits[max(0, len(svc.Commits)-warmCommits):] {
+		if built.Build != "" {
+			warmth[built.Builder] = i + 1
+		}
 	}
 	for key, claim := range q.claims {
 		if theirs, err := q.state.Service(key.service); err == nil && theirs.CommitByID(key.commit).GetBuilt() == nil {
-			delete(warm, claim.Builder)
+			delete(warmth, claim.Builder) // A second job would slow the first down.
 		}
 	}
 	for other, asked := range q.idle {
-		if warm[other] && now < asked+idleLife && !slices.Contains(c.FailedOn, other) {
+		if warmth[other] > warmth[builder] && now < asked+idleLife && !slices.Contains(c.FailedOn, other) {
 			return true
 		}
 	}

@@ -43,3 +43,20 @@ func TestABuilderWithAWarmCheckoutGoesFirstUnlessItIsBusyOrGone(t *testing.T) {
 		t.Fatalf("with the warm builder silent, the cold one got %q", got)
 	}
 }
+
+func TestTheBuilderWithTheMostRecentCheckoutGoesFirst(t *testing.T) {
+	l := statetest.New(t, 3, nil)
+	q := New(l.State, 0, func(string) bool { return false })
+	for _, id := range []string{"older", "newer"} {
+		l.Merge(id)
+		done := &api.FinishCommitRequest{Commit: id, Build: l.Publish(id)}
+		l.Must(&api.Command{By: id, Kind: &api.Command_FinishCommit{FinishCommit: done}})
+		q.Claim(l.Stamp(), id)
+	}
+	l.Merge("next")
+	_, first := q.Claim(l.Stamp(), "older")
+	_, second := q.Claim(l.Stamp(), "newer")
+	if first != nil || second.GetId() != "next" {
+		t.Errorf("the builder of the older commit got %q, and that of the newer %q", first.GetId(), second.GetId())
+	}
+}
