@@ -127,9 +127,11 @@ type SignedManifest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Manifest []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// A signed BuildSignature.
-	Signature     *Signed `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature *Signed `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Takes the place of a large manifest. It is compressed, or a delta against the manifest of the peer's base.
+	PackedManifest []byte `protobuf:"bytes,3,opt,name=packed_manifest,json=packedManifest,proto3" json:"packed_manifest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SignedManifest) Reset() {
@@ -176,6 +178,13 @@ func (x *SignedManifest) GetSignature() *Signed {
 	return nil
 }
 
+func (x *SignedManifest) GetPackedManifest() []byte {
+	if x != nil {
+		return x.PackedManifest
+	}
+	return nil
+}
+
 var File_swarm_proto protoreflect.FileDescriptor
 
 const file_swarm_proto_rawDesc = "" +
@@ -190,10 +199,11 @@ const file_swarm_proto_rawDesc = "" +
 	"\bgateways\x18\x04 \x03(\tR\bgateways\x12!\n" +
 	"\fregion_hosts\x18\x05 \x01(\rR\vregionHosts\x12.\n" +
 	"\x13other_groups_pieces\x18\x06 \x01(\x06R\x11otherGroupsPieces\x12\x14\n" +
-	"\x05quiet\x18\a \x03(\tR\x05quiet\"`\n" +
+	"\x05quiet\x18\a \x03(\tR\x05quiet\"\x89\x01\n" +
 	"\x0eSignedManifest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x122\n" +
-	"\tsignature\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\tsignatureB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\tsignature\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\tsignature\x12'\n" +
+	"\x0fpacked_manifest\x18\x03 \x01(\fR\x0epackedManifestB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_swarm_proto_rawDescOnce sync.Once

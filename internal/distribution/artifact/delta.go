@@ -67,8 +67,10 @@ func (m *Manifest) BaseOf(i int, piece []byte) string {
 	if len(piece) >= m.ChunkLen(i) || len(piece) <= baseTagBytes || piece[0] != codecDelta {
 		return ""
 	}
-	return hex.EncodeToString(piece[1:][:baseTagBytes])
+	return baseTag(piece)
 }
+
+func baseTag(delta []byte) string { return hex.EncodeToString(delta[1:][:baseTagBytes]) }
 
 // DecodeDelta is Decode for a delta. ErrBadPiece proves the sender at fault only if base.Stream checks what it reads,
 // since a damaged base also gives a wrong hash.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -51,7 +52,7 @@ func (m *Manifest) Pack(base *Manifest) []byte {
 	return packed
 }
 
-// UnpackManifestOf is ParseManifestOf for the result of Pack. It fails with ErrNoBase if that is a delta and base is nil.
+// UnpackManifestOf is ParseManifestOf for the result of Pack. It fails with ErrNoBase if that is a delta against another base.
 func UnpackManifestOf(build string, packed []byte, base *Manifest) (*Manifest, error) {
 	p := patchers.get()
 	defer patchers.put(p)
@@ -60,8 +61,8 @@ func UnpackManifestOf(build string, packed []byte, base *Manifest) (*Manifest, e
 	for plain := range slices.Chunk(encoded, packBytes) {
 		piece := r.bytes(int64(len(plain)))
 		var err error
-		switch isDelta := len(piece) > 0 && len(piece) < len(plain) && piece[0] == codecDelta; {
-		case isDelta && base == nil:
+		switch isDelta := len(piece) > baseTagBytes && len(piece) < len(plain) && piece[0] == codecDelta; {
+		case isDelta && (base == nil || !strings.HasPrefix(base.id, baseTag(piece))):
 			err = ErrNoBase
 		case isDelta:
 			err = p.patch(plain, piece, base.encodingAsBase())

@@ -59,6 +59,12 @@ type Progress struct {
 	Sent int64
 }
 
+// Connect finds the leader and connects to it. That takes several round trips, so a publisher that has no connection yet
+// calls it while it hashes its build.
+func Connect(ctx context.Context, registry Registry) {
+	_, _ = registry.GetBuild(ctx, &api.GetBuildRequest{}) // Register will meet any error again.
+}
+
 // Register makes a build known to the controllers. From here on it can be rolled out, and uploaded. Bases are the
 // earlier builds that the caller still has, with the most similar first.
 func Register(ctx context.Context, registry Registry, id *identity.Identity, service string,

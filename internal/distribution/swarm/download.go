@@ -26,9 +26,10 @@ type download struct {
 	slot       uint32  // stands for this build in messages
 	lastWatch  Message // the latest Watch message that was sent to the peers
 
-	sources   []*source // one for each peer, nearest first
-	requested pieceSet  // pieces with an outstanding request that has not timed out
-	plain     pieceSet  // pieces whose delta could not be decoded here, and must be requested whole
+	sources       []*source // one for each peer, nearest first
+	requested     pieceSet  // pieces with an outstanding request that has not timed out
+	plain         pieceSet  // pieces whose delta could not be decoded here, and must be requested whole
+	plainManifest bool      // the same for the manifest
 	// manifestRequests counts the outstanding requests for the manifest that have not timed out.
 	manifestRequests int
 	pieceBytes       int           // the moving average of the size of a piece on the wire

@@ -86,13 +86,15 @@ func (n *Node) Answered(now Time, p *Peer, number uint32, outcome Outcome, bytes
 	s.described = s.described || outcome != Refused
 	switch {
 	case outcome == Refused && a.piece == Manifest:
+	case outcome == Undecodable && a.piece == Manifest && !d.plainManifest:
+		d.plainManifest = true
 	case outcome == Refused:
 		// An honest peer refuses when it finds its copy damaged. A dishonest one could keep offering pieces and
 		// refusing them, so that nobody imports them. Distrust it either way.
 		s.lose(spanOf(int(a.piece)))
 		p.distrustedUntil = max(p.distrustedUntil, now+2*n.est.starvedAfter())
 		n.reviewAt = now
-	case outcome == Undecodable && !d.plain.has(int(a.piece)):
+	case outcome == Undecodable && a.piece != Manifest && !d.plain.has(int(a.piece)):
 		d.plain.add(spanOf(int(a.piece)))
 	case outcome == Wrong || outcome == Undecodable:
 		p.bannedUntil = now + banFor
@@ -259,7 +261,11 @@ func (n *Node) requestManifest(now Time, d *download) {
 			continue
 		}
 		if s.described && len(p.requests) < MaxRequests && now >= p.bannedUntil && (s.trusted || d.starving && len(p.requests) == 0) {
-			p.send(now, Message{Kind: RequestManifest, Slot: d.slot})
+			msg := Message{Kind: RequestManifest, Slot: d.slot}
+			if base := n.builds[d.base]; base != nil && base.described && !d.plainManifest {
+				msg.Bits = hasBase
+			}
+			p.send(now, msg)
 			n.addRequest(p, request{download: d, piece: Manifest, bytes: manifestBytes, at: now})
 			d.manifestRequests++
 			s.described = false

@@ -19,7 +19,7 @@ const (
 	// Interested has a bit for each stripe that the watcher wants announced promptly. Initially that is all of them.
 	Interested
 	// Requests are answered on a data connection, piece by piece, with the bytes or with a refusal.
-	RequestManifest
+	RequestManifest // Bits is hasBase if the answer may be a delta against the manifest of the watcher's base
 	Request
 	RequestPlain // like Request, but the answer must not be a delta
 

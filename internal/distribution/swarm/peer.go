@@ -178,7 +178,7 @@ func (p *Peer) queueUploads(msg Message) error {
 	u := Upload{To: p, Piece: Manifest}
 	if w := p.watcher(msg.Slot); w != nil {
 		u.Build = w.build.id
-		if msg.Kind == Request {
+		if msg.Kind == Request || msg.Kind == RequestManifest && msg.Bits == hasBase {
 			u.Base = w.base
 		}
 	}

@@ -21,7 +21,7 @@ const (
 	// reopenAfter is how long to wait when the disk will not take a build.
 	reopenAfter = time.Second
 	// maxSignedManifestBytes leaves room for the signature beside the largest manifest.
-	maxSignedManifestBytes = artifact.MaxManifestBytes + 1<<10
+	maxSignedManifestBytes = artifact.MaxPackedManifestBytes + 1<<10
 )
 
 // A trackedBuild is a build that this node wants, or has on disk and a peer has asked about. Node.mu guards it.
@@ -94,6 +94,14 @@ func (n *Node) track(id string) *trackedBuild {
 		n.builds[id] = &trackedBuild{id: id, since: n.now()}
 	}
 	return n.builds[id]
+}
+
+// manifestOf returns a build's manifest, or nil if this node does not have it at hand.
+func (n *Node) manifestOf(id string) *artifact.Manifest {
+	if tracked := n.builds[id]; tracked != nil {
+		return tracked.manifest
+	}
+	return nil
 }
 
 // needsOpening reports whether open must be called: the node has no current copy of the build, or wants the build and
@@ -218,7 +226,7 @@ func (n *Node) checkManifest(id string, answer []byte) (*artifact.Manifest, *api
 	if signature.Build != id {
 		return nil, nil, errors.New("the signature is of another build")
 	}
-	manifest, err := artifact.ParseManifestOf(id, signed.Manifest)
+	manifest, err := n.parseManifest(id, &signed)
 	switch {
 	case err != nil:
 		return nil, nil, err
@@ -226,4 +234,17 @@ func (n *Node) checkManifest(id string, answer []byte) (*artifact.Manifest, *api
 		return nil, nil, fmt.Errorf("the manifest has %d chunks, and the limit is %d", manifest.NumChunks(), swarm.MaxPieces)
 	}
 	return manifest, &api.Signed{Body: signed.Signature.Body, Signature: signed.Signature.Signature}, nil
+}
+
+func (n *Node) parseManifest(id string, signed *api.SignedManifest) (*artifact.Manifest, error) {
+	if signed.PackedManifest == nil {
+		return artifact.ParseManifestOf(id, signed.Manifest)
+	}
+	var base *artifact.Manifest
+	n.mu.Lock()
+	if tracked := n.builds[id]; tracked != nil {
+		base = n.manifestOf(tracked.stage.GetBase())
+	}
+	n.mu.Unlock()
+	return artifact.UnpackManifestOf(id, signed.PackedManifest, base)
 }

@@ -126,9 +126,13 @@ func (f *testFleet) buildOf(content []byte) *testBuild {
 	if err := os.WriteFile(path, content, 0o755); err != nil {
 		f.t.Fatal(err)
 	}
+	return f.buildAt(path, content)
+}
+
+func (f *testFleet) buildAt(path string, content []byte) *testBuild {
 	source := must(artifact.Cut(path))
 	id := source.Manifest.ID()
-	return &testBuild{source, content, f.Sign(&api.BuildSignature{Build: id}), &api.Stage{Build: id, SizeBytes: int64(len(content))}}
+	return &testBuild{source, content, f.Sign(&api.BuildSignature{Build: id}), &api.Stage{Build: id, SizeBytes: source.Manifest.Size()}}
 }
 
 // put stores the chunks from first up to end in the member's cache, as an upload does.

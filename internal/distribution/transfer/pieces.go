@@ -117,7 +117,9 @@ func (n *Node) storeAnswer(l *link, a answer) {
 func (n *Node) receiveManifest(build string, answer []byte) func(swarm.Time) (swarm.Outcome, error) {
 	manifest, signature, err := n.checkManifest(build, answer)
 	return func(now swarm.Time) (swarm.Outcome, error) {
-		if err != nil {
+		if errors.Is(err, cache.ErrNoBase) {
+			return swarm.Undecodable, nil // The base has changed since the request.
+		} else if err != nil {
 			return swarm.Wrong, err
 		}
 		if tracked := n.track(build); tracked.manifest == nil {

@@ -1,8 +1,11 @@
 package transfer
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -147,4 +150,42 @@ func TestAHostWithNoNeighboursTurnsToTheStores(t *testing.T) {
 	store.putAll(b)
 	want(b, host)
 	f.await(b, host)
+}
+
+func TestALargeManifestComesAsADeltaToAHostWithTheBase(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	dir := t.TempDir()
+	write := func(i int, text string) {
+		name := fmt.Sprintf("%x", sha256.Sum256([]byte{byte(i)}))
+		if err := os.WriteFile(filepath.Join(dir, name+name), []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := range 256 {
+		write(i, "old")
+	}
+	origin, holder, newcomer := f.addHost("east", "r0", cache.Options{}), f.addHost("east", "r0", cache.Options{}),
+		f.addHost("east", "r0", cache.Options{})
+	f.arrange(f.hosts...)
+	old := f.buildAt(dir, nil)
+	origin.putAll(old)
+	holder.putAll(old)
+	write(7, "new")
+	next := f.buildAt(dir, nil)
+	next.stage.Base = old.stage.Build
+	origin.putAll(next)
+	for _, m := range []*member{origin, holder} {
+		want(old, m)
+		eventually(t, "the base to be open", func() bool { return m.held(old) > 0 })
+	}
+
+	holder.Want(service, []*api.Stage{next.stage, old.stage})
+	want(next, newcomer)
+	for _, m := range []*member{holder, newcomer} {
+		eventually(t, "the build", func() bool { return m.held(next) == next.Manifest.Size() })
+	}
+	if got := holder.received(next); got > 2000 {
+		t.Errorf("the host received %d bytes, and the manifest has %d", got, len(next.Manifest.Bytes()))
+	}
 }

@@ -44,9 +44,10 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 // An upload is an answer that we owe a peer. It is a refusal if it has no manifest.
 type upload struct {
 	swarm.Upload
-	manifest  *artifact.Manifest
-	signature *api.Signed
-	copy      *cache.Copy
+	manifest     *artifact.Manifest
+	signature    *api.Signed
+	copy         *cache.Copy
+	baseManifest *artifact.Manifest // that of the peer's base, or nil
 }
 
 // A lane is the sending side of a data connection. One goroutine at a time uses it.
@@ -76,7 +77,7 @@ func (n *Node) queueUpload(now swarm.Time, l *link, u swarm.Upload) {
 		l.control.Close() // Its reader fails, and unlinks it.
 		return
 	}
-	owed := upload{Upload: u}
+	owed := upload{Upload: u, baseManifest: n.manifestOf(u.Base)}
 	if tracked := n.builds[u.Build]; tracked != nil {
 		owed.manifest, owed.signature, owed.copy = tracked.manifest, tracked.signature, tracked.copy
 	}
@@ -240,7 +241,7 @@ func (l *lane) appendAnswer(b []byte, u upload) []byte {
 func (u upload) appendBytes(b []byte) []byte {
 	switch {
 	case u.Piece == swarm.Manifest && u.manifest != nil:
-		b, _ = proto.MarshalOptions{}.MarshalAppend(b, &api.SignedManifest{Manifest: u.manifest.Bytes(), Signature: u.signature})
+		b, _ = proto.MarshalOptions{}.MarshalAppend(b, u.signedManifest())
 	case u.Piece != swarm.Manifest && u.copy != nil:
 		b = slices.Grow(b, u.manifest.ChunkBytes())
 		if piece, err := u.copy.Piece(u.Piece, u.Base, b[len(b):]); err == nil {
@@ -248,4 +249,14 @@ func (u upload) appendBytes(b []byte) []byte {
 		}
 	}
 	return b
+}
+
+// packFromBytes is the size from which a manifest is worth packing.
+const packFromBytes = 16 << 10
+
+func (u upload) signedManifest() *api.SignedManifest {
+	if len(u.manifest.Bytes()) < packFromBytes {
+		return &api.SignedManifest{Manifest: u.manifest.Bytes(), Signature: u.signature}
+	}
+	return &api.SignedManifest{PackedManifest: u.manifest.Pack(u.baseManifest), Signature: u.signature}
 }

@@ -21,9 +21,12 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
 )
 
-// deltaOverhead is what a delta takes of a chunk in which nothing was rewritten. journal/deltas.md has 0.56% for a
-// relink that rewrites 0.5%.
-const deltaOverhead = 0.0006
+const (
+	// deltaOverhead is what a delta takes of a chunk in which nothing was rewritten.
+	deltaOverhead = 0.0006
+	// relinkedWordBytes is what a delta takes for each word that a relink has changed: see journal/passes.md.
+	relinkedWordBytes = 1.4
+)
 
 // A service is one of the scenario's, with its builds and its branch.
 type service struct {
@@ -205,6 +208,9 @@ func (svc *service) edited(p payload, e program.Edit) *payload {
 	if c.Files > 0 {
 		svc.w.note("a rewritten file is simulated as a spot of the mean file's size")
 		c.Spots, c.Percent = c.Files, 100*float64(c.Files)/float64(max(svc.Files, 1))
+	}
+	for part := 0; c.Kind == scenario.Relink && part < len(p.rewritten); part++ {
+		p.rewritten[part] += int(relinkedWordBytes * float64(p.partBytes) / float64(c.EveryBytes))
 	}
 	for range c.Spots {
 		left := int(float64(p.size) * c.Percent / 100 / float64(c.Spots))

@@ -181,6 +181,7 @@ func ship(identityDir, name, service, dir string, shipper scenario.Shipper) erro
 		report(shipReport{State: &ShipState{Refused: true, Error: "the shipper was killed while it read the program"}})
 		syscall.Kill(os.Getpid(), syscall.SIGKILL)
 	}
+	go publish.Connect(ctx, c)
 	source, err := artifact.Cut(dir)
 	if err != nil {
 		return err

@@ -105,6 +105,7 @@ func (a *app) missingServers() string {
 // register makes the program at path known to the fleet, and returns its hash and a function that uploads it.
 func (a *app) register(ctx context.Context, service, path, basePath string, view *progress) (build string,
 	upload func(context.Context) error, err error) {
+	go publish.Connect(ctx, a.client)
 	source, err := cut(path)
 	if err != nil {
 		return "", nil, err

@@ -7,8 +7,8 @@ import (
 )
 
 // encodeRate is how many bytes per second a store encodes as deltas: eight cores, each as measured in
-// journal/deltas.md.
-const encodeRate = 8 * 200e6
+// journal/passes.md.
+const encodeRate = 8 * 400e6
 
 // SetDiskRate changes how fast the machine's disk writes. Zero is no limit.
 func (m *Machine) SetDiskRate(mbPerS float64) { m.disk.rate = mbPerS * 1e6 }
