@@ -107,6 +107,23 @@ func TestOnlyTheCommitsThatConflictAreRevertedWithAMerge(t *testing.T) {
 	}
 }
 
+// After a careless `git pull`, the branch's earlier commits are the merge's second parent.
+func TestRevertingACarelessMergeKeepsWhatWasOnTheBranch(t *testing.T) {
+	w := newRevertWorld(t)
+	before := w.change("c.txt", "theirs")
+	w.git("reset", "--hard", "HEAD^")
+	w.write("b.txt", "bad\n")
+	w.commit("bad")
+	w.git("pull", "--no-rebase", "--no-edit", "origin", "main")
+	w.git("push", "origin", "main")
+	job := w.job(w.git("rev-parse", "HEAD"))
+	job.Culprit.Before = before
+	if err := w.builder(Config{}).runRevert(t.Context(), job); err != nil {
+		t.Fatal(err)
+	}
+	w.expectBranch("sound theirs", job.Culprit.Commit)
+}
+
 func TestARevertNeverOverridesANewerPush(t *testing.T) {
 	t.Run("of a new commit", func(t *testing.T) {
 		w := newRevertWorld(t)
