@@ -60,7 +60,7 @@ func (r *relay) ToLeader(honest *api.ToLeader) *api.ToLeader {
 			{Fact: &api.Fact{Kind: api.Fact_KIND_HEALTHY, Subject: release.Id}, Hosts: everyone},
 		}}}}
 	}
-	if lies := r.forgeCanaryReports(fleet.EncodeHosts(all)); len(lies) > 0 {
+	if lies := append(r.forgeCanaryReports(fleet.EncodeHosts(all)), r.frameRollout(fleet.EncodeHosts(all))...); len(lies) > 0 {
 		if len(m.Summary.GetAggregates()) == 0 {
 			m.Summary = &api.Summary{PresentHosts: fleet.EncodeHosts(all), Aggregates: []*api.Aggregate{{Service: serviceName}}}
 		}

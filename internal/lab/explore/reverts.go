@@ -106,6 +106,7 @@ func (b *revertibleBranch) addRevert(by *world.Process, culprit string) {
 	if b.isReverted(culprit) {
 		b.w.violate("P9", "%s reverted %s, which had been reverted already", by.Name, culprit)
 	}
+	b.w.checker.checkReallyFailed(culprit)
 	reverted := []string{culprit}
 	for _, later := range b.commits[slices.Index(b.commits, culprit)+1:] {
 		if b.sets[later] == "" && b.reverts[later] == nil && !b.isReverted(later) && b.w.chance(0.2) {
@@ -124,4 +125,27 @@ func (c *checker) checkOnBranch(r *api.Rollout) {
 	if commit := r.Release.Commit; commit != "" && r.Release.Build != c.w.people.buildOf[commit] {
 		c.w.violate("P9", "rollout %s has build %s, which is not that of %s", r.Id, fleet.Short(r.Release.Build), commit)
 	}
+}
+
+// checkReallyFailed requires that a commit is reverted only if it does not build, is bad, or has crashed on two hosts.
+func (c *checker) checkReallyFailed(culprit string) {
+	build, crashes := c.w.service().CommitByID(culprit).GetBuild(), 0
+	for _, h := range c.w.hosts {
+		if c.crashed[hostAndBuild{h.Name, build}] {
+			crashes++
+		}
+	}
+	if c.w.people.behaviours[build] == healthy && crashes < 2 {
+		c.w.violate("P11", "%s was reverted, although it is sound and has crashed on %d hosts", culprit, crashes)
+	}
+}
+
+// frameRollout is what a stolen relay says to have a sound commit reverted: that its build fails on every host. It does that
+// to every other commit, so that some have a parent that has shipped.
+func (r *relay) frameRollout(everyone []byte) []*api.FactSet {
+	running := r.w.service().Running()
+	if r.w.people.revertible == nil || running.GetToSeq()%2 == 0 || r.w.people.behaviours[running.Release.Build] != healthy {
+		return nil
+	}
+	return []*api.FactSet{{Fact: &api.Fact{Kind: api.Fact_KIND_FAILED, Subject: running.Id}, Hosts: everyone}}
 }

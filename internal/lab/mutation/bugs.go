@@ -121,6 +121,11 @@ var Bugs = []Bug{
 		Check: []string{"explore", "--first", "500000000", "--seeds", "40"},
 	},
 	{
+		Name: "revert-without-proof", Promise: "P11", What: "a verdict that no host has proved is enough for a revert",
+		Edits: []Edit{{"internal/control/state/reverts.go", "slices.Values(c.CulpritProvedBy)", `slices.Values([]string{"a", "b"})`}},
+		Check: []string{"explore", "--first", "500000000", "--seeds", "200"},
+	},
+	{
 		Name: "ship-a-trial-build", Promise: "P9", What: "the train takes a build that was made without a reverted commit",
 		Edits: []Edit{{"internal/control/state/commits.go", " && len(c.Without) == 0 &&", " &&"}},
 		Check: []string{"explore", "--first", "500000000", "--seeds", "200"},
