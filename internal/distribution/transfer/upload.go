@@ -30,8 +30,6 @@ const (
 	// Small answers are written together, until they make batchBytes or have taken batchTime to prepare.
 	batchBytes = 32 << 10
 	batchTime  = 3 * time.Millisecond
-	// A store encodes up to encodersAhead deltas for one peer while it writes the one before them.
-	encodersAhead = 4
 	// stallLimit is how long a peer may take to accept one write.
 	stallLimit = time.Minute
 	// laneRedial is the wait after a lane could not be opened, as happens when only the peer can dial.
@@ -67,8 +65,6 @@ type outbox struct {
 	busy        int     // lanes on which a goroutine is sending
 	dialling    int     // lanes that are being opened
 	dialAt      swarm.Time
-	encoded     uint32 // the requests before this number have been given to an encoder
-	encoders    int    // how many are running
 }
 
 func (n *Node) queueUpload(now swarm.Time, l *link, u swarm.Upload) {
@@ -183,30 +179,7 @@ func (n *Node) takeUpload(l *link, lastBytes int) (u upload, found bool) {
 	u = out.waiting[0]
 	out.waiting = slices.Delete(out.waiting, 0, 1)
 	n.employLanes(n.now(), l)
-	for n.isStore() && u.Base != "" && out.encoders < min(encodersAhead, len(out.waiting)) {
-		out.encoders++
-		n.tasks.Go(func() { n.encodeAhead(l) })
-	}
 	return u, true
-}
-
-// encodeAhead encodes the deltas of waiting answers. The cache keeps the results, so the lanes find them ready.
-func (n *Node) encodeAhead(l *link) {
-	buf := buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
-	for out := &l.outbox; ; {
-		n.mu.Lock()
-		i := slices.IndexFunc(out.waiting, func(u upload) bool { return u.Number >= out.encoded && u.Base != "" })
-		if i < 0 || l.isClosed() {
-			out.encoders--
-			n.mu.Unlock()
-			return
-		}
-		u := out.waiting[i]
-		out.encoded = u.Number + 1
-		n.mu.Unlock()
-		*buf = u.appendBytes((*buf)[:0])
-	}
 }
 
 // write sends bytes on a lane, no faster than the operator's cap allows.
