@@ -32,7 +32,11 @@ type Offer struct {
 	Signature *Signed `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
 	Manifest  []byte  `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// An earlier build. Chunks that it shares with this one are not sent, and others may be sent as deltas against it.
-	Base          string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
+	Base string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
+	// A large build is divided among several connections, each of which makes this offer. This one is to be asked only for
+	// the chunks whose number leaves the remainder part when divided by parts. Zero parts means one.
+	Part          uint32 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
+	Parts         uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +90,20 @@ func (x *Offer) GetBase() string {
 		return x.Base
 	}
 	return ""
+}
+
+func (x *Offer) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Offer) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
 }
 
 // Announces a piece. The piece's bytes follow on the stream, outside any message so that they are never copied.
@@ -410,11 +428,13 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\"k\n" +
+	"\vstore.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\"\x95\x01\n" +
 	"\x05Offer\x122\n" +
 	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\tsignature\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x12\n" +
-	"\x04base\x18\x03 \x01(\tR\x04base\"A\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\x12\x12\n" +
+	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\"A\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\rR\x05chunk\x12\x1f\n" +
 	"\vpiece_bytes\x18\x02 \x01(\rR\n" +

@@ -103,7 +103,7 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 	failures := map[string]error{}
 	for {
 		for _, store := range p.stores {
-			u := &upload{source: p.source, base: p.base}
+			u := &attempt{source: p.source, base: p.base, parts: partsFor(p.source.Manifest.Size())}
 			err := u.run(ctx, p.id, store, p.offer, func(done int64) {
 				if done > furthest[store.Name] {
 					furthest[store.Name], lastProgress = done, time.Now()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
@@ -19,7 +20,11 @@ import (
 )
 
 const (
-	// maxReaders bounds the chunks being read, compressed or sent at once.
+	// A build of largeBytes or more is divided among largeParts connections. One core encrypts and one decrypts for each
+	// connection, which holds it to between 4 and 10 Gbit/s. Between regions, its socket buffers hold it to far less.
+	largeBytes = 64 << 20
+	largeParts = 4
+	// maxReaders bounds the chunks being read, compressed or sent at once on one connection.
 	maxReaders = 8
 	// maxEncoders takes its place when deltas are made, which takes more processor time than network.
 	maxEncoders = 16
@@ -37,12 +42,41 @@ type permanentError struct{ error }
 
 func (e permanentError) Unwrap() error { return e.error }
 
-// An upload is one attempt to give the build to one store.
-type upload struct {
+// An attempt gives the build to one store.
+type attempt struct {
 	source *artifact.Source
 	base   *artifact.Source // may be nil
-	conn   *wire.Conn
+	parts  int
 	sent   atomic.Int64
+}
+
+func partsFor(size int64) int {
+	if size >= largeBytes {
+		return largeParts
+	}
+	return 1
+}
+
+// run uploads all parts at once, and fails if any does. It calls progress from one goroutine at a time.
+func (a *attempt) run(ctx context.Context, id *identity.Identity, store *api.Node, offer *api.Offer,
+	progress func(doneBytes int64)) error {
+	uploads, ctx := errgroup.WithContext(ctx)
+	for part := range a.parts {
+		offer := proto.CloneOf(offer)
+		offer.Part, offer.Parts = uint32(part), uint32(a.parts)
+		report := progress
+		if part > 0 {
+			report = func(int64) {} // Every receipt describes the whole build.
+		}
+		uploads.Go(func() error { return (&upload{attempt: a}).run(ctx, id, store, offer, report) })
+	}
+	return uploads.Wait()
+}
+
+// An upload is one connection of an attempt.
+type upload struct {
+	*attempt
+	conn *wire.Conn
 }
 
 func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node, offer *api.Offer,
@@ -112,7 +146,7 @@ func (u *upload) sendChunks(ctx context.Context, chunks []uint32, asDeltas bool)
 	workers := maxReaders
 	if asDeltas && u.base != nil {
 		index = u.base.Index()
-		workers = max(workers, min(runtime.GOMAXPROCS(0), maxEncoders))
+		workers = max(workers, min(runtime.GOMAXPROCS(0), maxEncoders)/u.parts)
 	}
 	readers, ctx := errgroup.WithContext(ctx)
 	var next, waiting atomic.Int64

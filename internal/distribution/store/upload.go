@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	maxUploads = 64
+	// maxUploads counts connections, of which a large upload has several.
+	maxUploads = 128
 	// maxCheckers bounds the chunks of one upload that are being hashed and written at once.
 	maxCheckers = 8
 	// maxRounds bounds how often one upload is asked for chunks. A second round means that the disk lost some, or
@@ -101,6 +102,8 @@ type upload struct {
 	conn *wire.Conn
 	copy atomic.Pointer[cache.Copy] // nil until the offer has been accepted
 	gone chan struct{}              // closed if the publisher stops listening
+	// The connection is asked only for the chunks whose number modulo parts is part.
+	part, parts int
 }
 
 func (u *upload) doneBytes() int64 {
@@ -127,16 +130,19 @@ func (s *store) receiveBuild(ctx context.Context, u *upload) error {
 		return err
 	}
 	u.copy.Store(c)
-	if c.IsWhole() {
+	u.part, u.parts = int(offer.Part), int(max(offer.Parts, 1))
+	if c.IsWhole() && u.part == 0 {
 		// The publisher may have the only other copy, so look for damage now, while it can be asked for the chunks.
+		// Its other connections do not wait for that, so this one answers for all chunks.
 		_ = c.Verify(ctx)
+		u.parts = 1
 	}
 	for rounds := 0; ; {
 		stored, changed := s.inventory.has(m.ID())
 		if stored && c.IsWhole() {
 			return nil
 		}
-		if missing := missingChunks(c); len(missing) > 0 {
+		if missing := u.missingChunks(c); len(missing) > 0 {
 			rounds++
 			if rounds > maxRounds {
 				return fmt.Errorf("%d chunks are still missing after asking %d times", len(missing), maxRounds)
@@ -200,9 +206,9 @@ func (s *store) pin(ctx context.Context, build string) (release func()) {
 	}
 }
 
-func missingChunks(c *cache.Copy) (chunks []uint32) {
+func (u *upload) missingChunks(c *cache.Copy) (chunks []uint32) {
 	for i, held := range c.Have() {
-		if !held {
+		if !held && i%u.parts == u.part {
 			chunks = append(chunks, uint32(i))
 		}
 	}
@@ -215,8 +221,8 @@ func (u *upload) receiveChunks(c *cache.Copy, missing []uint32, takesDeltas bool
 		return err
 	}
 	checkers, failed := errgroup.WithContext(context.Background())
-	buffers := make(chan []byte, maxCheckers)
-	for range maxCheckers {
+	buffers := make(chan []byte, 1+maxCheckers/u.parts)
+	for range cap(buffers) {
 		buffers <- make([]byte, c.Manifest().ChunkBytes())
 	}
 	for n := 0; n < len(missing) && failed.Err() == nil; n++ {

@@ -230,3 +230,20 @@ func TestAPublisherWithABaseSendsOnlyDeltas(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeUploadIsDividedAndSendsEachChunkOnce(t *testing.T) {
+	r := newRig(t)
+	east, b := r.store("east"), newBuild(t, random(64<<20))
+	if sent := r.publish(b).Sent; sent != int64(len(b.content)) {
+		t.Errorf("sent %d bytes of a build of %d", sent, len(b.content))
+	}
+	east.awaitStored(b)
+
+	// The damage is in a chunk of the second part, and only the first connection looks for it.
+	chunk := int64(b.source.Manifest.ChunkBytes())
+	flip(t, east.path(b), chunk)
+	if sent := r.publish(b).Sent; sent == 0 || sent > 2*chunk {
+		t.Errorf("mending one chunk took %d bytes", sent)
+	}
+	east.awaitStored(b)
+}
