@@ -3807,7 +3807,9 @@ type ServiceStatus struct {
 	// Absent for a service that has no canaries.
 	Canaries *CanaryStatus `protobuf:"bytes,100,opt,name=canaries,proto3" json:"canaries,omitempty"`
 	// The culprits that have yet to ship with their fixes, oldest first. There are 10 at most.
-	Culprits      []*Commit `protobuf:"bytes,101,rep,name=culprits,proto3" json:"culprits,omitempty"`
+	Culprits []*Commit `protobuf:"bytes,101,rep,name=culprits,proto3" json:"culprits,omitempty"`
+	// The verdict from the running rollout's traffic so far: good, bad or undecided, then a colon and the evidence.
+	Traffic       string `protobuf:"bytes,70,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3987,6 +3989,13 @@ func (x *ServiceStatus) GetCulprits() []*Commit {
 		return x.Culprits
 	}
 	return nil
+}
+
+func (x *ServiceStatus) GetTraffic() string {
+	if x != nil {
+		return x.Traffic
+	}
+	return ""
 }
 
 type CanaryStatus struct {
@@ -5554,7 +5563,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xef\x06\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x89\a\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -5579,7 +5588,8 @@ const file_control_proto_rawDesc = "" +
 	"\x10pending_settings\x18( \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x124\n" +
 	"\aoverdue\x18) \x01(\v2\x1a.fleetwave.v1.OverdueHostsR\aoverdue\x126\n" +
 	"\bcanaries\x18d \x01(\v2\x1a.fleetwave.v1.CanaryStatusR\bcanaries\x120\n" +
-	"\bculprits\x18e \x03(\v2\x14.fleetwave.v1.CommitR\bculprits\"\x90\x01\n" +
+	"\bculprits\x18e \x03(\v2\x14.fleetwave.v1.CommitR\bculprits\x12\x18\n" +
+	"\atraffic\x18F \x01(\tR\atraffic\"\x90\x01\n" +
 	"\fCanaryStatus\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x16\n" +
 	"\x06groups\x18\x02 \x01(\rR\x06groups\x12\x1f\n" +

@@ -749,7 +749,7 @@ type SupervisorState struct {
 	Programs []*Program `protobuf:"bytes,4,rep,name=programs,proto3" json:"programs,omitempty"`
 	// Set by the agent when the supervisor has stopped answering. The rest is what it last said, with no program healthy.
 	Unresponsive bool `protobuf:"varint,10,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
-	// The requests of the releases that have served behind the http front, with the one that served last at the end.
+	// The requests of the releases that have served behind the http front, with the one that was started last at the end.
 	Traffic       []*ReleaseTraffic `protobuf:"bytes,70,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -817,7 +817,9 @@ type Challenge struct {
 	// If set, hosts are to attest instead that the release has failed on them in this rollout or canary run.
 	FailedIn string `protobuf:"bytes,100,opt,name=failed_in,json=failedIn,proto3" json:"failed_in,omitempty"`
 	// The hosts that are asked. If it is empty, all of the service's are.
-	Hosts         []byte `protobuf:"bytes,101,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Hosts []byte `protobuf:"bytes,101,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// With failed_in: hosts are to attest that its requests have gone worse than those of their past.
+	ByTraffic     bool `protobuf:"varint,70,opt,name=by_traffic,json=byTraffic,proto3" json:"by_traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,6 +894,13 @@ func (x *Challenge) GetHosts() []byte {
 		return x.Hosts
 	}
 	return nil
+}
+
+func (x *Challenge) GetByTraffic() bool {
+	if x != nil {
+		return x.ByTraffic
+	}
+	return false
 }
 
 // A host's attestation that it has been healthy on the release for as long as the challenge asked. No relay can forge
@@ -1192,7 +1201,7 @@ type Summary struct {
 	PresentHosts []byte                 `protobuf:"bytes,1,opt,name=present_hosts,json=presentHosts,proto3,oneof" json:"present_hosts,omitempty"`
 	// Each replaces the relay's last aggregate of that service.
 	Aggregates []*Aggregate `protobuf:"bytes,2,rep,name=aggregates,proto3" json:"aggregates,omitempty"`
-	// Replaces all of the relay's earlier sums. It never causes a message: it joins one that is sent anyway.
+	// Replaces all of the relay's earlier sums. It travels only in heartbeats, and so never causes a message.
 	Traffic       *TrafficSums `protobuf:"bytes,70,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1960,14 +1969,16 @@ const file_link_proto_rawDesc = "" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\xae\x01\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\xcd\x01\n" +
 	"\tChallenge\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12$\n" +
 	"\x0ehealthy_for_ms\x18\x04 \x01(\x03R\fhealthyForMs\x12\x1b\n" +
 	"\tfailed_in\x18d \x01(\tR\bfailedIn\x12\x14\n" +
-	"\x05hosts\x18e \x01(\fR\x05hosts\"/\n" +
+	"\x05hosts\x18e \x01(\fR\x05hosts\x12\x1d\n" +
+	"\n" +
+	"by_traffic\x18F \x01(\bR\tbyTraffic\"/\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\x84\x02\n" +

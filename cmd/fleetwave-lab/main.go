@@ -14,10 +14,12 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
+	"github.com/fleetwave/fleetwave/internal/lab/verdicts"
 )
 
 func main() {
 	load.ServeWorker()
+	verdicts.ServeProgram()
 	handled, err := testbed.Internal(os.Args[1:])
 	if !handled {
 		root := &cobra.Command{
@@ -36,6 +38,7 @@ func main() {
 			machinesCommand(),
 			loadTestCommand(),
 			exploreCommand(),
+			verdictsCommand(),
 			deltaCommand(),
 			rivalCommand(),
 			httpWorkerCommand(),

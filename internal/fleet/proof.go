@@ -20,8 +20,12 @@ func ProofKey(fleetSecret []byte, host *api.Node) []byte {
 // because the leader checks one for every host in the fleet while the rollout waits.
 func Prove(proofKey []byte, c *api.Challenge) []byte {
 	if c.GetFailedIn() != "" {
+		how := "failed"
+		if c.ByTraffic {
+			how = "worse traffic"
+		}
 		// It has more fields than a proof of health, so neither can pass for the other.
-		return mac(proofKey, []byte(c.Service), []byte(c.Release), c.Nonce, []byte("failed"), []byte(c.FailedIn))[:ProofBytes]
+		return mac(proofKey, []byte(c.Service), []byte(c.Release), c.Nonce, []byte(how), []byte(c.FailedIn))[:ProofBytes]
 	}
 	healthyFor := binary.BigEndian.AppendUint64(nil, uint64(c.GetHealthyForMs()))
 	return mac(proofKey, []byte(c.GetService()), []byte(c.GetRelease()), c.GetNonce(), healthyFor)[:ProofBytes]

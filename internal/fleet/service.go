@@ -80,6 +80,9 @@ func FillDefaults(s *api.Service) {
 	if canary := s.Policy.Canary; canary != nil {
 		orDefault(&canary.GroupSize, 2)
 	}
+	if traffic := s.Policy.Traffic; traffic != nil {
+		orDefault(&traffic.WarmUpMs, min(max(s.Policy.BakeMs/5, 1000), 60_000))
+	}
 	orDefault(&s.Policy.DeadlineMs, MaxDeadline.Milliseconds())
 	orDefault(&s.Policy.RollbackDeadlineMs, MaxRollbackDeadline.Milliseconds())
 }
@@ -173,6 +176,12 @@ func CheckService(s *api.Service) error {
 		need(s.GetSource() != nil, "rollout.canary tries merged commits, so it needs a source")
 		need(len(canary.GetHosts().GetLabels()) > 0, "rollout.canary.hosts is missing: give a label that only the canaries have")
 		need(canary.GroupSize <= maxCanaryGroupSize, "rollout.canary.group_size may be %d at most", maxCanaryGroupSize)
+	}
+
+	if traffic := p.GetTraffic(); traffic != nil {
+		need(run.GetFront() == api.Run_FRONT_HTTP, "rollout.traffic needs the http front, which sees each request: set run.front to http")
+		need(traffic.WarmUpMs > 0 && traffic.WarmUpMs < p.GetBakeMs(),
+			"rollout.traffic needs a rollout.bake that is longer than its warm_up, which is %v", Millis(traffic.WarmUpMs))
 	}
 
 	need(len(p.GetComparisons()) <= maxComparisons, "rollout.compare may have %d entries at most", maxComparisons)

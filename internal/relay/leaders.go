@@ -30,6 +30,10 @@ func (r *relay) follow(ctx context.Context, session *uplink.Session) error {
 	l := &leaderConn{relay: r, session: session, due: time.NewTimer(aggregate.Never)}
 	r.locked(func(time.Duration) { l.link = r.driver.AttachLeader(l) })
 	defer r.locked(func(time.Duration) { l.link.Detach() })
+	session.MakeHeartbeats(func() (m *api.ToLeader) {
+		r.locked(func(time.Duration) { m = l.link.Heartbeat() })
+		return m
+	})
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return l.keepReceiving(ctx) })

@@ -1,6 +1,7 @@
 package leaderdriver
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -205,7 +206,7 @@ func mergeSummaries(old, next *api.Summary) *api.Summary {
 	if old == nil {
 		return next
 	}
-	merged := &api.Summary{PresentHosts: next.PresentHosts}
+	merged := &api.Summary{PresentHosts: next.PresentHosts, Traffic: cmp.Or(next.Traffic, old.Traffic)}
 	if merged.PresentHosts == nil {
 		merged.PresentHosts = old.PresentHosts
 	}

@@ -261,6 +261,7 @@ func (k *canaries) takeProofs(batch *api.ProofBatch) {
 	for _, run := range k.runs {
 		run.health.take(k.term, batch)
 		run.failure.take(k.term, batch)
+		run.worseTraffic.take(k.term, batch)
 	}
 }
 

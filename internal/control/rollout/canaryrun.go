@@ -36,6 +36,8 @@ type canaryRun struct {
 	healthySince map[uint32]time.Duration // when each host was first seen healthy
 	health       *proofs
 	failure      *proofs
+	traffic      trafficJudge
+	worseTraffic *proofs
 	// output is the first error that a failed host reported, with the host's name.
 	output string
 
@@ -66,6 +68,7 @@ func (r *canaryRun) observe(svc *state.Service, g *canaryGroup, doubted *roaring
 		r.health = r.newProofs(&api.Challenge{Service: svc.Name(), Release: r.release.Id, HealthyForMs: bake})
 		r.failure = r.newProofs(&api.Challenge{Service: svc.Name(), Release: r.release.Id, FailedIn: g.Run.Id})
 	}
+	r.traffic.observe(r.term, svc.Spec.Policy.Traffic, g.Run.Id)
 
 	r.healthy = reported(api.Fact_KIND_HEALTHY, r.release.Id)
 	for host := range roaring.Values(r.healthy) {
@@ -125,6 +128,9 @@ func (r *canaryRun) decide(svc *state.Service) *api.Command {
 	case tooMany(suspicious):
 		return nil
 	}
+	if r.traffic.whyBad() != "" {
+		return r.endForTraffic(svc)
+	}
 	return r.decideAfterBake(svc)
 }
 
@@ -145,6 +151,9 @@ func (r *canaryRun) decideAfterBake(svc *state.Service) *api.Command {
 		}
 	}
 	if !r.needNotWaitBeyond(svc, baked) {
+		return nil
+	}
+	if _, waits := r.traffic.waits(r.term, r.bakeEnds(svc), svc.Spec.Policy); waits {
 		return nil
 	}
 	r.health.want(baked)
@@ -171,6 +180,9 @@ func (r *canaryRun) decideAfterBake(svc *state.Service) *api.Command {
 	}
 	cmd := r.end(api.CanaryRun_RESULT_PASSED, fmt.Sprintf("%d of %d canaries proved healthy through the bake",
 		count(proven), count(r.group.hosts)))
+	if verdict := r.traffic.describe(); verdict != "" {
+		cmd.GetEndCanaryRun().Reason += ", and its traffic was " + verdict
+	}
 	cmd.GetEndCanaryRun().HealthyHosts = fleet.EncodeHosts(proven)
 	return cmd
 }
@@ -243,5 +255,5 @@ func (r *canaryRun) bakeEnds(svc *state.Service) (at time.Duration) {
 }
 
 func (r *canaryRun) dueChallenges() []*api.Challenge {
-	return slices.Concat(r.health.due(r.now()), r.failure.due(r.now()))
+	return slices.Concat(r.health.due(r.now()), r.failure.due(r.now()), r.worseTraffic.due(r.now()))
 }

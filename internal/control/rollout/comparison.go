@@ -154,5 +154,8 @@ func (p *progress) findings() (findings []string) {
 	for i, c := range p.comparisons {
 		findings = append(findings, p.Policy.Comparisons[i].Name+": "+c.finding.Saw)
 	}
+	if verdict := p.traffic.describe(); verdict != "" {
+		findings = append(findings, "traffic: "+verdict)
+	}
 	return findings
 }

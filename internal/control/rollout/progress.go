@@ -46,6 +46,7 @@ type progress struct {
 	best        bestProgress
 	trial       trial
 	comparisons []comparisonState // one for each of the policy's comparisons
+	traffic     trafficJudge
 	attestation *attestation
 	// failureProofs is nil until a host has failed, and for a service that does not revert its culprits.
 	failureProofs *proofs
@@ -79,6 +80,7 @@ func (p *progress) observe(svc *state.Service) {
 	p.staged = p.staged || count(p.holding) >= state.Needed(p.Rollout)
 
 	p.gatherEvidence()
+	p.traffic.observe(p.term, p.Policy.Traffic, p.Id)
 	p.timeTrial()
 	p.noteBestProgress()
 }

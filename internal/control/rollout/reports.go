@@ -49,7 +49,8 @@ type reports struct {
 type relayReport struct {
 	name       string
 	present    *roaring.Bitmap
-	aggregates map[string]*aggregate // by service
+	aggregates map[string]*aggregate        // by service
+	traffic    map[string][]*api.TrafficSum // by rollout or canary run
 	// bytes is the encoded size of all the aggregates. An honest relay's fit in one message, because its first summary
 	// carries them all.
 	bytes int
@@ -99,6 +100,11 @@ func (r *reports) Summary(relay string, s *api.Summary) error {
 		}
 		report.present = present
 		r.presenceChanged()
+	}
+	if s.Traffic != nil {
+		if err := r.takeTraffic(report, s.Traffic); err != nil {
+			return err
+		}
 	}
 	for _, t := range s.Aggregates {
 		if _, err := r.known.Service(t.Service); err != nil {

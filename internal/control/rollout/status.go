@@ -26,6 +26,7 @@ type StatusMark struct {
 	changedIndex, reportsVersion, presenceVersion, members uint64
 	waiting                                                wait
 	overdue                                                *roaring.Bitmap
+	traffic                                                trafficMark
 	sourceProblem, hostShortage                            string
 	liveCanaryGroups                                       int
 }
@@ -36,6 +37,7 @@ func (s statusReader) Mark(svc *state.Service) StatusMark {
 	return StatusMark{
 		changedIndex: svc.ChangedIndex, reportsVersion: s.reports.versions[svc.Name()], presenceVersion: s.reports.versions[""],
 		members: s.state.Members(svc).GetCardinality(), waiting: live.waiting, overdue: live.rollbacks.overdue,
+		traffic:       live.traffic(svc).mark(),
 		sourceProblem: s.builds.SourceProblem(s.now(), svc), hostShortage: live.train.hostShortage(svc),
 		liveCanaryGroups: live.canaries.liveGroups(),
 	}
@@ -55,7 +57,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Rollout:    proto.CloneOf(svc.Latest()),
 		WaitingFor: live.waiting.what, WaitingUntilFleetMs: live.waiting.ends.Milliseconds(),
 		FrozenBecause: svc.FrozenBecause, SourceTrouble: s.builds.SourceProblem(s.now(), svc), Build: subject.GetBuild(),
-		Flow: s.reports.flow(svc.Name(), subject.GetBuild(), ""),
+		Flow: s.reports.flow(svc.Name(), subject.GetBuild(), ""), Traffic: live.traffic(svc).describe(),
 
 		PendingSettings: svc.PendingSettings(), Overdue: live.rollbacks.overdueHosts(), LacksHosts: live.train.hostShortage(svc),
 		Canaries: live.canaries.status(svc),

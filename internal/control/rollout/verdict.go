@@ -51,7 +51,7 @@ func (p *progress) gatherEvidence() {
 // whyBuildIsBad returns the reason for a verdict against the build, or is empty if there is none. Each kind of verdict is
 // one function here.
 func (p *progress) whyBuildIsBad() string {
-	return cmp.Or(p.failedOnHosts(), p.failedComparison(), p.silencedHosts())
+	return cmp.Or(p.failedOnHosts(), p.failedComparison(), p.traffic.whyBad(), p.silencedHosts())
 }
 
 func (p *progress) failedOnHosts() string {

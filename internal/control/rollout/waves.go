@@ -132,6 +132,9 @@ func (p *progress) finishWave() (d decision, finished bool) {
 	if pending := p.pendingComparison(bakeEnds); pending != "" {
 		return decision{wait: waitf("the comparison %s after %s", pending, name)}, false
 	}
+	if until, waits := p.waitsForTraffic(bakeEnds); waits {
+		return decision{wait: waitf("a verdict from the traffic of %s", name).until(until)}, false
+	}
 	return decision{}, true
 }
 

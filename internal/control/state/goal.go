@@ -42,8 +42,13 @@ func (svc *Service) deriveGoal() *api.Goal {
 	return &api.Goal{
 		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
 		Assignments: svc.assignments(), Stable: svc.Stable(), Fallback: svc.fallback(),
-		Stage: svc.stages(), Withdrawn: slices.Clone(svc.Withdrawn), UpcomingSecrets: svc.upcomingSecrets(),
+		Stage: svc.stages(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
 	}
+}
+
+// trafficPolicy keeps the requests counted for a running rollout, even if the service file no longer asks for that.
+func (svc *Service) trafficPolicy() *api.TrafficPolicy {
+	return cmp.Or(svc.Running().GetPolicy().GetTraffic(), svc.Spec.Policy.GetTraffic())
 }
 
 // assignments lists the hosts that are to run something other than the stable release. Every policy that moves hosts

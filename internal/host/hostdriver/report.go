@@ -40,7 +40,7 @@ func (a *Agent) report() (wake time.Duration) {
 	case r.sentAt != 0 && now < r.sentAt+gap && slices.EqualFunc(services, r.last, sameNews):
 	case r.sentAt != 0 && !fetching && slices.Equal(services, r.last):
 		r.sentAt = now
-		a.send(&api.HostToRelay{Repeat: true})
+		a.send(&api.HostToRelay{Repeat: true, Traffic: a.traffic()})
 	default:
 		r.number++
 		r.last, r.sentAt = services, now
@@ -48,9 +48,18 @@ func (a *Agent) report() (wake time.Duration) {
 		for _, service := range services {
 			report.Services = append(report.Services, a.withFlows(service))
 		}
-		a.send(&api.HostToRelay{Report: report})
+		a.send(&api.HostToRelay{Report: report, Traffic: a.traffic()})
 	}
 	return r.sentAt + gap
+}
+
+func (a *Agent) traffic() (all []*api.HostTraffic) {
+	for _, s := range a.services {
+		if traffic := s.machine.Traffic(); traffic != nil {
+			all = append(all, traffic)
+		}
+	}
+	return all
 }
 
 func (a *Agent) serviceReports() (all []*api.ServiceReport) {

@@ -15,6 +15,8 @@ import (
 // A Backend is the address at which one program listens, with the connections that the proxy has to it.
 type Backend struct {
 	Address string
+	// Meter counts the requests that the http front passes to the program. It may be nil.
+	Meter *Meter
 
 	run     *api.Run
 	clients sync.WaitGroup // the connections and requests that are being passed to the program

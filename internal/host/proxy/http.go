@@ -127,6 +127,17 @@ func (b *Backend) pass(w http.ResponseWriter, r *http.Request, body *requestBody
 		w.Header().Set("Connection", "close")
 	}
 	w.Header()["Content-Type"] = nil // the program's answer is passed on as it is, with no guessed type
+	began := time.Now()
+	var answer *http.Response
+	var latency time.Duration
+	// This is deferred because ServeHTTP panics if a response breaks off.
+	defer func() {
+		if answer == nil {
+			latency = time.Since(began)
+		}
+		// A client that hangs up is not the program's failure, though it may show that the program was slow.
+		b.Meter.count(latency, isFailure(answer) && r.Context().Err() == nil)
+	}()
 	proxy := httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.URL.RawQuery = "http", b.Address, r.In.URL.RawQuery
@@ -141,6 +152,7 @@ func (b *Backend) pass(w http.ResponseWriter, r *http.Request, body *requestBody
 			}
 		},
 		ModifyResponse: func(response *http.Response) error {
+			answer, latency = response, time.Since(began)
 			if r.ProtoMajor == 2 {
 				response.Body = streamBody{ReadCloser: response.Body, request: body.source}
 			}

@@ -125,6 +125,10 @@ func (m *Machine) answer(c *api.Challenge) {
 	healthyFor := time.Duration(m.supervisor.AtNs - p.GetHealthySinceNs())
 	var why string
 	switch {
+	case c.ByTraffic && m.trafficIsWorse(c.FailedIn):
+		proof.Mac, why = fleet.Prove(m.ProofKey, c), "prove that the release's requests have gone worse here"
+	case c.ByTraffic:
+		why = "decline a challenge: that release's requests have not gone worse here"
 	case c.FailedIn != "" && m.record(&api.Release{Rollout: c.FailedIn}).GetFailed():
 		proof.Mac, why = fleet.Prove(m.ProofKey, c), "prove that the release has failed here"
 	case c.FailedIn != "":

@@ -26,6 +26,7 @@ type program struct {
 	order *api.StartProgram
 	run   *api.Run
 	front *proxy.Front // nil if it serves no clients
+	meter *proxy.Meter // nil unless it is behind the http front
 
 	wanted   context.Context // ends when the program is told to stop
 	retire   context.CancelFunc
@@ -124,6 +125,7 @@ func (s *supervisor) launch(p *program) (err error) {
 			return err
 		}
 		p.backend = proxy.NewBackend(p.port.address(), p.run)
+		p.backend.Meter = p.meter
 		env["PORT"] = strconv.Itoa(p.port.number)
 		if p.wantsSteering() {
 			// Go programs listen with Multipath TCP unless they are told not to, and the kernel cannot steer to that.

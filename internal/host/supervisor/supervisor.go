@@ -53,6 +53,7 @@ type supervisor struct {
 	programs []*program
 	serving  *program                // the program whose backend the router has, or nil
 	fronts   map[string]*proxy.Front // by address
+	meters   meters
 	exiting  bool
 }
 
@@ -91,6 +92,7 @@ func (s *supervisor) start(order *api.StartProgram) {
 		}
 	}
 	p := newProgram(order, s.now())
+	p.meter = s.meters.of(order.GetRelease())
 	s.programs = append(s.programs, p)
 	err := errors.New("was not started: the supervisor is shutting down")
 	if !s.exiting {
@@ -240,7 +242,7 @@ func (s *supervisor) notifyAgent() {
 
 func (s *supervisor) state() *api.SupervisorState {
 	now := s.now()
-	state := &api.SupervisorState{Version: protocolVersion, AtNs: int64(now)}
+	state := &api.SupervisorState{Version: protocolVersion, AtNs: int64(now), Traffic: s.meters.read(now)}
 	for _, p := range s.programs {
 		status := proto.CloneOf(p.status)
 		if p == s.serving && status.Healthy && p.failures == 0 && !p.checkIsStale(now) {

@@ -33,6 +33,8 @@ type plan struct {
 	ExpectedMs int64 `json:"expected_ms"`
 	DeadlineMs int64 `json:"deadline_ms"`
 	StopFirst  bool  `json:"stop_first"`
+	// Traffic is judge or observe, or is absent if builds are not compared by their requests.
+	Traffic string `json:"traffic,omitempty"`
 	// Canaries are not among Hosts.
 	Canaries     int   `json:"canaries"`
 	CanaryGroups int   `json:"canary_groups"`
@@ -87,6 +89,11 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		DeadlineMs:    next.Policy.DeadlineMs,
 		EveryMs:       next.Policy.EveryMs,
 		StopFirst:     next.Run.Replace == api.Run_REPLACE_STOP_FIRST,
+	}
+	if traffic := next.Policy.Traffic; traffic.GetObserveOnly() {
+		p.Traffic = "observe"
+	} else if traffic != nil {
+		p.Traffic = "judge"
 	}
 	if now := current.GetService(); now != nil {
 		p.Changes = servicefile.ChangedSections(now, next)
@@ -175,6 +182,12 @@ func (a *app) printPlan(p *plan) {
 	} else {
 		t.add("Replace", "start-first: on each host the old and the new program run at the same time for a while")
 		t.add("", "if both would write to the same files, as a database does, set run.replace to stop-first, or data will be lost")
+	}
+	switch p.Traffic {
+	case "judge":
+		t.add("Traffic", "a build whose requests fail or slow down is rolled back; a wave without a verdict may bake longer")
+	case "observe":
+		t.add("Traffic", "verdicts from the requests are shown, and change nothing")
 	}
 	t.add("Deadline", millis(p.DeadlineMs))
 	a.printf("%s", t)

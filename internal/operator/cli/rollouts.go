@@ -89,6 +89,9 @@ func (a *app) printRollout(r *api.Rollout) {
 		} else {
 			at(w.Reached, "wave %d healthy, and baking", i+1)
 		}
+		for _, finding := range w.Findings {
+			t.add("", "  "+finding)
+		}
 	}
 	at(r.Ending.GetEnded(), "ended")
 	at(r.Withdrawal.GetCommitted(), "withdrawn")

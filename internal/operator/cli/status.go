@@ -121,6 +121,9 @@ func (a *app) printService(s *api.ServiceStatus) {
 	} else if r != nil {
 		t.addf("Rollout", "%s. %s", r.Id, waveLine(r))
 	}
+	if s.Traffic != "" {
+		t.add("Traffic", s.Traffic)
+	}
 	if s.QueuedCommits > 0 {
 		t.add("Queued", count(s.QueuedCommits, "commit"))
 	}

@@ -41,7 +41,7 @@ const (
 	pollEvery    = 50 * time.Millisecond
 )
 
-var regions = []string{"us-east", "eu-west", "ap-south"}
+var defaultRegions = []string{"us-east", "eu-west", "ap-south"}
 
 // Config says where a fleet lives, and how large it is.
 type Config struct {
@@ -50,7 +50,9 @@ type Config struct {
 	// Program is the path of fleetwave.
 	Program        string
 	HostsPerRegion int
-	Log            *slog.Logger
+	// Regions replaces the usual three. There must be at least three, and 250 nodes at most.
+	Regions []string
+	Log     *slog.Logger
 }
 
 // A Fleet is the processes of one local fleet.
@@ -85,7 +87,10 @@ func Start(ctx context.Context, cfg Config) (_ *Fleet, err error) {
 		return nil, err
 	}
 	f.stopping, f.stop = context.WithCancel(context.Background())
-	f.Nodes = layOut(f.claim.Addr().(*net.TCPAddr), cfg.HostsPerRegion)
+	if f.Regions == nil {
+		f.Regions = defaultRegions
+	}
+	f.Nodes = layOut(f.claim.Addr().(*net.TCPAddr), f.Regions, cfg.HostsPerRegion)
 
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -105,7 +110,7 @@ func claimAddresses() (claim net.Listener, err error) {
 	return nil, fmt.Errorf("finding free loopback addresses: %w", err)
 }
 
-func layOut(claimed *net.TCPAddr, hostsPerRegion int) (nodes []*api.Node) {
+func layOut(claimed *net.TCPAddr, regions []string, hostsPerRegion int) (nodes []*api.Node) {
 	add := func(role api.Role, name, region, rack string) {
 		address := net.TCPAddr{IP: slices.Clone(claimed.IP.To4()), Port: claimed.Port}
 		address.IP[3] += byte(1 + len(nodes))
@@ -116,7 +121,7 @@ func layOut(claimed *net.TCPAddr, hostsPerRegion int) (nodes []*api.Node) {
 			add(role, fleet.RoleName(role)+"-"+region, region, "")
 		}
 	}
-	addServers(api.Role_ROLE_CONTROLLER, regions)
+	addServers(api.Role_ROLE_CONTROLLER, regions[:3])
 	addServers(api.Role_ROLE_RELAY, regions)
 	addServers(api.Role_ROLE_STORE, regions[:2])
 	addServers(api.Role_ROLE_BUILDER, regions[:1])

@@ -110,6 +110,7 @@ func rolloutFields(p *api.Policy) fields {
 		"bake":              func(v value) { p.BakeMs = v.millis(0) },
 		"deadline":          positiveMillis(&p.DeadlineMs),
 		"rollback_deadline": positiveMillis(&p.RollbackDeadlineMs),
+		"traffic":           func(v value) { p.Traffic = trafficPolicy(v) },
 		"compare":           sections(&p.Comparisons, comparisonFields),
 		"canary":            section(&p.Canary, canaryFields),
 		"every":             func(v value) { p.EveryMs = v.millis(0) },
@@ -121,6 +122,18 @@ func canaryFields(c *api.Canaries) fields {
 		"hosts":      func(v value) { c.Hosts = selector(v) },
 		"group_size": func(v value) { c.GroupSize = v.count() },
 	}
+}
+
+// trafficPolicy reads a mode, or a section that has one.
+func trafficPolicy(v value) *api.TrafficPolicy {
+	p := &api.TrafficPolicy{}
+	mode := func(v value) { p.ObserveOnly = v.oneOf("judge", "observe") == "observe" }
+	if v.isSection() {
+		v.fields(fields{"mode": mode, "warm_up": positiveMillis(&p.WarmUpMs)})
+	} else {
+		mode(v)
+	}
+	return p
 }
 
 func comparisonFields(c *api.Comparison) fields {

@@ -28,7 +28,7 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 		s.commonSince = goal.Epoch
 	}
 	s.goal, s.signed, s.shares = goal, signed, fleet.Partition(goal)
-	s.scopes = s.shares.Scopes()
+	s.scopes, s.candidates = s.shares.Scopes(), comparedCandidates(goal)
 
 	for h := range r.eachHost {
 		if reselect {

@@ -34,6 +34,7 @@ type part struct {
 	service  *service
 	member   bool               // the goal selects the host
 	reported *api.ServiceReport // what the service's sum now counts for this host
+	scores   []hostScore        // one for each candidate that the host serves, or is a control for
 
 	sentEpoch      uint64
 	sentAssignment *api.Assignment // what the goal of that epoch asked of this host
@@ -117,6 +118,9 @@ func (r *Relay) FromHost(now time.Duration, h *Host, m *api.HostToRelay) error {
 		return err
 	}
 	if err := r.takeReport(now, h, m); err != nil {
+		return err
+	}
+	if err := r.takeTraffic(now, h, m.Traffic); err != nil {
 		return err
 	}
 	if m.Ask != nil {

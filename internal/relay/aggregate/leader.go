@@ -41,6 +41,8 @@ type Leader struct {
 	summarisedAt   time.Duration
 	nextSummary    time.Duration
 
+	hasTraffic bool // the last sums of traffic that it was sent were not empty
+
 	proofs    []*api.ProofBatch
 	nextBatch time.Duration
 }

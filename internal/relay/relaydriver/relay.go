@@ -167,6 +167,9 @@ func (l *LeaderLink) Next(now time.Duration) *api.ToLeader {
 	return m
 }
 
+// Heartbeat returns the message to send when a heartbeat is due.
+func (l *LeaderLink) Heartbeat() *api.ToLeader { return l.relay.core.Heartbeat(l.leader) }
+
 // Deposed reports whether the relay has heard from a later term.
 func (l *LeaderLink) Deposed() bool { return l.relay.core.Deposed(l.leader) }
 

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -48,6 +49,9 @@ type Session struct {
 
 // Send tells the leader something. It is safe for concurrent use, and an error ends the session.
 func (s *Session) Send(m *api.ToLeader) error { return s.link.send(m) }
+
+// MakeHeartbeats has a function make the session's heartbeats, so that they can carry what is not worth a message of its own.
+func (s *Session) MakeHeartbeats(next func() *api.ToLeader) { s.link.nextHeartbeat.Store(&next) }
 
 // A Handler takes part in one session. Its context ends with the session, and if it returns the session ends.
 type Handler func(context.Context, *Session) error
@@ -115,6 +119,8 @@ type link struct {
 	hangUp     context.CancelCauseFunc
 	received   bool
 	sending    sync.Mutex
+	// nextHeartbeat is nil while heartbeats are empty.
+	nextHeartbeat atomic.Pointer[func() *api.ToLeader]
 }
 
 // run dials the controller, waits for it to lead, and runs the session. It returns why the connection ended.
@@ -173,6 +179,9 @@ func (l *link) heartbeat(ctx context.Context, greeted *api.Greeting, leading <-c
 	defer tick.Stop()
 	for wait.For(ctx, tick.C) {
 		m := new(api.ToLeader)
+		if next := l.nextHeartbeat.Load(); next != nil {
+			m = (*next)()
+		}
 		if !wait.Ready(leading) {
 			if now := l.greeting(); now.DirectoryVersion != greeted.DirectoryVersion {
 				m.Greeting, greeted = now, now

@@ -1,0 +1,283 @@
+package traffic
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// The verdict rests on a Bayes factor between two stories. In both, each host is either as it was or has become worse, and
+// its score says which is likelier. If the build is sound, the same share of hosts is worse among the candidate's and the
+// control's: usually a few by chance, and many in an incident that has nothing to do with the build. If it is bad, most of
+// the candidate's hosts are worse, and fewer of the control's. Unlike a p-value, such a factor may be read at any moment.
+
+// The factors that decide. A region needs more than the whole fleet, because each region is one more chance to be wrong.
+const (
+	badInFleet  = 300
+	badInRegion = 1500
+	// A verdict is good if the candidate's hosts are this many times likelier to be as they were than to be worse, and
+	// no place is suspect, with a factor above suspectFactor and a host that has reached suspectScore.
+	goodFactor                  = 20
+	suspectFactor, suspectScore = 0.2, 2
+	// minHosts must have become worse for a bad verdict.
+	minHosts = 2
+)
+
+// A share is a fraction of hosts that have become worse, and how likely that is before anything has been seen.
+type share struct {
+	logPrior float64
+	// logFit has, for each score, the logarithm of how likely a host is to have it.
+	logFit [scores]float64
+}
+
+func newShare(worse, prior float64) *share {
+	s := &share{logPrior: math.Log(prior)}
+	for i := range s.logFit {
+		score := float64(i + minScore)
+		// A score that one bad moment can bring about is no evidence.
+		score -= min(max(score, 0), maxStep)
+		s.logFit[i] = math.Log(1 - worse + worse*math.Exp(score))
+	}
+	return s
+}
+
+var (
+	byChance  = []*share{newShare(0.01, 0.6), newShare(0.05, 0.3), newShare(0.2, 0.1)}
+	byBadness = []*share{newShare(0.5, 0.3), newShare(0.95, 0.7)}
+)
+
+// How likely an incident is that makes as many hosts worse as a bad build would. Without a control nothing could tell the
+// two apart, so there an incident is taken to be rare enough for a verdict to be possible.
+const (
+	incidentWithControl    = 0.02
+	incidentWithoutControl = 0.0002
+)
+
+// A Result is good, bad or undecided.
+type Result string
+
+// The results.
+const (
+	Undecided Result = "undecided"
+	Good      Result = "good"
+	Bad       Result = "bad"
+)
+
+// A Verdict is a result with its evidence.
+type Verdict struct {
+	Result Result
+	// Hosts is how many of the candidate's hosts have a score. With none, waiting will not decide anything.
+	Hosts int
+	// Requests is how many of their requests have been weighed.
+	Requests float64
+	// Controlled is false if the candidate could be compared only with the past.
+	Controlled bool
+	Evidence   string
+}
+
+func (v Verdict) String() string { return string(v.Result) + ": " + v.Evidence }
+
+// An arm is a set of hosts. It holds floats, so that no relay's numbers can make it overflow.
+type arm struct {
+	requests float64
+	bad      [measures]float64
+	hosts    [measures][scores]float64
+}
+
+func (a *arm) add(sum *api.TrafficArm) {
+	a.requests += float64(sum.GetRequests())
+	a.bad[failed] += float64(sum.GetFailed())
+	a.bad[slow] += float64(sum.GetSlow())
+	for m, hosts := range [measures][]uint32{failed: sum.GetHostsByFailureScore(), slow: sum.GetHostsByLatencyScore()} {
+		for i, n := range hosts[:min(len(hosts), scores)] {
+			a.hosts[m][i] += float64(n)
+		}
+	}
+}
+
+// count returns how many hosts have at least a score.
+func (a *arm) count(m measure, from int) (n float64) {
+	for _, hosts := range a.hosts[m][from-minScore:] {
+		n += hosts
+	}
+	return n
+}
+
+// fit returns the logarithm of how likely the arm's scores are if a share of hosts is worse.
+func (a *arm) fit(m measure, worse *share) (sum float64) {
+	for i, hosts := range a.hosts[m] {
+		sum += hosts * worse.logFit[i]
+	}
+	return sum
+}
+
+// average returns the logarithm of the weighted mean of the likelihoods whose logarithms fit returns.
+func average(shares []*share, fit func(worse *share) float64) float64 {
+	sum := math.Inf(-1)
+	for _, s := range shares {
+		sum = addLogs(sum, s.logPrior+fit(s))
+	}
+	return sum
+}
+
+func addLogs(a, b float64) float64 { return max(a, b) + math.Log1p(math.Exp(-math.Abs(a-b))) }
+
+// A comparison is the candidate against the control in one place: a region, or the fleet if region is empty.
+type comparison struct {
+	region             string
+	candidate, control arm
+}
+
+// controlled reports whether enough of the control's hosts have shown anything.
+func (c *comparison) controlled(m measure) bool {
+	return c.control.count(m, minScore)-c.control.hosts[m][-minScore] >= minHosts
+}
+
+// logFactor returns the logarithm of the Bayes factor for a bad build. The fleet's other hosts tell how many become worse
+// by chance, and whether there is an incident everywhere.
+func (c *comparison) logFactor(m measure, fleet *comparison) float64 {
+	candidate := func(worse *share) float64 { return c.candidate.fit(m, worse) }
+	here := func(worse *share) float64 { return candidate(worse) + c.control.fit(m, worse) }
+	everywhere := func(worse *share) float64 { return fleet.candidate.fit(m, worse) + fleet.control.fit(m, worse) }
+	allButCandidate := func(worse *share) float64 { return everywhere(worse) - candidate(worse) }
+	elsewhere := func(worse *share) float64 { return everywhere(worse) - here(worse) }
+
+	incident := math.Log(incidentWithoutControl)
+	if c.controlled(m) {
+		incident = math.Log(incidentWithControl)
+	}
+	sound := addLogs(average(byChance, everywhere), incident+average(byBadness, here)+average(byChance, elsewhere))
+	if c != fleet {
+		sound = addLogs(sound, math.Log(incidentWithControl)+average(byBadness, everywhere))
+	}
+	return average(byBadness, candidate) + average(byChance, allButCandidate) - sound
+}
+
+// judge compares the candidate in the whole fleet, and in each region.
+func judge(sums []*api.TrafficSum) Verdict {
+	fleet, regions := &comparison{}, map[string]*comparison{}
+	for _, sum := range sums {
+		if regions[sum.Region] == nil {
+			regions[sum.Region] = &comparison{region: sum.Region}
+		}
+		for _, c := range []*comparison{fleet, regions[sum.Region]} {
+			c.candidate.add(sum.Candidate)
+			c.control.add(sum.Control)
+		}
+	}
+	v := Verdict{Result: Good, Hosts: int(fleet.candidate.count(failed, minScore)), Requests: fleet.candidate.requests}
+	if v.Hosts == 0 {
+		return Verdict{Result: Undecided, Evidence: "no host on the new build has served enough requests on a good one"}
+	}
+	places := []*comparison{fleet}
+	for _, name := range slices.Sorted(maps.Keys(regions)) {
+		places = append(places, regions[name])
+	}
+	for m := range measures {
+		if !fleet.candidate.seemsWell(m) {
+			v.Result = Undecided
+		}
+		for _, c := range places {
+			switch factor := c.logFactor(m, fleet); {
+			case factor >= math.Log(c.badFactor()) && c.candidate.count(m, worseScore) >= minHosts:
+				v.Result, v.Controlled, v.Evidence = Bad, c.controlled(m), c.describe(m)
+				return v
+			case factor > math.Log(suspectFactor) && c.candidate.count(m, suspectScore) > 0:
+				v.Result, v.Evidence = Undecided, cmp.Or(v.Evidence, c.describe(m))
+			}
+		}
+	}
+	if v.Evidence == "" {
+		v.Evidence = fleet.describe(failed) + "; " + fleet.describe(slow)
+	}
+	return v
+}
+
+// seemsWell reports whether the arm's hosts are probably as they were. A few hosts can show that only by all doing well.
+func (a *arm) seemsWell(m measure) bool {
+	fit := func(worse *share) float64 { return a.fit(m, worse) }
+	return a.count(m, minScore+2) == 0 || average(byChance, fit)-average(byBadness, fit) >= math.Log(goodFactor)
+}
+
+func (c *comparison) badFactor() float64 {
+	if c.region == "" {
+		return badInFleet
+	}
+	return badInRegion
+}
+
+func (c *comparison) describe(m measure) string {
+	of := func(a *arm) string {
+		return fmt.Sprintf("%.1f%% of %.0f requests, with %.0f of %.0f hosts worse than before",
+			100*a.bad[m]/max(a.requests, 1), a.requests, a.count(m, worseScore), a.count(m, minScore))
+	}
+	text := [measures]string{failed: "failed", slow: "slow"}[m]
+	if c.region != "" {
+		text += " in " + c.region
+	}
+	if c.control.requests == 0 {
+		return fmt.Sprintf("%s on the new build: %s (there is no control)", text, of(&c.candidate))
+	}
+	return fmt.Sprintf("%s on the new build: %s (on the old: %s)", text, of(&c.candidate), of(&c.control))
+}
+
+// Judge returns the verdict on one rollout or canary run, given each relay's sums for it. It also judges with each relay
+// left out, so that no relay can hide what the others have seen.
+func Judge(byRelay [][]*api.TrafficSum) Verdict {
+	all := judge(slices.Concat(byRelay...))
+	for i := 0; i < len(byRelay) && all.Result != Bad; i++ {
+		if others := judge(slices.Concat(slices.Concat(byRelay[:i], byRelay[i+1:])...)); others.Result == Bad {
+			return others
+		}
+	}
+	return all
+}
+
+// BadByEveryControl reports whether the candidate is bad no matter which relay's control is left out. No relay can then
+// have brought that about by inventing a control.
+func BadByEveryControl(byRelay [][]*api.TrafficSum) bool {
+	for i, relay := range byRelay {
+		sums := slices.Concat(slices.Concat(byRelay[:i], byRelay[i+1:])...)
+		for _, sum := range relay {
+			sums = append(sums, &api.TrafficSum{Region: sum.Region, Candidate: sum.Candidate})
+		}
+		if judge(sums).Result != Bad {
+			return false
+		}
+	}
+	return true
+}
+
+// A Watch follows the verdicts on one rollout or canary run. Hosts report at different moments, so an incident can show on
+// the candidate's hosts before it does on the control's. A verdict is therefore bad only once it has been so for a while.
+type Watch struct {
+	Verdict
+	badSince time.Duration // zero unless the latest verdict was bad
+}
+
+// patienceWithoutControl multiplies the wait if only the past speaks against the build. Most incidents end by then.
+const patienceWithoutControl = 3
+
+// Update takes the latest verdict. confirm must be longer than the gap between a host's reports.
+func (w *Watch) Update(now, confirm time.Duration, latest Verdict) {
+	w.Verdict = latest
+	if latest.Result != Bad {
+		w.badSince = 0
+		return
+	}
+	w.badSince = cmp.Or(w.badSince, now)
+	if !latest.Controlled {
+		confirm *= patienceWithoutControl
+	}
+	if now < w.badSince+confirm {
+		w.Result = Undecided
+	}
+}
+
+// Confirming reports whether the verdict will be bad unless the next reports say otherwise.
+func (w *Watch) Confirming() bool { return w.badSince != 0 && w.Result != Bad }

@@ -1,0 +1,94 @@
+package verdicts
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
+)
+
+func TestMain(m *testing.M) {
+	ServeProgram()
+	os.Exit(m.Run())
+}
+
+var eventually = waittest.Poller(200*time.Millisecond, 3*time.Minute)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// smallFleet has nine hosts, all of which have served a sound build for a while.
+func smallFleet(t *testing.T) *loadedFleet {
+	t.Parallel()
+	program := filepath.Join(t.TempDir(), "fleetwave")
+	devtest.Run(t, "go", "build", "-o", program, "github.com/fleetwave/fleetwave/cmd/fleetwave")
+	f, err := startFleet(t.Context(), program, Shape{Regions: 3, HostsPerRegion: 3, RequestsPerSecond: 400}, 2)
+	must(t, err)
+	t.Cleanup(func() { must(t, f.close()) })
+	must(t, f.install(t.Context(), Behaviour{Name: "sound"}))
+	must(t, f.settle(t.Context(), "sound"))
+	return f
+}
+
+func (f *loadedFleet) awaitOutput(t *testing.T, want string, args ...string) (output string) {
+	t.Helper()
+	eventually(t, "fleetwave "+args[0]+" says "+want, func() bool {
+		output, _ = f.command(t.Context(), args...)
+		return strings.Contains(output, want)
+	})
+	return output
+}
+
+func TestABuildWhoseRequestsFailIsRolledBackUnlessVerdictsAreOnlyObserved(t *testing.T) {
+	f := smallFleet(t)
+	must(t, f.apply(t.Context(), "rollout: {waves: [40, 100], bake: 5m, traffic: {mode: judge, warm_up: 1s}}"))
+	r, err := f.ship(t.Context(), Behaviour{Name: "failing", Failing: 0.5})
+	must(t, err)
+	if r.Ending.Cause != api.Cause_CAUSE_VERDICT || !strings.Contains(r.Ending.Reason, "its traffic is bad") || len(r.Waves) != 1 {
+		t.Fatalf("the rollout is %v", r)
+	}
+	must(t, f.settle(t.Context(), "sound"))
+
+	must(t, f.apply(t.Context(), "rollout: {waves: [40, 100], bake: 5m, traffic: {mode: observe, warm_up: 1s}}"))
+	go f.ship(t.Context(), Behaviour{Name: "observed", Failing: 0.5})
+	f.awaitOutput(t, "baking", "status", service)
+	f.awaitOutput(t, "bad: failed", "status", service)
+	_, err = f.command(t.Context(), "promote", service)
+	must(t, err)
+	if shown := f.awaitOutput(t, "wave 2 opened", "show", service); !strings.Contains(shown, "traffic: ") {
+		t.Errorf("the first wave's verdict is not on record:\n%s", shown)
+	}
+}
+
+func TestACommitWhoseRequestsFailIsCaughtOnTheCanaries(t *testing.T) {
+	f := smallFleet(t)
+	repository := filepath.Join(f.work, "repository")
+	must(t, Behaviour{Name: "failing", Failing: 0.5}.write(filepath.Join(repository, "out")))
+	for _, args := range []string{"init -b main", "add .", "-c user.name=a -c user.email=a@example.com commit -m failing"} {
+		devtest.Run(t, "git", append([]string{"-C", repository}, strings.Fields(args)...)...)
+	}
+	must(t, f.apply(t.Context(), "source: {repository: "+repository+", build: 'true', output: out}\n"+
+		"rollout: {bake: 5m, traffic: {warm_up: 1s}, canary: {hosts: {name: [region1-1, region2-1, region3-1]}, group_size: 3}}"))
+
+	var run *api.CanaryRun
+	eventually(t, "the canary run ends", func() bool {
+		list, _ := f.api.ListCommits(t.Context(), &api.ListCommitsRequest{Service: service})
+		for _, c := range list.GetCommits() {
+			run = c.GetCanary()
+		}
+		return run.GetEnded() != nil
+	})
+	if run.Result != api.CanaryRun_RESULT_FAILED || !strings.Contains(run.Reason, "its traffic is bad") || len(run.FailedOn) < 2 {
+		t.Fatalf("the run is %v", run)
+	}
+	must(t, f.settle(t.Context(), "sound"))
+}

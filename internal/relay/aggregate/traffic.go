@@ -1,0 +1,110 @@
+package aggregate
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
+)
+
+// A hostScore is one host's part in the comparison of one candidate. It lasts as long as the host's connection does, and
+// the release that it serves.
+type hostScore struct {
+	*traffic.Score
+	candidate string // the rollout or canary run
+	serves    string // the same, unless the host is a control
+	// A report is weighed only if the one before it came at warmAt or later.
+	warmAt time.Duration
+	warm   bool
+}
+
+func comparedCandidates(goal *api.Goal) (rollouts []string) {
+	for _, a := range goal.Assignments {
+		if goal.Traffic != nil && fleet.IsCandidate(goal, a.Release) && !slices.Contains(rollouts, a.Release.Rollout) {
+			rollouts = append(rollouts, a.Release.Rollout)
+		}
+	}
+	return rollouts
+}
+
+func (r *Relay) takeTraffic(now time.Duration, h *Host, reports []*api.HostTraffic) error {
+	seen := map[*part]bool{}
+	for _, t := range reports {
+		if !traffic.Plausible(t.Total) || !traffic.Plausible(t.Past) {
+			return errors.New("its counts of requests are impossible")
+		}
+		if p := h.part(r.serviceNamed[t.Service]); p != nil && p.member && !seen[p] {
+			seen[p] = true
+			p.score(now, t)
+		}
+	}
+	return nil
+}
+
+// score adds a host's report to each comparison that it takes part in. A host that serves the stable release, such as an
+// idle canary, is a control for every candidate.
+func (p *part) score(now time.Duration, t *api.HostTraffic) {
+	goal, earlier := p.service.goal, p.scores
+	p.scores = nil
+	for _, candidate := range p.service.candidates {
+		if t.Rollout != candidate && t.Release != goal.Stable.GetId() {
+			continue
+		}
+		i := slices.IndexFunc(earlier, func(s hostScore) bool { return s.candidate == candidate && s.serves == t.Rollout })
+		if i >= 0 {
+			s := earlier[i]
+			if s.warm {
+				s.Add(t.Total)
+			} else {
+				s.Skip(t.Total)
+			}
+			s.warm = now >= s.warmAt
+			p.scores = append(p.scores, s)
+		} else if score := traffic.NewScore(t.Past, t.Total); score != nil {
+			p.scores = append(p.scores, hostScore{
+				Score: score, candidate: candidate, serves: t.Rollout, warmAt: now + fleet.Millis(goal.Traffic.WarmUpMs),
+			})
+		}
+	}
+}
+
+// Heartbeat returns a heartbeat for a leader. While candidates are being compared, it carries the sums of the traffic.
+func (r *Relay) Heartbeat(l *Leader) *api.ToLeader {
+	sums := r.sumTraffic()
+	if !l.started || len(sums) == 0 && !l.hasTraffic {
+		return &api.ToLeader{}
+	}
+	l.hasTraffic = len(sums) > 0
+	return &api.ToLeader{Summary: &api.Summary{Traffic: &api.TrafficSums{Sums: sums}}}
+}
+
+func (r *Relay) sumTraffic() (sums []*api.TrafficSum) {
+	if !slices.ContainsFunc(r.services, func(s *service) bool { return len(s.candidates) > 0 }) {
+		return nil
+	}
+	type place struct{ candidate, region string }
+	byPlace := map[place]*api.TrafficSum{}
+	for h := range r.eachHost {
+		for _, p := range h.parts {
+			for _, s := range p.scores {
+				if p.reported == nil || !slices.Contains(p.service.candidates, s.candidate) {
+					continue
+				}
+				at := place{s.candidate, h.node.Region}
+				if byPlace[at] == nil {
+					byPlace[at] = &api.TrafficSum{Rollout: at.candidate, Region: at.region, Candidate: traffic.NewArm(), Control: traffic.NewArm()}
+					sums = append(sums, byPlace[at])
+				}
+				if s.serves == s.candidate {
+					s.AddTo(byPlace[at].Candidate)
+				} else {
+					s.AddTo(byPlace[at].Control)
+				}
+			}
+		}
+	}
+	return sums[:min(len(sums), traffic.MaxSums)]
+}

@@ -1,0 +1,49 @@
+package aggregate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func TestTrafficIsAddedUpAfterTheWarmUpAndTravelsOnlyInHeartbeats(t *testing.T) {
+	b := newBench(t)
+	g := &api.Goal{
+		Service: "web", Epoch: 1, Stable: &api.Release{Id: "old", Rollout: "r1"}, Traffic: &api.TrafficPolicy{WarmUpMs: 1500},
+		Assignments: []*api.Assignment{{AllHosts: true, Release: &api.Release{Id: "new", Rollout: "r2"}}},
+	}
+	l := b.lead(1, sign(g))
+	counts := func(requests, failed uint64) *api.RequestCounts {
+		return &api.RequestCounts{Failed: failed, ByLatency: []uint64{requests}}
+	}
+	hosts := []*Host{b.join(1, "east"), b.join(2, "east"), b.join(3, "east")}
+	for _, h := range hosts {
+		b.report(h, healthy("web", 1, "any"))
+	}
+	b.up(l)
+	for second := range uint64(5) {
+		for i, h := range hosts {
+			sent := &api.HostTraffic{Service: "web", Release: "new", Rollout: "r2", Past: counts(1000, 0), Total: counts(100*second, 10*second)}
+			if i == 0 {
+				sent.Release, sent.Rollout, sent.Total = "old", "r1", counts(1000+100*second, 0)
+			}
+			b.must(b.FromHost(b.now, h, &api.HostToRelay{Repeat: true, Traffic: []*api.HostTraffic{sent, sent}}))
+		}
+		b.pass(time.Second)
+	}
+	b.want("when a message is due", b.Due(l), Never)
+	sum := b.Heartbeat(l).GetSummary().GetTraffic().GetSums()[0]
+	b.want("the sums", []uint64{sum.Candidate.Requests, sum.Candidate.Failed, sum.Control.Requests, sum.Control.Failed}, "[400 40 200 0]")
+
+	g.Epoch, g.Assignments = 2, nil
+	b.must(b.FromLeader(b.now, l, &api.FromLeader{Term: 1, Goals: []*api.Signed{sign(g)}}))
+	if cleared := b.Heartbeat(l).GetSummary().GetTraffic(); cleared == nil || len(cleared.Sums) > 0 || b.Heartbeat(l).Summary != nil {
+		t.Error("after the rollout, one heartbeat should clear the sums and the next should be empty")
+	}
+
+	impossible := &api.HostTraffic{Service: "web", Total: counts(1, 2)}
+	if b.FromHost(b.now, hosts[0], &api.HostToRelay{Traffic: []*api.HostTraffic{impossible}}) == nil {
+		t.Error("more failures than requests were accepted")
+	}
+}
