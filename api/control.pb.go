@@ -2815,7 +2815,9 @@ type CreateTokenRequest struct {
 	// If set, the token enrols this name only, and may replace its key. No other token can take a name that is in use.
 	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	// If set, a node must match this selector, and may have no label that it does not name.
-	Labels        *Selector `protobuf:"bytes,90,opt,name=labels,proto3" json:"labels,omitempty"`
+	Labels *Selector `protobuf:"bytes,90,opt,name=labels,proto3" json:"labels,omitempty"`
+	// If set, the role view or deploy is for these services only.
+	Services      []string `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2881,6 +2883,13 @@ func (x *CreateTokenRequest) GetName() string {
 func (x *CreateTokenRequest) GetLabels() *Selector {
 	if x != nil {
 		return x.Labels
+	}
+	return nil
+}
+
+func (x *CreateTokenRequest) GetServices() []string {
+	if x != nil {
+		return x.Services
 	}
 	return nil
 }
@@ -5279,7 +5288,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\x06\n" +
+	"\rcontrol.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\vfleet.proto\"\x06\n" +
 	"\x04Done\"\x89\x01\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
@@ -5490,13 +5499,14 @@ const file_control_proto_rawDesc = "" +
 	"\rACTION_RETIRE\x10\x03\x12\x11\n" +
 	"\rACTION_REVOKE\x10\x04\"'\n" +
 	"\x13RevokeTokensRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\xa9\x01\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\xc5\x01\n" +
 	"\x12CreateTokenRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12.\n" +
-	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\"S\n" +
+	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\x12\x1a\n" +
+	"\bservices\x18\x05 \x03(\tR\bservices\"S\n" +
 	"\x13CreateTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"R\n" +
@@ -5685,7 +5695,7 @@ const file_control_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x17\n" +
 	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x1c\n" +
-	"\tconflicts\x18\x14 \x01(\bR\tconflicts2\x91\x13\n" +
+	"\tconflicts\x18\x14 \x01(\bR\tconflicts2\xa0\x14\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -5714,6 +5724,8 @@ const file_control_proto_rawDesc = "" +
 	"ChangeNode\x12\x1f.fleetwave.v1.ChangeNodeRequest\x1a\x12.fleetwave.v1.Node\x12R\n" +
 	"\vCreateToken\x12 .fleetwave.v1.CreateTokenRequest\x1a!.fleetwave.v1.CreateTokenResponse\x12E\n" +
 	"\fRevokeTokens\x12!.fleetwave.v1.RevokeTokensRequest\x1a\x12.fleetwave.v1.Done\x12?\n" +
+	"\tSetAccess\x12\x1e.fleetwave.v1.SetAccessRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
+	"\tGetAccess\x12\x1e.fleetwave.v1.GetAccessRequest\x1a\x1f.fleetwave.v1.GetAccessResponse\x12?\n" +
 	"\tSetLimits\x12\x1e.fleetwave.v1.SetLimitsRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12M\n" +
 	"\x10ChangeController\x12%.fleetwave.v1.ChangeControllerRequest\x1a\x12.fleetwave.v1.Done\x12A\n" +
@@ -5728,10 +5740,12 @@ const file_control_proto_rawDesc = "" +
 	"\x06Record\x12\x1b.fleetwave.v1.RecordRequest\x1a\x12.fleetwave.v1.Done2\x9c\x01\n" +
 	"\x06Status\x12F\n" +
 	"\tGetStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse\x12J\n" +
-	"\vWatchStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse0\x012\xa6\x02\n" +
+	"\vWatchStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse0\x012\xc2\x03\n" +
 	"\n" +
 	"Membership\x12>\n" +
-	"\x05Enrol\x12\x1a.fleetwave.v1.EnrolRequest\x1a\x19.fleetwave.v1.Credentials\x12>\n" +
+	"\x05Enrol\x12\x1a.fleetwave.v1.EnrolRequest\x1a\x19.fleetwave.v1.Credentials\x12X\n" +
+	"\rListProviders\x12\".fleetwave.v1.ListProvidersRequest\x1a#.fleetwave.v1.ListProvidersResponse\x12@\n" +
+	"\x06SignIn\x12\x1b.fleetwave.v1.SignInRequest\x1a\x19.fleetwave.v1.Credentials\x12>\n" +
 	"\x05Renew\x12\x1a.fleetwave.v1.RenewRequest\x1a\x19.fleetwave.v1.Credentials\x12A\n" +
 	"\tGetRoster\x12\x1e.fleetwave.v1.GetRosterRequest\x1a\x14.fleetwave.v1.Signed\x12U\n" +
 	"\fFetchSecrets\x12!.fleetwave.v1.FetchSecretsRequest\x1a\".fleetwave.v1.FetchSecretsResponse2\xd5\x03\n" +
@@ -5853,7 +5867,13 @@ var file_control_proto_goTypes = []any{
 	(Role)(0),                           // 92: fleetwave.v1.Role
 	(*Limits)(nil),                      // 93: fleetwave.v1.Limits
 	(*CanaryRun)(nil),                   // 94: fleetwave.v1.CanaryRun
-	(*Build)(nil),                       // 95: fleetwave.v1.Build
+	(*SetAccessRequest)(nil),            // 95: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 96: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 97: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 98: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 99: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 100: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 101: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
 	83,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
@@ -5939,76 +5959,84 @@ var file_control_proto_depIdxs = []int32{
 	41,  // 80: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
 	43,  // 81: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
 	42,  // 82: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	45,  // 83: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	46,  // 84: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	52,  // 85: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	54,  // 86: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	53,  // 87: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	53,  // 88: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	49,  // 89: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	51,  // 90: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	55,  // 91: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	57,  // 92: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	58,  // 93: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	58,  // 94: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	67,  // 95: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	68,  // 96: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	70,  // 97: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 98: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	71,  // 99: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	72,  // 100: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	78,  // 101: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	80,  // 102: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	75,  // 103: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	77,  // 104: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 105: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 106: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 107: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	20,  // 108: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 109: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 110: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 111: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 112: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 113: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	22,  // 114: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	95,  // 115: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	90,  // 116: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	90,  // 117: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	28,  // 118: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	90,  // 119: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 120: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	90,  // 121: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	33,  // 122: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	36,  // 123: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,   // 124: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	38,  // 125: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	89,  // 126: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	44,  // 127: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 128: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 129: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	47,  // 130: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 131: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	55,  // 132: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 133: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 134: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	50,  // 135: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 136: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	56,  // 137: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 138: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	59,  // 139: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	59,  // 140: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	69,  // 141: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	69,  // 142: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	88,  // 143: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 144: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 145: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	73,  // 146: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	79,  // 147: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 148: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	76,  // 149: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 150: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	105, // [105:151] is the sub-list for method output_type
-	59,  // [59:105] is the sub-list for method input_type
+	95,  // 83: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	96,  // 84: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	45,  // 85: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	46,  // 86: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	52,  // 87: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	54,  // 88: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	53,  // 89: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	53,  // 90: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	49,  // 91: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	51,  // 92: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	55,  // 93: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	57,  // 94: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	58,  // 95: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	58,  // 96: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	67,  // 97: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	97,  // 98: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	98,  // 99: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	68,  // 100: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	70,  // 101: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 102: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	71,  // 103: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	72,  // 104: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	78,  // 105: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	80,  // 106: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	75,  // 107: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	77,  // 108: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 109: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 110: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 111: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	20,  // 112: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 113: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 114: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 115: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 116: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 117: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	22,  // 118: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	99,  // 119: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	90,  // 120: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	90,  // 121: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	28,  // 122: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	90,  // 123: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 124: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	90,  // 125: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	33,  // 126: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	36,  // 127: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,   // 128: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	38,  // 129: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	89,  // 130: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	44,  // 131: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 132: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 133: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	100, // 134: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 135: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	47,  // 136: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 137: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	55,  // 138: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 139: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 140: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	50,  // 141: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 142: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	56,  // 143: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 144: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	59,  // 145: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	59,  // 146: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	69,  // 147: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	101, // 148: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	69,  // 149: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	69,  // 150: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	88,  // 151: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 152: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 153: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	73,  // 154: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	79,  // 155: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 156: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	76,  // 157: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 158: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	109, // [109:159] is the sub-list for method output_type
+	59,  // [59:109] is the sub-list for method input_type
 	59,  // [59:59] is the sub-list for extension type_name
 	59,  // [59:59] is the sub-list for extension extendee
 	0,   // [0:59] is the sub-list for field type_name
@@ -6019,6 +6047,7 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
+	file_access_proto_init()
 	file_fleet_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

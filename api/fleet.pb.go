@@ -249,7 +249,7 @@ func (x Source_OnCulprit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Source_OnCulprit.Descriptor instead.
 func (Source_OnCulprit) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{9, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Run_Front int32
@@ -312,7 +312,7 @@ func (x Run_Front) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Front.Descriptor instead.
 func (Run_Front) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{10, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Run_Replace int32
@@ -360,7 +360,7 @@ func (x Run_Replace) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Replace.Descriptor instead.
 func (Run_Replace) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{10, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{12, 1}
 }
 
 type Run_Runtime int32
@@ -407,7 +407,7 @@ func (x Run_Runtime) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Runtime.Descriptor instead.
 func (Run_Runtime) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{10, 2}
+	return file_fleet_proto_rawDescGZIP(), []int{12, 2}
 }
 
 type CanaryRun_Result int32
@@ -462,7 +462,7 @@ func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CanaryRun_Result.Descriptor instead.
 func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -600,7 +600,11 @@ type Node struct {
 	ExcludedBecause string `protobuf:"bytes,10,opt,name=excluded_because,json=excludedBecause,proto3" json:"excluded_because,omitempty"`
 	Retired         bool   `protobuf:"varint,11,opt,name=retired,proto3" json:"retired,omitempty"`
 	// Set when the node was read from a certificate: the generation of the fleet's keys that issued it.
-	Generation    uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set for an operator whose role is limited to some services. The field role is then the highest that it has for any.
+	Scope *Scope `protobuf:"bytes,21,opt,name=scope,proto3" json:"scope,omitempty"`
+	// Set for an operator who signed in through an identity provider. The replicated state has no record of such a node.
+	Session       *Session `protobuf:"bytes,22,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +723,118 @@ func (x *Node) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *Node) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+func (x *Node) GetSession() *Session {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
+type Scope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The role for all other services, and for the fleet itself. It may be unspecified.
+	Everywhere    Role            `protobuf:"varint,1,opt,name=everywhere,proto3,enum=fleetwave.v1.Role" json:"everywhere,omitempty"`
+	Services      map[string]Role `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=fleetwave.v1.Role"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scope) Reset() {
+	*x = Scope{}
+	mi := &file_fleet_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scope) ProtoMessage() {}
+
+func (x *Scope) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scope.ProtoReflect.Descriptor instead.
+func (*Scope) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Scope) GetEverywhere() Role {
+	if x != nil {
+		return x.Everywhere
+	}
+	return Role_ROLE_UNSPECIFIED
+}
+
+func (x *Scope) GetServices() map[string]Role {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+type Session struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The member list's sign_outs when the session began.
+	SignOuts      uint32 `protobuf:"varint,1,opt,name=sign_outs,json=signOuts,proto3" json:"sign_outs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Session) Reset() {
+	*x = Session{}
+	mi := &file_fleet_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Session) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Session) ProtoMessage() {}
+
+func (x *Session) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Session.ProtoReflect.Descriptor instead.
+func (*Session) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Session) GetSignOuts() uint32 {
+	if x != nil {
+		return x.SignOuts
+	}
+	return 0
+}
+
 // The fleet's servers, revoked keys and limits. It is signed and sent to every node, which keeps the highest version.
 type MemberList struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -733,13 +849,15 @@ type MemberList struct {
 	Keys *Keys `protobuf:"bytes,20,opt,name=keys,proto3" json:"keys,omitempty"`
 	// How often tokens have been revoked, so that a restore does not bring them back.
 	TokenRevocations uint32 `protobuf:"varint,21,opt,name=token_revocations,json=tokenRevocations,proto3" json:"token_revocations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How often all sessions have been ended. A session that began at a lower count is over.
+	SignOuts      uint32 `protobuf:"varint,22,opt,name=sign_outs,json=signOuts,proto3" json:"sign_outs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberList) Reset() {
 	*x = MemberList{}
-	mi := &file_fleet_proto_msgTypes[3]
+	mi := &file_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +869,7 @@ func (x *MemberList) String() string {
 func (*MemberList) ProtoMessage() {}
 
 func (x *MemberList) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[3]
+	mi := &file_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +882,7 @@ func (x *MemberList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberList.ProtoReflect.Descriptor instead.
 func (*MemberList) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{3}
+	return file_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MemberList) GetVersion() uint64 {
@@ -816,6 +934,13 @@ func (x *MemberList) GetTokenRevocations() uint32 {
 	return 0
 }
 
+func (x *MemberList) GetSignOuts() uint32 {
+	if x != nil {
+		return x.SignOuts
+	}
+	return 0
+}
+
 // The progress of the rotation of the fleet's keys. The keys that the fleet was created with are generation 0.
 type Keys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -833,7 +958,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_fleet_proto_msgTypes[4]
+	mi := &file_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +970,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[4]
+	mi := &file_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +983,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{4}
+	return file_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Keys) GetGeneration() uint32 {
@@ -914,7 +1039,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_fleet_proto_msgTypes[5]
+	mi := &file_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1051,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[5]
+	mi := &file_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1064,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{5}
+	return file_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Envelope) GetPublicKey() []byte {
@@ -968,7 +1093,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1105,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1118,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{6}
+	return file_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Limits) GetHostMbit() float64 {
@@ -1028,7 +1153,7 @@ type WanLimit struct {
 
 func (x *WanLimit) Reset() {
 	*x = WanLimit{}
-	mi := &file_fleet_proto_msgTypes[7]
+	mi := &file_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1165,7 @@ func (x *WanLimit) String() string {
 func (*WanLimit) ProtoMessage() {}
 
 func (x *WanLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[7]
+	mi := &file_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1178,7 @@ func (x *WanLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WanLimit.ProtoReflect.Descriptor instead.
 func (*WanLimit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{7}
+	return file_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WanLimit) GetRegionA() string {
@@ -1094,7 +1219,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_fleet_proto_msgTypes[8]
+	mi := &file_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1231,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[8]
+	mi := &file_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1244,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{8}
+	return file_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Service) GetName() string {
@@ -1190,7 +1315,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_fleet_proto_msgTypes[9]
+	mi := &file_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1327,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[9]
+	mi := &file_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1340,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{9}
+	return file_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Source) GetRepository() string {
@@ -1327,7 +1452,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_fleet_proto_msgTypes[10]
+	mi := &file_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1464,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[10]
+	mi := &file_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1477,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{10}
+	return file_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Run) GetCommand() []string {
@@ -1474,7 +1599,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1611,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1624,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{11}
+	return file_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Resources) GetMemoryBytes() int64 {
@@ -1535,7 +1660,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1672,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1685,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{12}
+	return file_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Override) GetHosts() *Selector {
@@ -1599,7 +1724,7 @@ type SecretRef struct {
 
 func (x *SecretRef) Reset() {
 	*x = SecretRef{}
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1736,7 @@ func (x *SecretRef) String() string {
 func (*SecretRef) ProtoMessage() {}
 
 func (x *SecretRef) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1749,7 @@ func (x *SecretRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretRef.ProtoReflect.Descriptor instead.
 func (*SecretRef) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{13}
+	return file_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SecretRef) GetName() string {
@@ -1671,7 +1796,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1808,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1821,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14}
+	return file_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Health) GetHttpPath() string {
@@ -1751,7 +1876,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1888,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1901,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15}
+	return file_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Selector) GetLabels() map[string]*Values {
@@ -1795,7 +1920,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1932,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1945,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16}
+	return file_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Values) GetAnyOf() []string {
@@ -1851,7 +1976,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1988,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2001,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Policy) GetWavesPercent() []float64 {
@@ -1947,7 +2072,7 @@ type Canaries struct {
 
 func (x *Canaries) Reset() {
 	*x = Canaries{}
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2084,7 @@ func (x *Canaries) String() string {
 func (*Canaries) ProtoMessage() {}
 
 func (x *Canaries) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2097,7 @@ func (x *Canaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canaries.ProtoReflect.Descriptor instead.
 func (*Canaries) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Canaries) GetHosts() *Selector {
@@ -2017,7 +2142,7 @@ type CanaryRun struct {
 
 func (x *CanaryRun) Reset() {
 	*x = CanaryRun{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2154,7 @@ func (x *CanaryRun) String() string {
 func (*CanaryRun) ProtoMessage() {}
 
 func (x *CanaryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2167,7 @@ func (x *CanaryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRun.ProtoReflect.Descriptor instead.
 func (*CanaryRun) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CanaryRun) GetId() string {
@@ -2141,7 +2266,7 @@ type TrafficPolicy struct {
 
 func (x *TrafficPolicy) Reset() {
 	*x = TrafficPolicy{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2278,7 @@ func (x *TrafficPolicy) String() string {
 func (*TrafficPolicy) ProtoMessage() {}
 
 func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2291,7 @@ func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficPolicy.ProtoReflect.Descriptor instead.
 func (*TrafficPolicy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TrafficPolicy) GetObserveOnly() bool {
@@ -2195,7 +2320,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2332,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2345,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RequestCounts) GetFailed() uint64 {
@@ -2259,7 +2384,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2396,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2409,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Comparison) GetName() string {
@@ -2368,7 +2493,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2505,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2518,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Build) GetId() string {
@@ -2471,7 +2596,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2608,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2621,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Release) GetId() string {
@@ -2566,7 +2691,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2703,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2716,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{25}
+	return file_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Stage) GetBuild() string {
@@ -2665,7 +2790,7 @@ type Goal struct {
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2802,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2815,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Goal) GetService() string {
@@ -2808,7 +2933,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2945,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2958,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -2896,7 +3021,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3033,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3046,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -2977,7 +3102,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3114,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3127,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29}
+	return file_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rollout) GetId() string {
@@ -3172,7 +3297,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3309,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3322,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{30}
+	return file_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -3262,7 +3387,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3399,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3412,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{31}
+	return file_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -3365,7 +3490,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3502,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3515,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{32}
+	return file_fleet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Notification) GetType() string {
@@ -3445,7 +3570,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3582,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3595,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{33}
+	return file_fleet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MissingHost) GetName() string {
@@ -3499,7 +3624,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3636,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3649,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{34}
+	return file_fleet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -3573,7 +3698,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3710,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3723,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{35}
+	return file_fleet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -3695,7 +3820,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3832,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3845,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{36}
+	return file_fleet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Commit) GetId() string {
@@ -3938,7 +4063,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05Stamp\x12\x19\n" +
 	"\bfleet_ms\x18\x01 \x01(\x03R\afleetMs\x12 \n" +
 	"\fwall_unix_ms\x18\x02 \x01(\x03R\n" +
-	"wallUnixMs\"\xb1\x03\n" +
+	"wallUnixMs\"\x8d\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x16\n" +
@@ -3955,10 +4080,22 @@ const file_fleet_proto_rawDesc = "" +
 	"\aretired\x18\v \x01(\bR\aretired\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\rR\n" +
-	"generation\x1a9\n" +
+	"generation\x12)\n" +
+	"\x05scope\x18\x15 \x01(\v2\x13.fleetwave.v1.ScopeR\x05scope\x12/\n" +
+	"\asession\x18\x16 \x01(\v2\x15.fleetwave.v1.SessionR\asession\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa6\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x01\n" +
+	"\x05Scope\x122\n" +
+	"\n" +
+	"everywhere\x18\x01 \x01(\x0e2\x12.fleetwave.v1.RoleR\n" +
+	"everywhere\x12=\n" +
+	"\bservices\x18\x02 \x03(\v2!.fleetwave.v1.Scope.ServicesEntryR\bservices\x1aO\n" +
+	"\rServicesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x05value:\x028\x01\"&\n" +
+	"\aSession\x12\x1b\n" +
+	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\xc3\x02\n" +
 	"\n" +
 	"MemberList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
@@ -3967,7 +4104,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06limits\x18\x04 \x01(\v2\x14.fleetwave.v1.LimitsR\x06limits\x12*\n" +
 	"\x11host_number_limit\x18\x05 \x01(\rR\x0fhostNumberLimit\x12&\n" +
 	"\x04keys\x18\x14 \x01(\v2\x12.fleetwave.v1.KeysR\x04keys\x12+\n" +
-	"\x11token_revocations\x18\x15 \x01(\rR\x10tokenRevocations\"\xf4\x01\n" +
+	"\x11token_revocations\x18\x15 \x01(\rR\x10tokenRevocations\x12\x1b\n" +
+	"\tsign_outs\x18\x16 \x01(\rR\bsignOuts\"\xf4\x01\n" +
 	"\x04Keys\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -4348,7 +4486,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -4361,131 +4499,139 @@ var file_fleet_proto_goTypes = []any{
 	(*Signed)(nil),        // 8: fleetwave.v1.Signed
 	(*Stamp)(nil),         // 9: fleetwave.v1.Stamp
 	(*Node)(nil),          // 10: fleetwave.v1.Node
-	(*MemberList)(nil),    // 11: fleetwave.v1.MemberList
-	(*Keys)(nil),          // 12: fleetwave.v1.Keys
-	(*Envelope)(nil),      // 13: fleetwave.v1.Envelope
-	(*Limits)(nil),        // 14: fleetwave.v1.Limits
-	(*WanLimit)(nil),      // 15: fleetwave.v1.WanLimit
-	(*Service)(nil),       // 16: fleetwave.v1.Service
-	(*Source)(nil),        // 17: fleetwave.v1.Source
-	(*Run)(nil),           // 18: fleetwave.v1.Run
-	(*Resources)(nil),     // 19: fleetwave.v1.Resources
-	(*Override)(nil),      // 20: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 21: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 22: fleetwave.v1.Health
-	(*Selector)(nil),      // 23: fleetwave.v1.Selector
-	(*Values)(nil),        // 24: fleetwave.v1.Values
-	(*Policy)(nil),        // 25: fleetwave.v1.Policy
-	(*Canaries)(nil),      // 26: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 27: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 28: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 29: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 30: fleetwave.v1.Comparison
-	(*Build)(nil),         // 31: fleetwave.v1.Build
-	(*Release)(nil),       // 32: fleetwave.v1.Release
-	(*Stage)(nil),         // 33: fleetwave.v1.Stage
-	(*Goal)(nil),          // 34: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 35: fleetwave.v1.Assignment
-	(*PermitScope)(nil),   // 36: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 37: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 38: fleetwave.v1.Wave
-	(*Ending)(nil),        // 39: fleetwave.v1.Ending
-	(*Notification)(nil),  // 40: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 41: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 42: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 43: fleetwave.v1.Revert
-	(*Commit)(nil),        // 44: fleetwave.v1.Commit
-	nil,                   // 45: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 46: fleetwave.v1.Run.EnvEntry
-	nil,                   // 47: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 48: fleetwave.v1.Override.EnvEntry
-	nil,                   // 49: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 50: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 51: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Scope)(nil),         // 11: fleetwave.v1.Scope
+	(*Session)(nil),       // 12: fleetwave.v1.Session
+	(*MemberList)(nil),    // 13: fleetwave.v1.MemberList
+	(*Keys)(nil),          // 14: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 15: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 16: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 17: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 18: fleetwave.v1.Service
+	(*Source)(nil),        // 19: fleetwave.v1.Source
+	(*Run)(nil),           // 20: fleetwave.v1.Run
+	(*Resources)(nil),     // 21: fleetwave.v1.Resources
+	(*Override)(nil),      // 22: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 23: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 24: fleetwave.v1.Health
+	(*Selector)(nil),      // 25: fleetwave.v1.Selector
+	(*Values)(nil),        // 26: fleetwave.v1.Values
+	(*Policy)(nil),        // 27: fleetwave.v1.Policy
+	(*Canaries)(nil),      // 28: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 29: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 30: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 31: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 32: fleetwave.v1.Comparison
+	(*Build)(nil),         // 33: fleetwave.v1.Build
+	(*Release)(nil),       // 34: fleetwave.v1.Release
+	(*Stage)(nil),         // 35: fleetwave.v1.Stage
+	(*Goal)(nil),          // 36: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 37: fleetwave.v1.Assignment
+	(*PermitScope)(nil),   // 38: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 39: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 40: fleetwave.v1.Wave
+	(*Ending)(nil),        // 41: fleetwave.v1.Ending
+	(*Notification)(nil),  // 42: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 43: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 44: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 45: fleetwave.v1.Revert
+	(*Commit)(nil),        // 46: fleetwave.v1.Commit
+	nil,                   // 47: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 48: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 49: fleetwave.v1.Run.EnvEntry
+	nil,                   // 50: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 51: fleetwave.v1.Override.EnvEntry
+	nil,                   // 52: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 53: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 54: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	45, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	10, // 2: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	14, // 3: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	12, // 4: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	9,  // 5: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	13, // 6: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	15, // 7: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	17, // 8: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	18, // 9: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	23, // 10: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	25, // 11: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	3,  // 12: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	46, // 13: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	47, // 14: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	20, // 15: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	4,  // 16: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	22, // 17: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	5,  // 18: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	19, // 19: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	6,  // 20: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	23, // 21: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	48, // 22: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	49, // 23: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	50, // 24: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	30, // 25: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	28, // 26: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	26, // 27: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	23, // 28: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	9,  // 29: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	9,  // 30: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	9,  // 31: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	7,  // 32: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	9,  // 33: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	9,  // 34: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	18, // 35: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	23, // 36: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	35, // 37: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	32, // 38: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	32, // 39: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	51, // 40: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	33, // 41: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	18, // 42: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	28, // 43: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	32, // 44: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	32, // 45: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	33, // 46: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	32, // 47: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	32, // 48: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	25, // 49: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	9,  // 50: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	38, // 51: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	39, // 52: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	42, // 53: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	9,  // 54: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	9,  // 55: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 56: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 57: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	9,  // 58: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	9,  // 59: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	41, // 60: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	37, // 61: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	27, // 62: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	44, // 63: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	44, // 64: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	9,  // 65: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	9,  // 66: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	9,  // 67: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	9,  // 68: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	9,  // 69: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	9,  // 70: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	43, // 71: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	9,  // 72: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	27, // 73: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	21, // 74: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	21, // 75: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	24, // 76: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	47, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	11, // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
+	12, // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
+	0,  // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
+	48, // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	10, // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	16, // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	14, // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	9,  // 9: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	15, // 10: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	17, // 11: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	19, // 12: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	20, // 13: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	25, // 14: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	27, // 15: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	3,  // 16: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	49, // 17: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	50, // 18: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	22, // 19: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	4,  // 20: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	24, // 21: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	5,  // 22: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	21, // 23: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	6,  // 24: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	25, // 25: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	51, // 26: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	52, // 27: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	53, // 28: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	32, // 29: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	30, // 30: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	28, // 31: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	25, // 32: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	9,  // 33: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	9,  // 34: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	9,  // 35: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	7,  // 36: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	9,  // 37: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	9,  // 38: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	20, // 39: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	25, // 40: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	37, // 41: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	34, // 42: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	34, // 43: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	54, // 44: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	35, // 45: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	20, // 46: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	30, // 47: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	34, // 48: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	34, // 49: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	35, // 50: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	34, // 51: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	34, // 52: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	27, // 53: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	9,  // 54: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	40, // 55: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	41, // 56: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	44, // 57: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	9,  // 58: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	9,  // 59: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 60: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 61: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	9,  // 62: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	9,  // 63: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	43, // 64: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	39, // 65: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	29, // 66: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	46, // 67: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	46, // 68: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	9,  // 69: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	9,  // 70: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	9,  // 71: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	9,  // 72: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	9,  // 73: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	9,  // 74: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	45, // 75: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	9,  // 76: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	29, // 77: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	0,  // 78: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	23, // 79: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	23, // 80: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	26, // 81: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -4493,14 +4639,14 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
-	file_fleet_proto_msgTypes[22].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   44,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,6 +53,7 @@ type Command struct {
 	//	*Command_ChangeNode
 	//	*Command_CreateToken
 	//	*Command_SetLimits
+	//	*Command_SetAccess
 	//	*Command_Note
 	//	*Command_ChangeController
 	//	*Command_RevokeTokens
@@ -249,6 +250,15 @@ func (x *Command) GetSetLimits() *Limits {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SetLimits); ok {
 			return x.SetLimits
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetAccess() *SetAccessRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetAccess); ok {
+			return x.SetAccess
 		}
 	}
 	return nil
@@ -583,6 +593,10 @@ type Command_SetLimits struct {
 	SetLimits *Limits `protobuf:"bytes,16,opt,name=set_limits,json=setLimits,proto3,oneof"`
 }
 
+type Command_SetAccess struct {
+	SetAccess *SetAccessRequest `protobuf:"bytes,18,opt,name=set_access,json=setAccess,proto3,oneof"`
+}
+
 type Command_Note struct {
 	// Something that an operator did outside the log, for the record.
 	Note string `protobuf:"bytes,17,opt,name=note,proto3,oneof"`
@@ -733,6 +747,8 @@ func (*Command_ChangeNode) isCommand_Kind() {}
 func (*Command_CreateToken) isCommand_Kind() {}
 
 func (*Command_SetLimits) isCommand_Kind() {}
+
+func (*Command_SetAccess) isCommand_Kind() {}
 
 func (*Command_Note) isCommand_Kind() {}
 
@@ -979,6 +995,7 @@ type Token struct {
 	// A token for one name is good for the first key that uses it, and no other.
 	UsedBy        []byte    `protobuf:"bytes,6,opt,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"`
 	Labels        *Selector `protobuf:"bytes,90,opt,name=labels,proto3" json:"labels,omitempty"`
+	Services      []string  `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1075,13 @@ func (x *Token) GetUsedBy() []byte {
 func (x *Token) GetLabels() *Selector {
 	if x != nil {
 		return x.Labels
+	}
+	return nil
+}
+
+func (x *Token) GetServices() []string {
+	if x != nil {
+		return x.Services
 	}
 	return nil
 }
@@ -1756,6 +1780,7 @@ type Snapshot struct {
 	Audit      []*AuditRecord   `protobuf:"bytes,12,rep,name=audit,proto3" json:"audit,omitempty"`
 	// Oldest first.
 	Secrets []*Secret `protobuf:"bytes,90,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	Access  *Access   `protobuf:"bytes,14,opt,name=access,proto3" json:"access,omitempty"`
 	// Numbers up to this one may have been given to hosts that the log has lost.
 	SpentHostNumbers uint32 `protobuf:"varint,13,opt,name=spent_host_numbers,json=spentHostNumbers,proto3" json:"spent_host_numbers,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1879,6 +1904,13 @@ func (x *Snapshot) GetAudit() []*AuditRecord {
 func (x *Snapshot) GetSecrets() []*Secret {
 	if x != nil {
 		return x.Secrets
+	}
+	return nil
+}
+
+func (x *Snapshot) GetAccess() *Access {
+	if x != nil {
+		return x.Access
 	}
 	return nil
 }
@@ -2495,7 +2527,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\rcontrol.proto\x1a\vfleet.proto\"\xea\x14\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xab\x15\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -2516,7 +2548,9 @@ const file_log_proto_rawDesc = "" +
 	"changeNode\x128\n" +
 	"\fcreate_token\x18\x0f \x01(\v2\x13.fleetwave.v1.TokenH\x00R\vcreateToken\x125\n" +
 	"\n" +
-	"set_limits\x18\x10 \x01(\v2\x14.fleetwave.v1.LimitsH\x00R\tsetLimits\x12\x14\n" +
+	"set_limits\x18\x10 \x01(\v2\x14.fleetwave.v1.LimitsH\x00R\tsetLimits\x12?\n" +
+	"\n" +
+	"set_access\x18\x12 \x01(\v2\x1e.fleetwave.v1.SetAccessRequestH\x00R\tsetAccess\x12\x14\n" +
 	"\x04note\x18\x11 \x01(\tH\x00R\x04note\x12T\n" +
 	"\x11change_controller\x18\x13 \x01(\v2%.fleetwave.v1.ChangeControllerRequestH\x00R\x10changeController\x12H\n" +
 	"\rrevoke_tokens\x18F \x01(\v2!.fleetwave.v1.RevokeTokensRequestH\x00R\frevokeTokens\x125\n" +
@@ -2571,7 +2605,7 @@ const file_log_proto_rawDesc = "" +
 	"\tEnrolment\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12&\n" +
-	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\xe6\x01\n" +
+	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\x82\x02\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x12\n" +
@@ -2579,7 +2613,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x04 \x01(\x03R\x05ttlMs\x12-\n" +
 	"\acreated\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\acreated\x12\x17\n" +
 	"\aused_by\x18\x06 \x01(\fR\x06usedBy\x12.\n" +
-	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\";\n" +
+	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\x12\x1a\n" +
+	"\bservices\x18\a \x03(\tR\bservices\";\n" +
 	"\vBuildStored\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores\"W\n" +
@@ -2629,7 +2664,7 @@ const file_log_proto_rawDesc = "" +
 	"\arelease\x18\x03 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x12\n" +
 	"\x04base\x18\x04 \x01(\tR\x04base\x12%\n" +
 	"\x0epassed_release\x18\x05 \x01(\tR\rpassedRelease\x12)\n" +
-	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\"\xcb\x04\n" +
+	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\"\xf9\x04\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
@@ -2646,6 +2681,7 @@ const file_log_proto_rawDesc = "" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
 	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12.\n" +
 	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
+	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
 	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xd3\b\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -2754,34 +2790,36 @@ var file_log_proto_goTypes = []any{
 	(*Node)(nil),                    // 24: fleetwave.v1.Node
 	(*ChangeNodeRequest)(nil),       // 25: fleetwave.v1.ChangeNodeRequest
 	(*Limits)(nil),                  // 26: fleetwave.v1.Limits
-	(*ChangeControllerRequest)(nil), // 27: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 28: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 29: fleetwave.v1.Keys
-	(*Service)(nil),                 // 30: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 31: fleetwave.v1.ServiceOrder
-	(*Secret)(nil),                  // 32: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 33: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 34: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 35: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 36: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 37: fleetwave.v1.RebuildRequest
-	(*FinishRevertRequest)(nil),     // 38: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 39: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 40: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 41: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 42: fleetwave.v1.LiftBarRequest
-	(*MemberList)(nil),              // 43: fleetwave.v1.MemberList
-	(Role)(0),                       // 44: fleetwave.v1.Role
-	(*Selector)(nil),                // 45: fleetwave.v1.Selector
-	(Cause)(0),                      // 46: fleetwave.v1.Cause
-	(CanaryRun_Result)(0),           // 47: fleetwave.v1.CanaryRun.Result
-	(*CanaryRun)(nil),               // 48: fleetwave.v1.CanaryRun
-	(*Release)(nil),                 // 49: fleetwave.v1.Release
-	(*AuditRecord)(nil),             // 50: fleetwave.v1.AuditRecord
-	(*Goal)(nil),                    // 51: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 52: fleetwave.v1.Rollout
-	(*Build)(nil),                   // 53: fleetwave.v1.Build
-	(*Commit)(nil),                  // 54: fleetwave.v1.Commit
+	(*SetAccessRequest)(nil),        // 27: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 28: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 29: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 30: fleetwave.v1.Keys
+	(*Service)(nil),                 // 31: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 32: fleetwave.v1.ServiceOrder
+	(*Secret)(nil),                  // 33: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 34: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 35: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 36: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 37: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 38: fleetwave.v1.RebuildRequest
+	(*FinishRevertRequest)(nil),     // 39: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 40: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 41: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 42: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 43: fleetwave.v1.LiftBarRequest
+	(*MemberList)(nil),              // 44: fleetwave.v1.MemberList
+	(Role)(0),                       // 45: fleetwave.v1.Role
+	(*Selector)(nil),                // 46: fleetwave.v1.Selector
+	(Cause)(0),                      // 47: fleetwave.v1.Cause
+	(CanaryRun_Result)(0),           // 48: fleetwave.v1.CanaryRun.Result
+	(*CanaryRun)(nil),               // 49: fleetwave.v1.CanaryRun
+	(*Release)(nil),                 // 50: fleetwave.v1.Release
+	(*AuditRecord)(nil),             // 51: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 52: fleetwave.v1.Access
+	(*Goal)(nil),                    // 53: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 54: fleetwave.v1.Rollout
+	(*Build)(nil),                   // 55: fleetwave.v1.Build
+	(*Commit)(nil),                  // 56: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
 	22, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -2795,77 +2833,79 @@ var file_log_proto_depIdxs = []int32{
 	25, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	4,  // 9: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
 	26, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	27, // 11: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	28, // 12: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	29, // 13: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	30, // 14: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	31, // 15: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	31, // 16: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	31, // 17: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	32, // 18: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	33, // 19: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	34, // 20: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	5,  // 21: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	35, // 22: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	36, // 23: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	6,  // 24: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
-	6,  // 25: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	37, // 26: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	38, // 27: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	39, // 28: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	7,  // 29: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	8,  // 30: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	9,  // 31: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	10, // 32: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	40, // 33: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	41, // 34: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	42, // 35: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	11, // 36: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	12, // 37: fleetwave.v1.Command.start_canary_run:type_name -> fleetwave.v1.StartCanaryRun
-	13, // 38: fleetwave.v1.Command.end_canary_run:type_name -> fleetwave.v1.EndCanaryRun
-	24, // 39: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	43, // 40: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	3,  // 41: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	24, // 42: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	44, // 43: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	22, // 44: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	45, // 45: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	22, // 46: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	21, // 47: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	46, // 48: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	47, // 49: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	12, // 50: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
-	48, // 51: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
-	49, // 52: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
-	22, // 53: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	22, // 54: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	24, // 55: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	4,  // 56: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	43, // 57: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	16, // 58: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	20, // 59: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	50, // 60: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	32, // 61: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	30, // 62: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	51, // 63: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	52, // 64: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	49, // 65: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	53, // 66: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	19, // 67: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	54, // 68: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 69: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	18, // 70: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	22, // 71: fleetwave.v1.ServiceRecord.settings_requested:type_name -> fleetwave.v1.Stamp
-	17, // 72: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	14, // 73: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	48, // 74: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	48, // 75: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	46, // 76: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	27, // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	28, // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	29, // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	30, // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	31, // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	32, // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	32, // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	32, // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	33, // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	34, // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	35, // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	5,  // 22: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	36, // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	37, // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	6,  // 25: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
+	6,  // 26: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	38, // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	39, // 28: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	40, // 29: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	7,  // 30: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	8,  // 31: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	9,  // 32: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	10, // 33: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	41, // 34: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	42, // 35: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	43, // 36: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	11, // 37: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	12, // 38: fleetwave.v1.Command.start_canary_run:type_name -> fleetwave.v1.StartCanaryRun
+	13, // 39: fleetwave.v1.Command.end_canary_run:type_name -> fleetwave.v1.EndCanaryRun
+	24, // 40: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	44, // 41: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	3,  // 42: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	24, // 43: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	45, // 44: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	22, // 45: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	46, // 46: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	22, // 47: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	21, // 48: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	47, // 49: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	48, // 50: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	12, // 51: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
+	49, // 52: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
+	50, // 53: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
+	22, // 54: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	22, // 55: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	24, // 56: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	4,  // 57: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	44, // 58: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	16, // 59: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	20, // 60: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	51, // 61: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	33, // 62: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	52, // 63: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	31, // 64: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	53, // 65: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	54, // 66: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	50, // 67: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	55, // 68: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	19, // 69: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	56, // 70: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 71: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	18, // 72: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	22, // 73: fleetwave.v1.ServiceRecord.settings_requested:type_name -> fleetwave.v1.Stamp
+	17, // 74: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	14, // 75: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	49, // 76: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	49, // 77: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	47, // 78: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2873,6 +2913,7 @@ func file_log_proto_init() {
 	if File_log_proto != nil {
 		return
 	}
+	file_access_proto_init()
 	file_control_proto_init()
 	file_fleet_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{
@@ -2883,6 +2924,7 @@ func file_log_proto_init() {
 		(*Command_ChangeNode)(nil),
 		(*Command_CreateToken)(nil),
 		(*Command_SetLimits)(nil),
+		(*Command_SetAccess)(nil),
 		(*Command_Note)(nil),
 		(*Command_ChangeController)(nil),
 		(*Command_RevokeTokens)(nil),

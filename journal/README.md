@@ -115,3 +115,4 @@ day and a 10 GB program.
 | [last-check](last-check.md) | Independent checks of the promises: what they found, and what was not checked. |
 | [bugs-found](bugs-found.md) | Each bug that a fault test or a check found, and its fix. |
 | [quotas](quotas.md) | Bounding the memory that a stranger or a stolen key can take, and why a small upload once timed out. |
+| [sign-in](sign-in.md) | Roles for named services travel in a short-lived certificate, so only signing in needs the provider. |

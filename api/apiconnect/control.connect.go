@@ -93,6 +93,10 @@ const (
 	ControlCreateTokenProcedure = "/fleetwave.v1.Control/CreateToken"
 	// ControlRevokeTokensProcedure is the fully-qualified name of the Control's RevokeTokens RPC.
 	ControlRevokeTokensProcedure = "/fleetwave.v1.Control/RevokeTokens"
+	// ControlSetAccessProcedure is the fully-qualified name of the Control's SetAccess RPC.
+	ControlSetAccessProcedure = "/fleetwave.v1.Control/SetAccess"
+	// ControlGetAccessProcedure is the fully-qualified name of the Control's GetAccess RPC.
+	ControlGetAccessProcedure = "/fleetwave.v1.Control/GetAccess"
 	// ControlSetLimitsProcedure is the fully-qualified name of the Control's SetLimits RPC.
 	ControlSetLimitsProcedure = "/fleetwave.v1.Control/SetLimits"
 	// ControlListAuditProcedure is the fully-qualified name of the Control's ListAudit RPC.
@@ -120,6 +124,11 @@ const (
 	StatusWatchStatusProcedure = "/fleetwave.v1.Status/WatchStatus"
 	// MembershipEnrolProcedure is the fully-qualified name of the Membership's Enrol RPC.
 	MembershipEnrolProcedure = "/fleetwave.v1.Membership/Enrol"
+	// MembershipListProvidersProcedure is the fully-qualified name of the Membership's ListProviders
+	// RPC.
+	MembershipListProvidersProcedure = "/fleetwave.v1.Membership/ListProviders"
+	// MembershipSignInProcedure is the fully-qualified name of the Membership's SignIn RPC.
+	MembershipSignInProcedure = "/fleetwave.v1.Membership/SignIn"
 	// MembershipRenewProcedure is the fully-qualified name of the Membership's Renew RPC.
 	MembershipRenewProcedure = "/fleetwave.v1.Membership/Renew"
 	// MembershipGetRosterProcedure is the fully-qualified name of the Membership's GetRoster RPC.
@@ -176,6 +185,9 @@ type ControlClient interface {
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
 	// Revokes every enrolment token. Nodes that have already enrolled are not affected.
 	RevokeTokens(context.Context, *api.RevokeTokensRequest) (*api.Done, error)
+	// Replaces the identity providers and the grants. If that may take a role away, every session ends.
+	SetAccess(context.Context, *api.SetAccessRequest) (*api.Done, error)
+	GetAccess(context.Context, *api.GetAccessRequest) (*api.GetAccessResponse, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
 	// Puts a controller in the member list, gives it a vote, or takes both away.
@@ -352,6 +364,18 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("RevokeTokens")),
 			connect.WithClientOptions(opts...),
 		),
+		setAccess: connect.NewClient[api.SetAccessRequest, api.Done](
+			httpClient,
+			baseURL+ControlSetAccessProcedure,
+			connect.WithSchema(controlMethods.ByName("SetAccess")),
+			connect.WithClientOptions(opts...),
+		),
+		getAccess: connect.NewClient[api.GetAccessRequest, api.GetAccessResponse](
+			httpClient,
+			baseURL+ControlGetAccessProcedure,
+			connect.WithSchema(controlMethods.ByName("GetAccess")),
+			connect.WithClientOptions(opts...),
+		),
 		setLimits: connect.NewClient[api.SetLimitsRequest, api.Done](
 			httpClient,
 			baseURL+ControlSetLimitsProcedure,
@@ -441,6 +465,8 @@ type controlClient struct {
 	changeNode       *connect.Client[api.ChangeNodeRequest, api.Node]
 	createToken      *connect.Client[api.CreateTokenRequest, api.CreateTokenResponse]
 	revokeTokens     *connect.Client[api.RevokeTokensRequest, api.Done]
+	setAccess        *connect.Client[api.SetAccessRequest, api.Done]
+	getAccess        *connect.Client[api.GetAccessRequest, api.GetAccessResponse]
 	setLimits        *connect.Client[api.SetLimitsRequest, api.Done]
 	listAudit        *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
 	changeController *connect.Client[api.ChangeControllerRequest, api.Done]
@@ -669,6 +695,24 @@ func (c *controlClient) RevokeTokens(ctx context.Context, req *api.RevokeTokensR
 	return nil, err
 }
 
+// SetAccess calls fleetwave.v1.Control.SetAccess.
+func (c *controlClient) SetAccess(ctx context.Context, req *api.SetAccessRequest) (*api.Done, error) {
+	response, err := c.setAccess.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetAccess calls fleetwave.v1.Control.GetAccess.
+func (c *controlClient) GetAccess(ctx context.Context, req *api.GetAccessRequest) (*api.GetAccessResponse, error) {
+	response, err := c.getAccess.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetLimits calls fleetwave.v1.Control.SetLimits.
 func (c *controlClient) SetLimits(ctx context.Context, req *api.SetLimitsRequest) (*api.Done, error) {
 	response, err := c.setLimits.CallUnary(ctx, connect.NewRequest(req))
@@ -787,6 +831,9 @@ type ControlHandler interface {
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
 	// Revokes every enrolment token. Nodes that have already enrolled are not affected.
 	RevokeTokens(context.Context, *api.RevokeTokensRequest) (*api.Done, error)
+	// Replaces the identity providers and the grants. If that may take a role away, every session ends.
+	SetAccess(context.Context, *api.SetAccessRequest) (*api.Done, error)
+	GetAccess(context.Context, *api.GetAccessRequest) (*api.GetAccessResponse, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
 	// Puts a controller in the member list, gives it a vote, or takes both away.
@@ -959,6 +1006,18 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("RevokeTokens")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlSetAccessHandler := connect.NewUnaryHandlerSimple(
+		ControlSetAccessProcedure,
+		svc.SetAccess,
+		connect.WithSchema(controlMethods.ByName("SetAccess")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlGetAccessHandler := connect.NewUnaryHandlerSimple(
+		ControlGetAccessProcedure,
+		svc.GetAccess,
+		connect.WithSchema(controlMethods.ByName("GetAccess")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlSetLimitsHandler := connect.NewUnaryHandlerSimple(
 		ControlSetLimitsProcedure,
 		svc.SetLimits,
@@ -1069,6 +1128,10 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlCreateTokenHandler.ServeHTTP(w, r)
 		case ControlRevokeTokensProcedure:
 			controlRevokeTokensHandler.ServeHTTP(w, r)
+		case ControlSetAccessProcedure:
+			controlSetAccessHandler.ServeHTTP(w, r)
+		case ControlGetAccessProcedure:
+			controlGetAccessHandler.ServeHTTP(w, r)
 		case ControlSetLimitsProcedure:
 			controlSetLimitsHandler.ServeHTTP(w, r)
 		case ControlListAuditProcedure:
@@ -1192,6 +1255,14 @@ func (UnimplementedControlHandler) CreateToken(context.Context, *api.CreateToken
 
 func (UnimplementedControlHandler) RevokeTokens(context.Context, *api.RevokeTokensRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.RevokeTokens is not implemented"))
+}
+
+func (UnimplementedControlHandler) SetAccess(context.Context, *api.SetAccessRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.SetAccess is not implemented"))
+}
+
+func (UnimplementedControlHandler) GetAccess(context.Context, *api.GetAccessRequest) (*api.GetAccessResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.GetAccess is not implemented"))
 }
 
 func (UnimplementedControlHandler) SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error) {
@@ -1339,6 +1410,9 @@ func (UnimplementedStatusHandler) WatchStatus(context.Context, *api.StatusReques
 // MembershipClient is a client for the fleetwave.v1.Membership service.
 type MembershipClient interface {
 	Enrol(context.Context, *api.EnrolRequest) (*api.Credentials, error)
+	ListProviders(context.Context, *api.ListProvidersRequest) (*api.ListProvidersResponse, error)
+	// Exchanges an ID token for a short-lived certificate, with the roles that the grants give its holder.
+	SignIn(context.Context, *api.SignInRequest) (*api.Credentials, error)
 	Renew(context.Context, *api.RenewRequest) (*api.Credentials, error)
 	GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, error)
 	// For hosts: the secrets that a service's settings give to the caller. The controller that is asked answers.
@@ -1360,6 +1434,18 @@ func NewMembershipClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+MembershipEnrolProcedure,
 			connect.WithSchema(membershipMethods.ByName("Enrol")),
+			connect.WithClientOptions(opts...),
+		),
+		listProviders: connect.NewClient[api.ListProvidersRequest, api.ListProvidersResponse](
+			httpClient,
+			baseURL+MembershipListProvidersProcedure,
+			connect.WithSchema(membershipMethods.ByName("ListProviders")),
+			connect.WithClientOptions(opts...),
+		),
+		signIn: connect.NewClient[api.SignInRequest, api.Credentials](
+			httpClient,
+			baseURL+MembershipSignInProcedure,
+			connect.WithSchema(membershipMethods.ByName("SignIn")),
 			connect.WithClientOptions(opts...),
 		),
 		renew: connect.NewClient[api.RenewRequest, api.Credentials](
@@ -1385,15 +1471,35 @@ func NewMembershipClient(httpClient connect.HTTPClient, baseURL string, opts ...
 
 // membershipClient implements MembershipClient.
 type membershipClient struct {
-	enrol        *connect.Client[api.EnrolRequest, api.Credentials]
-	renew        *connect.Client[api.RenewRequest, api.Credentials]
-	getRoster    *connect.Client[api.GetRosterRequest, api.Signed]
-	fetchSecrets *connect.Client[api.FetchSecretsRequest, api.FetchSecretsResponse]
+	enrol         *connect.Client[api.EnrolRequest, api.Credentials]
+	listProviders *connect.Client[api.ListProvidersRequest, api.ListProvidersResponse]
+	signIn        *connect.Client[api.SignInRequest, api.Credentials]
+	renew         *connect.Client[api.RenewRequest, api.Credentials]
+	getRoster     *connect.Client[api.GetRosterRequest, api.Signed]
+	fetchSecrets  *connect.Client[api.FetchSecretsRequest, api.FetchSecretsResponse]
 }
 
 // Enrol calls fleetwave.v1.Membership.Enrol.
 func (c *membershipClient) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Credentials, error) {
 	response, err := c.enrol.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListProviders calls fleetwave.v1.Membership.ListProviders.
+func (c *membershipClient) ListProviders(ctx context.Context, req *api.ListProvidersRequest) (*api.ListProvidersResponse, error) {
+	response, err := c.listProviders.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SignIn calls fleetwave.v1.Membership.SignIn.
+func (c *membershipClient) SignIn(ctx context.Context, req *api.SignInRequest) (*api.Credentials, error) {
+	response, err := c.signIn.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1430,6 +1536,9 @@ func (c *membershipClient) FetchSecrets(ctx context.Context, req *api.FetchSecre
 // MembershipHandler is an implementation of the fleetwave.v1.Membership service.
 type MembershipHandler interface {
 	Enrol(context.Context, *api.EnrolRequest) (*api.Credentials, error)
+	ListProviders(context.Context, *api.ListProvidersRequest) (*api.ListProvidersResponse, error)
+	// Exchanges an ID token for a short-lived certificate, with the roles that the grants give its holder.
+	SignIn(context.Context, *api.SignInRequest) (*api.Credentials, error)
 	Renew(context.Context, *api.RenewRequest) (*api.Credentials, error)
 	GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, error)
 	// For hosts: the secrets that a service's settings give to the caller. The controller that is asked answers.
@@ -1447,6 +1556,18 @@ func NewMembershipHandler(svc MembershipHandler, opts ...connect.HandlerOption) 
 		MembershipEnrolProcedure,
 		svc.Enrol,
 		connect.WithSchema(membershipMethods.ByName("Enrol")),
+		connect.WithHandlerOptions(opts...),
+	)
+	membershipListProvidersHandler := connect.NewUnaryHandlerSimple(
+		MembershipListProvidersProcedure,
+		svc.ListProviders,
+		connect.WithSchema(membershipMethods.ByName("ListProviders")),
+		connect.WithHandlerOptions(opts...),
+	)
+	membershipSignInHandler := connect.NewUnaryHandlerSimple(
+		MembershipSignInProcedure,
+		svc.SignIn,
+		connect.WithSchema(membershipMethods.ByName("SignIn")),
 		connect.WithHandlerOptions(opts...),
 	)
 	membershipRenewHandler := connect.NewUnaryHandlerSimple(
@@ -1471,6 +1592,10 @@ func NewMembershipHandler(svc MembershipHandler, opts ...connect.HandlerOption) 
 		switch r.URL.Path {
 		case MembershipEnrolProcedure:
 			membershipEnrolHandler.ServeHTTP(w, r)
+		case MembershipListProvidersProcedure:
+			membershipListProvidersHandler.ServeHTTP(w, r)
+		case MembershipSignInProcedure:
+			membershipSignInHandler.ServeHTTP(w, r)
 		case MembershipRenewProcedure:
 			membershipRenewHandler.ServeHTTP(w, r)
 		case MembershipGetRosterProcedure:
@@ -1488,6 +1613,14 @@ type UnimplementedMembershipHandler struct{}
 
 func (UnimplementedMembershipHandler) Enrol(context.Context, *api.EnrolRequest) (*api.Credentials, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Membership.Enrol is not implemented"))
+}
+
+func (UnimplementedMembershipHandler) ListProviders(context.Context, *api.ListProvidersRequest) (*api.ListProvidersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Membership.ListProviders is not implemented"))
+}
+
+func (UnimplementedMembershipHandler) SignIn(context.Context, *api.SignInRequest) (*api.Credentials, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Membership.SignIn is not implemented"))
 }
 
 func (UnimplementedMembershipHandler) Renew(context.Context, *api.RenewRequest) (*api.Credentials, error) {

@@ -25,6 +25,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/uplink"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -135,7 +136,8 @@ func (r *relay) plan(ctx context.Context) {
 // statusAPI serves the board to operators.
 func (r *relay) statusAPI() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(apiconnect.NewStatusHandler(r.board, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes), statusapi.Uncompressed))
+	mux.Handle(apiconnect.NewStatusHandler(r.board, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes),
+		rights.Enforce(wire.Caller), statusapi.Uncompressed))
 	refuse := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		if !fleet.IsOperator(wire.Caller(req.Context()).GetRole()) {

@@ -18,6 +18,7 @@ import (
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/relay/statusapi"
+	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -47,6 +48,7 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlListHostsProcedure:    viewers,
 	apiconnect.ControlListAuditProcedure:    viewers,
 	apiconnect.ControlListSecretsProcedure:  viewers,
+	apiconnect.ControlGetAccessProcedure:    viewers,
 	apiconnect.ControlDescribeProcedure:     viewers,
 	apiconnect.StatusGetStatusProcedure:     viewers,
 	apiconnect.StatusWatchStatusProcedure:   viewers,
@@ -68,6 +70,7 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlChangeNodeProcedure:    admins,
 	apiconnect.ControlCreateTokenProcedure:   admins,
 	apiconnect.ControlRevokeTokensProcedure:  admins,
+	apiconnect.ControlSetAccessProcedure:     admins,
 	apiconnect.ControlSetLimitsProcedure:     admins,
 	apiconnect.ControlOverruleProcedure:      admins,
 	apiconnect.ControlRecordProcedure:        controllers,
@@ -78,9 +81,11 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlBackupProcedure:           admins,
 	apiconnect.ControlRestoreProcedure:          admins,
 
-	apiconnect.MembershipEnrolProcedure:     anybody,
-	apiconnect.MembershipRenewProcedure:     anybody,
-	apiconnect.MembershipGetRosterProcedure: members,
+	apiconnect.MembershipEnrolProcedure:         anybody,
+	apiconnect.MembershipListProvidersProcedure: anybody,
+	apiconnect.MembershipSignInProcedure:        anybody,
+	apiconnect.MembershipRenewProcedure:         anybody,
+	apiconnect.MembershipGetRosterProcedure:     members,
 
 	apiconnect.MembershipFetchSecretsProcedure: {api.Role_ROLE_HOST},
 
@@ -91,6 +96,9 @@ var mayCall = map[string][]api.Role{
 	apiconnect.BuildingClaimRevertProcedure:    builders,
 	apiconnect.BuildingFinishRevertProcedure:   builders,
 }
+
+// aboutEveryService are the reads whose answers cannot be narrowed to the services that a caller may view.
+var aboutEveryService = []string{apiconnect.ControlListAuditProcedure, apiconnect.ControlGetAccessProcedure}
 
 // answeredHere are the calls that any controller can answer by itself. They are never forwarded to the leader.
 var answeredHere = []string{
@@ -148,11 +156,12 @@ func (c *controller) handler() http.Handler {
 }
 
 func (c *controller) routes(maxRequestBytes int) *http.ServeMux {
-	limit, mux := connect.WithReadMaxBytes(maxRequestBytes), http.NewServeMux()
-	mux.Handle(apiconnect.NewControlHandler(control{c}, limit))
-	mux.Handle(apiconnect.NewStatusHandler(statusService{}, limit, statusapi.Uncompressed))
-	mux.Handle(apiconnect.NewMembershipHandler(membership{c}, limit))
-	mux.Handle(apiconnect.NewBuildingHandler(building{}, limit))
+	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), rights.Enforce(caller))
+	mux := http.NewServeMux()
+	mux.Handle(apiconnect.NewControlHandler(control{c}, options))
+	mux.Handle(apiconnect.NewStatusHandler(statusService{}, options, statusapi.Uncompressed))
+	mux.Handle(apiconnect.NewMembershipHandler(membership{c}, options))
+	mux.Handle(apiconnect.NewBuildingHandler(building{}, options))
 	return mux
 }
 
@@ -171,8 +180,10 @@ func (c *controller) authorise(r *http.Request) (who *api.Node, forwarded bool, 
 	case !slices.Contains(allowed, who.GetRole()):
 		return nil, false, wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("%s has the role %s, but this call needs the role %s",
 			who.GetName(), fleet.RoleName(who.GetRole()), fleet.RoleName(weakest(allowed))))
+	case slices.Contains(aboutEveryService, r.URL.Path):
+		err = rights.Require(who, api.Role_ROLE_VIEW, "")
 	}
-	return who, forwarded, nil
+	return who, forwarded, err
 }
 
 // isController reports whether the caller is a controller. A certificate from before a key rotation could have been

@@ -47,7 +47,7 @@ func TestEveryCallSaysWhoMayMakeIt(t *testing.T) {
 func TestAStolenCredentialOrdersNothing(t *testing.T) {
 	fleet := devtest.Start(t)
 	admin := load(t, fleet.Admin())
-	anyNode := []string{"Enrol", "Renew", "GetRoster"}
+	anyNode := []string{"Enrol", "Renew", "GetRoster", "ListProviders", "SignIn"}
 	reads := slices.Concat(anyNode, []string{"Get*", "List*", "Watch*", "Describe"})
 	may := map[*identity.Identity][]string{
 		load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_HOST)[0].Name)):  append(anyNode, "FetchSecrets"),
@@ -139,7 +139,7 @@ func post(t *testing.T, web *http.Client, to *api.Node, procedure string, posing
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	if procedure == apiconnect.MembershipEnrolProcedure {
+	if procedure == apiconnect.MembershipEnrolProcedure || procedure == apiconnect.MembershipSignInProcedure {
 		return 0 // Anybody may make this call. It was denied because the token is empty.
 	}
 	return response.StatusCode

@@ -26,6 +26,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/oidc"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -44,8 +45,9 @@ type Config struct {
 
 type controller struct {
 	Config
-	machine *machine
-	raft    *consensus.Node
+	machine  *machine
+	idTokens oidc.Verifier
+	raft     *consensus.Node
 	// overruling is held from writing the record of an overrule or a restore until the act has succeeded or the record
 	// has been removed, so that no record of a failed act is sent to the leader.
 	overruling sync.Mutex

@@ -115,7 +115,7 @@ func (t *term) keepEnrolling() {
 // caller's key must be the one on record.
 func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Credentials, error) {
 	t, who := termOf(ctx), caller(ctx)
-	if who == nil {
+	if who == nil || who.Session != nil {
 		return nil, refusal(&state.Rejection{Kind: state.Denied, Message: "only a node that has enrolled can renew"})
 	}
 	// Take the authority before the check below. Otherwise the first rotation could come between the two, and an admin

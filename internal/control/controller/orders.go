@@ -13,7 +13,6 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -152,13 +151,11 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 	authority := c.Identity.Authority()
 	mac := hmac.New(sha256.New, authority.Secret())
 	mac.Write([]byte("token " + caller(ctx).Name + " " + cmp.Or(req.Key, rand.Text())))
-	token := identity.Token{Secret: mac.Sum(nil), Fingerprint: authority.Fingerprint()}
-	for _, n := range c.Identity.Servers(api.Role_ROLE_CONTROLLER) {
-		token.Controllers = append(token.Controllers, n.Address)
-	}
+	token := c.Identity.FleetAddress()
+	token.Secret, token.Fingerprint = mac.Sum(nil), authority.Fingerprint()
 
 	record := &api.Token{
-		Hash: tokenHash(token.Secret), Role: req.Role, Name: req.Name, Labels: req.Labels,
+		Hash: tokenHash(token.Secret), Role: req.Role, Name: req.Name, Labels: req.Labels, Services: req.Services,
 		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
 	}
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}

@@ -14,6 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -32,6 +33,9 @@ var errNotDurable = errors.New("the answer is not yet safe on one more controlle
 
 // order carries out a command for the caller, and returns once the result is durable.
 func (t *term) order(ctx context.Context, cmd *api.Command) (state.Result, error) {
+	if err := rights.Require(caller(ctx), api.Role_ROLE_DEPLOY, cmd.Service); err != nil {
+		return state.Result{}, err
+	}
 	if err := t.admit(ctx, cmd); err != nil {
 		return state.Result{}, refusal(err)
 	}

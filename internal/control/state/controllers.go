@@ -71,7 +71,12 @@ func (s *State) recoverMemberList(newer *api.MemberList) {
 	if newer.TokenRevocations > old.TokenRevocations {
 		s.data.Tokens = nil
 	}
+	if newer.SignOuts > old.SignOuts {
+		// The lost entries may have taken a role away, and the restored grants would give it back.
+		s.data.Access = nil
+	}
 	s.reissueMemberList(func(r *api.MemberList) {
+		r.SignOuts = max(r.SignOuts, newer.SignOuts)
 		r.RevokedKeys, r.TokenRevocations, r.Limits, r.Keys = newer.RevokedKeys, newer.TokenRevocations, newer.Limits, newer.Keys
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -47,6 +48,9 @@ func (s *State) createToken(by string, t *api.Token) error {
 	if t.Role < api.Role_ROLE_RELAY || t.Role > api.Role_ROLE_ADMIN {
 		return reject(Invalid, "a token's role must be host, relay, store, builder, view, deploy or admin")
 	}
+	if err := fleet.CheckScope(t.Role, t.Services); err != nil {
+		return reject(Invalid, "%v", err)
+	}
 	if t.TtlMs <= 0 || t.TtlMs > MaxTokenLife.Milliseconds() {
 		return reject(Invalid, "a token must expire, after %v at most", MaxTokenLife)
 	}
@@ -57,8 +61,9 @@ func (s *State) createToken(by string, t *api.Token) error {
 	t = proto.CloneOf(t)
 	t.Created = s.data.Now
 	s.data.Tokens = append(s.data.Tokens, t)
-	s.record(by, "created a %s token good for %v%s%s", fleet.RoleName(t.Role), fleet.Millis(t.TtlMs),
-		suffix(", for ", t.Name), suffix(", limited to ", fleet.DescribeSelector(t.Labels)))
+	s.record(by, "created a %s token good for %v%s%s%s", fleet.RoleName(t.Role), fleet.Millis(t.TtlMs),
+		suffix(", for ", t.Name), suffix(", limited to ", fleet.DescribeSelector(t.Labels)),
+		suffix(", limited to the services ", strings.Join(t.Services, ", ")))
 	return nil
 }
 
@@ -102,6 +107,10 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 	n := &api.Node{
 		Name: asked.GetName(), Role: token.Role, Region: asked.GetRegion(), Rack: asked.GetRack(),
 		Address: asked.GetAddress(), Labels: asked.GetLabels(), PublicKey: asked.GetPublicKey(),
+	}
+	if len(token.Services) > 0 {
+		n.Role = api.Role_ROLE_UNSPECIFIED
+		fleet.GiveRole(n, token.Role, token.Services)
 	}
 	if asked.GetRole() != api.Role_ROLE_UNSPECIFIED && asked.GetRole() != token.Role {
 		return nil, reject(Denied, "the token is for a %s: make one with `fleetwave token create --role %s`",
@@ -191,6 +200,10 @@ func (s *State) UnknownCaller(who *api.Node) *api.Node {
 func (s *State) AdmitCaller(who *api.Node, cmd *api.Command) (introduce bool, err error) {
 	switch {
 	case s.UnknownCaller(who) == nil:
+		return false, nil
+	case who.Session != nil && (who.Generation < s.data.MemberList.Keys.GetGeneration() || who.Session.SignOuts < s.data.MemberList.SignOuts):
+		return false, reject(Denied, "the session of %s has been ended: sign in again with `fleetwave login`", who.Name)
+	case who.Session != nil:
 		return false, nil
 	case who.Generation < s.data.MemberList.Keys.GetGeneration():
 		return false, reject(Denied, "the fleet's keys have been rotated, and it does not know this key as that of %s %s: enrol again",

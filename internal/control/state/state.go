@@ -171,6 +171,8 @@ func (s *State) carryOut(cmd *api.Command) Result {
 		s.data.Tokens = nil
 		s.reissueMemberList(func(r *api.MemberList) { r.TokenRevocations++ })
 		s.record(cmd.By, "revoked every token")
+	case *api.Command_SetAccess:
+		err = s.setAccess(cmd.By, kind.SetAccess)
 	case *api.Command_SetLimits:
 		err = s.setLimits(cmd.By, kind.SetLimits)
 	case *api.Command_RotateKeys:

@@ -38,6 +38,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/uplink"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -155,7 +156,8 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 // logsHandler serves build logs. Only builders write them, so only builders may send large requests.
 func logsHandler(logs apiconnect.BuildLogsHandler) http.Handler {
 	_, large := apiconnect.NewBuildLogsHandler(logs, connect.WithReadMaxBytes(fleet.MaxRequestBytes))
-	_, small := apiconnect.NewBuildLogsHandler(logs, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes))
+	_, small := apiconnect.NewBuildLogsHandler(logs, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes),
+		rights.Enforce(wire.Caller))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if wire.Caller(r.Context()).GetRole() == api.Role_ROLE_BUILDER {
 			large.ServeHTTP(w, r)

@@ -32,6 +32,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -88,7 +89,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer server.Close()
 	mux := http.NewServeMux()
-	mux.Handle(apiconnect.NewHostHandler(hostAPI{services, lacks}, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes)))
+	mux.Handle(apiconnect.NewHostHandler(hostAPI{services, lacks}, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes),
+		rights.Enforce(wire.Caller)))
 	server.HTTP(mux)
 
 	payload := newSwarmPayload(transfer.New(transfer.Config{

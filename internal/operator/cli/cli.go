@@ -107,7 +107,8 @@ func (a *app) root() *cobra.Command {
 		a.commitsCommand(), a.hostsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
 	group("Intervene:", slices.Concat([]*cobra.Command{a.rollbackCommand()}, a.steerCommands(),
 		[]*cobra.Command{a.rebuildCommand(), a.freezeCommand(), a.thawCommand(), a.unbarCommand(), a.deleteCommand()})...)
-	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.loginCommand(), a.contextCommand(),
+	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.accessCommand(), a.loginCommand(), a.whoamiCommand(),
+		a.contextCommand(),
 		a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand())
 	group("Run a node:", a.roleCommands()...)
 	root.AddCommand(a.versionCommand())
@@ -175,7 +176,7 @@ func (a *app) connect() error {
 		return err
 	}
 	a.client = client.New(a.id)
-	return nil
+	return a.id.CheckSession(a.id.Certificate().Leaf)
 }
 
 // orderError gives a failed order its exit code: refused if it will certainly never run, and otherwise unknown.

@@ -14,10 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
-	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -87,7 +84,7 @@ func (a *app) findIdentity() (string, error) {
 		return saved.folder(name)
 	}
 	return "", errors.New(
-		"no credentials: give --identity FOLDER, set $" + identityEnv + ", or run `fleetwave login` with a token")
+		"no credentials: give --identity FOLDER, set $" + identityEnv + ", or run `fleetwave login`")
 }
 
 func completeContexts(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
@@ -157,54 +154,4 @@ func (a *app) showContexts(saved *contexts) error {
 		t.add(mark, name, saved.Folders[name])
 	}
 	return a.showf(saved, "%s", t)
-}
-
-func (a *app) loginCommand() *cobra.Command {
-	var token, region string
-	c := command("login NAME", "Join a fleet as an operator, with a token from an admin",
-		func(ctx context.Context, args []string) error {
-			if token = cmp.Or(hideArgument(token), os.Getenv(tokenEnv)); token == "" {
-				return usageError(
-					"give --token, or set $%s. An admin makes one with `fleetwave token create --role deploy`", tokenEnv)
-			}
-			enrol := func(dir string) (*api.Node, error) {
-				if _, err := identity.Load(dir); err == nil {
-					return nil, fmt.Errorf(
-						"%s already holds credentials: remove it, or choose another --context or --identity", dir)
-				}
-				id, err := client.Enrol(ctx, dir, token, &api.Node{Name: args[0], Region: region})
-				if err != nil {
-					return nil, err
-				}
-				return id.Node(), nil
-			}
-			if a.identityDir != "" {
-				node, err := enrol(a.identityDir)
-				if err != nil {
-					return err
-				}
-				return a.showf(node, "%s has the role %s. The credentials are in %s.",
-					node.Name, fleet.RoleName(node.Role), a.identityDir)
-			}
-
-			name := cmp.Or(a.contextName, "default")
-			saved, err := loadContexts()
-			if err = errors.Join(err, fleet.CheckName("context", name)); err != nil {
-				return err
-			}
-			saved.Current = name
-			saved.Folders[name] = filepath.Join(filepath.Dir(saved.path), "identities", name)
-			node, err := enrol(saved.Folders[name])
-			if err == nil {
-				err = saved.save()
-			}
-			if err != nil {
-				return err
-			}
-			return a.showf(node, "%s has the role %s. The current context is %s.",
-				node.Name, fleet.RoleName(node.Role), name)
-		})
-	c.Flags().StringVar(&token, "token", "", "the `token` (or $"+tokenEnv+")")
-	c.Flags().StringVar(&region, "region", "", "the `region` whose servers to ask first")
-	return c
 }

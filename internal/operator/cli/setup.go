@@ -51,9 +51,9 @@ func (a *app) fleetCommand() *cobra.Command {
 
 func (a *app) tokenCommand() *cobra.Command {
 	var (
-		roleName, name string
-		ttl            time.Duration
-		labels         []string
+		roleName, name   string
+		ttl              time.Duration
+		labels, services []string
 	)
 	create := a.order("create", "Print a token with which nodes or operators can join",
 		func(ctx context.Context, key string, _ []string) error {
@@ -64,7 +64,7 @@ func (a *app) tokenCommand() *cobra.Command {
 			if err != nil {
 				return usageError("%w", err)
 			}
-			request := &api.CreateTokenRequest{Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name}
+			request := &api.CreateTokenRequest{Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name, Services: services}
 			if len(labels) > 0 {
 				if request.Labels, err = parseSelector(labels); err != nil {
 					return err
@@ -80,6 +80,7 @@ func (a *app) tokenCommand() *cobra.Command {
 		"the `role` that the token grants: host, relay, store, builder, view, deploy or admin")
 	create.Flags().DurationVar(&ttl, "ttl", time.Hour, "how long the token is valid")
 	create.Flags().StringVar(&name, "name", "", "enrol this `name` only, and replace its key if it has one")
+	create.Flags().StringSliceVar(&services, "service", nil, "limit the role view or deploy to this `service`; may be repeated")
 	create.Flags().StringArrayVar(&labels, "label", nil,
 		"enrol only nodes with this label, as `KEY=VALUE[,VALUE]`, and with no labels but those given; may be repeated")
 	create.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(

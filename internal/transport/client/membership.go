@@ -2,13 +2,11 @@ package client
 
 import (
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,7 +16,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
-	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 const (
@@ -50,27 +47,19 @@ func Enrol(ctx context.Context, dir, token string, node *api.Node) (*identity.Id
 	}
 	request := t.Enrolment(node, key)
 
-	var (
-		roots       atomic.Pointer[[]*x509.Certificate]
-		controllers []*api.Node
-	)
-	for _, address := range t.Controllers {
-		controllers = append(controllers, &api.Node{Address: address})
-	}
-	c := newClient(wire.EnrolmentClient(t, roots.Store), func() []*api.Node { return controllers })
-	c.Patience = DefaultPatience
+	c := NewAnonymous(t)
 	defer c.Close()
 
 	for {
 		credentials, err := c.Enrol(ctx, request)
 		switch {
 		case err == nil:
-			id, err := identity.New(key, *roots.Load(), credentials)
+			id, err := identity.New(key, *c.roots.Load(), credentials)
 			if err == nil && dir != "" {
 				err = id.SaveTo(dir)
 			}
 			return id, err
-		case errors.Is(err, identity.ErrStranger) && roots.Load() == nil:
+		case errors.Is(err, identity.ErrStranger) && c.roots.Load() == nil:
 			return nil, fmt.Errorf(
 				"the controllers at %v are not of the fleet that made this token: create a new token", t.Controllers)
 		case connect.CodeOf(err) != connect.CodeUnavailable || ctx.Err() != nil:
@@ -102,9 +91,10 @@ func (c *Client) RenewNow(ctx context.Context, address string) error {
 	return c.id.AdoptCredentials(credentials)
 }
 
-// RenewalDue reports whether enough of a certificate's life has passed, or the fleet has newer keys.
+// RenewalDue reports whether enough of a certificate's life has passed, or the fleet has newer keys. A session is
+// never renewed.
 func RenewalDue(id *identity.Identity) bool {
-	return id.Superseded() || id.Expires().Sub(clock.Wall()) < identity.RenewBefore
+	return id.Node().Session == nil && (id.Superseded() || id.Expires().Sub(clock.Wall()) < identity.RenewBefore)
 }
 
 // KeepRenewed renews the certificate whenever that is due, until the context ends. A controller needs nobody's help, so

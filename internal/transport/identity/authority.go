@@ -95,6 +95,10 @@ func (a *Authority) Issue(n *api.Node) ([]byte, error) { return a.IssueAt(n, clo
 
 // IssueAt is Issue as of another time.
 func (a *Authority) IssueAt(n *api.Node, now time.Time) ([]byte, error) {
+	return a.issue(n, now.Add(CertificateLife))
+}
+
+func (a *Authority) issue(n *api.Node, expires time.Time) ([]byte, error) {
 	if err := fleet.CheckNode(n); err != nil {
 		return nil, err
 	}
@@ -109,7 +113,7 @@ func (a *Authority) IssueAt(n *api.Node, now time.Time) ([]byte, error) {
 		URIs:    []*url.URL{describe(n)},
 		// Backdate the certificate. Otherwise an issuer whose clock ran ahead would lock the node out.
 		NotBefore:   a.roots[0].NotBefore,
-		NotAfter:    now.Add(CertificateLife),
+		NotAfter:    expires,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 	}

@@ -19,6 +19,10 @@ import (
 const (
 	uriScheme   = "fleetwave"
 	labelPrefix = "label."
+	// An operator whose role is limited has "scope.search=deploy" for each service, and "scope.=view" for all others.
+	scopePrefix = "scope."
+	// sessionField marks a certificate that comes from a sign-in, and holds Session.SignOuts.
+	sessionField = "session"
 )
 
 func describe(n *api.Node) *url.URL {
@@ -33,6 +37,15 @@ func describe(n *api.Node) *url.URL {
 	}
 	for key, value := range n.Labels {
 		query.Set(labelPrefix+key, value)
+	}
+	if n.Scope != nil {
+		query.Set(scopePrefix, fleet.RoleName(n.Scope.Everywhere))
+		for service, role := range n.Scope.Services {
+			query.Set(scopePrefix+service, fleet.RoleName(role))
+		}
+	}
+	if n.Session != nil {
+		query.Set(sessionField, strconv.FormatUint(uint64(n.Session.SignOuts), 10))
 	}
 	return &url.URL{Scheme: uriScheme, Opaque: fleet.RoleName(n.Role), RawQuery: query.Encode()}
 }
@@ -55,6 +68,8 @@ func PeerOf(cert *x509.Certificate) (*api.Node, error) {
 		Rack:      query.Get("rack"),
 		Address:   query.Get("address"),
 		PublicKey: key,
+		Scope:     scopeOf(query),
+		Session:   sessionOf(cert),
 	}
 	if query.Has("number") {
 		number, err := strconv.ParseUint(query.Get("number"), 10, 32)
@@ -72,4 +87,32 @@ func PeerOf(cert *x509.Certificate) (*api.Node, error) {
 		}
 	}
 	return n, nil
+}
+
+func scopeOf(query url.Values) *api.Scope {
+	if !query.Has(scopePrefix) {
+		return nil
+	}
+	scope := &api.Scope{Services: map[string]api.Role{}}
+	for field := range query {
+		role, _ := fleet.ParseRole(query.Get(field)) // "unspecified" gives no role, as it should.
+		if service, ok := strings.CutPrefix(field, scopePrefix); ok && service == "" {
+			scope.Everywhere = role
+		} else if ok {
+			scope.Services[service] = role
+		}
+	}
+	return scope
+}
+
+// sessionOf returns nil unless the certificate comes from a sign-in.
+func sessionOf(cert *x509.Certificate) *api.Session {
+	if len(cert.URIs) != 1 {
+		return nil
+	}
+	signOuts, err := strconv.ParseUint(cert.URIs[0].Query().Get(sessionField), 10, 32)
+	if err != nil {
+		return nil
+	}
+	return &api.Session{SignOuts: uint32(signOuts)}
 }

@@ -129,6 +129,9 @@ func (id *Identity) StillGood(cert *x509.Certificate) error {
 	if key, _ := cert.PublicKey.(ed25519.PublicKey); id.Revoked(key) {
 		return fmt.Errorf("the key of %s is %w: it must enrol again, with a new token", cert.Subject.CommonName, ErrRevoked)
 	}
+	if err := id.CheckSession(cert); err != nil {
+		return err
+	}
 	if err := inDate(cert); err != nil || id.roots.Load().issuerOf(cert) >= int(id.oldestTrusted()) {
 		return err
 	}

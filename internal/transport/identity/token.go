@@ -41,6 +41,15 @@ func (t Token) String() string {
 	return text + "." + tokenEncoding.EncodeToString(sum[:checksumBytes])
 }
 
+// FleetAddress returns a token without a secret. It says where this identity's fleet is, and how to recognise it.
+func (id *Identity) FleetAddress() Token {
+	address := Token{Fingerprint: Fingerprint(id.roots.Load().newest())}
+	for _, n := range id.Servers(api.Role_ROLE_CONTROLLER) {
+		address.Controllers = append(address.Controllers, n.Address)
+	}
+	return address
+}
+
 // ParseToken is the inverse of String.
 func ParseToken(text string) (Token, error) {
 	text = strings.TrimSpace(text)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,6 +35,11 @@ const (
 	// anonymousLifetime is how long a caller without a good certificate may stay connected.
 	anonymousLifetime = time.Minute
 )
+
+// anonymousProcedures are the calls that need no certificate, because their purpose is to get one.
+var anonymousProcedures = []string{
+	apiconnect.MembershipEnrolProcedure, apiconnect.MembershipListProvidersProcedure, apiconnect.MembershipSignInProcedure,
+}
 
 var httpProtocols = []string{"h2", "http/1.1"}
 
@@ -172,7 +178,7 @@ func (g *authHandler) authenticate(r *http.Request) (context.Context, error) {
 	switch {
 	case Caller(ctx) != nil:
 		return ctx, g.id.StillGood(chain[0])
-	case len(chain) == 0 && r.URL.Path == apiconnect.MembershipEnrolProcedure:
+	case len(chain) == 0 && slices.Contains(anonymousProcedures, r.URL.Path):
 		return ctx, nil
 	case len(chain) == 0:
 		return nil, errors.New("this call needs a client certificate: cert.pem and key.pem, from an identity's folder")

@@ -1,0 +1,137 @@
+package oidc
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+
+	gooidc "github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A Flow is one person's sign-in through a browser: the authorisation code flow with PKCE, for a client with no secret.
+type Flow struct {
+	// Link is where to send the browser. The provider sends it back to the redirect URL, with State in the query.
+	Link, State string
+
+	provider            *api.Provider
+	redirectURL         string
+	codeVerifier, nonce string
+}
+
+// Begin starts a sign-in that will return to redirectURL.
+func Begin(ctx context.Context, provider *api.Provider, redirectURL string) (*Flow, error) {
+	found, _, err := discover(ctx, provider)
+	if err != nil {
+		return nil, err
+	}
+	f := &Flow{
+		State: rand.Text(), provider: provider, redirectURL: redirectURL, codeVerifier: oauth2.GenerateVerifier(), nonce: rand.Text(),
+	}
+	f.Link = clientConfig(provider, found, redirectURL).AuthCodeURL(f.State,
+		oauth2.S256ChallengeOption(f.codeVerifier), gooidc.Nonce(f.nonce))
+	return f, nil
+}
+
+// Finish takes the query with which the browser came back, and returns the person's ID token.
+func (f *Flow) Finish(ctx context.Context, query url.Values) (string, error) {
+	if query.Get("state") != f.State {
+		return "", errors.New("this answer belongs to another sign-in: start again")
+	}
+	if query.Has("error") {
+		return "", fmt.Errorf("%s refused the sign-in: %.300s", f.provider.Name, cmp.Or(query.Get("error_description"), query.Get("error")))
+	}
+	found, ctx, err := discover(ctx, f.provider)
+	if err != nil {
+		return "", err
+	}
+	config := clientConfig(f.provider, found, f.redirectURL)
+	idToken, err := idTokenIn(config.Exchange(ctx, query.Get("code"), oauth2.VerifierOption(f.codeVerifier)))
+	if err != nil {
+		return "", err
+	}
+	// The leader verifies the token again, but only this process knows the nonce.
+	token, err := found.Verifier(&gooidc.Config{ClientID: f.provider.ClientId}).Verify(ctx, idToken)
+	if err != nil {
+		return "", explain(f.provider, err)
+	}
+	if token.Nonce != f.nonce {
+		return "", errors.New("the ID token was issued for another sign-in: start again")
+	}
+	return idToken, nil
+}
+
+// ByBrowser signs in through a browser on this machine, which returns to a port on loopback. It passes open the link to visit.
+func ByBrowser(ctx context.Context, provider *api.Provider, open func(link string)) (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	defer listener.Close()
+	flow, err := Begin(ctx, provider, "http://"+listener.Addr().String()+"/callback")
+	if err != nil {
+		return "", err
+	}
+
+	answers := make(chan url.Values, 1)
+	server := &http.Server{ReadHeaderTimeout: requestTimeout, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("state") != flow.State {
+			http.NotFound(w, r)
+			return
+		}
+		fmt.Fprintln(w, "You can close this page, and return to the terminal.")
+		select {
+		case answers <- r.URL.Query():
+		default:
+		}
+	})}
+	go server.Serve(listener)
+	open(flow.Link)
+	select {
+	case query := <-answers:
+		return flow.Finish(ctx, query)
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}
+
+// ByDeviceCode signs in where there is no browser. It passes show a link and a code to enter there, on any other device.
+func ByDeviceCode(ctx context.Context, provider *api.Provider, show func(link, code string)) (string, error) {
+	found, ctx, err := discover(ctx, provider)
+	if err != nil {
+		return "", err
+	}
+	config := clientConfig(provider, found, "")
+	if config.Endpoint.DeviceAuthURL == "" {
+		return "", fmt.Errorf("%s does not offer device codes: sign in on a machine that has a browser", provider.Name)
+	}
+	device, err := config.DeviceAuth(ctx)
+	if err != nil {
+		return "", fmt.Errorf("asking %s for a device code: %w", provider.Name, err)
+	}
+	show(cmp.Or(device.VerificationURIComplete, device.VerificationURI), device.UserCode)
+	return idTokenIn(config.DeviceAccessToken(ctx, device))
+}
+
+func clientConfig(provider *api.Provider, found *gooidc.Provider, redirectURL string) *oauth2.Config {
+	endpoint := found.Endpoint()
+	endpoint.AuthStyle = oauth2.AuthStyleInParams
+	return &oauth2.Config{ClientID: provider.ClientId, Endpoint: endpoint, RedirectURL: redirectURL, Scopes: provider.Scopes}
+}
+
+func idTokenIn(answer *oauth2.Token, err error) (string, error) {
+	if err != nil {
+		return "", fmt.Errorf("the identity provider gave no token: %w", err)
+	}
+	if idToken, ok := answer.Extra("id_token").(string); ok {
+		return idToken, nil
+	}
+	return "", errors.New("the identity provider gave no ID token: its scopes must include openid")
+}

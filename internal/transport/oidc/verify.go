@@ -1,0 +1,173 @@
+// Package oidc speaks OpenID Connect to identity providers. The command line and the dashboard use it to get a person's
+// ID token, and the leader to verify one. Nothing else in Fleetwave depends on a provider, so one that is down stops only
+// new sign-ins.
+package oidc
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	gooidc "github.com/coreos/go-oidc/v3/oidc"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+)
+
+const (
+	// requestTimeout bounds one request to a provider. A sign-in makes two at most.
+	requestTimeout = 5 * time.Second
+	// keysLife is how long a provider's signing keys are cached. It bounds how long a key that it has withdrawn is accepted.
+	keysLife = 15 * time.Minute
+)
+
+// ErrProviderDown means that a token could not be checked, and may well be good.
+var ErrProviderDown = errors.New("the identity provider cannot be reached")
+
+// A Verifier checks ID tokens. It is safe for concurrent use, and its zero value is ready.
+type Verifier struct {
+	mu    sync.Mutex
+	known map[string]*discovered // by issuer
+}
+
+type discovered struct {
+	verifier *gooidc.IDTokenVerifier
+	ca       string
+	at       time.Time
+}
+
+// Verify returns the account that an ID token belongs to, and its provider. The error tells the token's holder what is wrong.
+func (v *Verifier) Verify(ctx context.Context, providers []*api.Provider, idToken string) (fleet.Account, *api.Provider, error) {
+	provider, err := claimedProvider(providers, idToken)
+	if err != nil {
+		return fleet.Account{}, nil, err
+	}
+	verifier, err := v.verifierFor(ctx, provider)
+	if err != nil {
+		return fleet.Account{}, nil, err
+	}
+	token, err := verifier.Verify(ctx, idToken)
+	if err != nil {
+		return fleet.Account{}, nil, explain(provider, err)
+	}
+	if !slices.Contains(token.Audience, provider.Audience) {
+		return fleet.Account{}, nil, fmt.Errorf("the ID token is for the audience %q, and this fleet is %q: ask %s for one with that audience",
+			strings.Join(token.Audience, ", "), provider.Audience, provider.Name)
+	}
+	account, err := accountOf(provider, token)
+	return account, provider, err
+}
+
+// claimedProvider reads a token's issuer without verifying it, to learn whose keys to verify it with.
+func claimedProvider(providers []*api.Provider, idToken string) (*api.Provider, error) {
+	var claims struct{ Iss string }
+	parts := strings.Split(idToken, ".")
+	if len(parts) != 3 {
+		return nil, errors.New("that is not an ID token, which has three parts separated by dots")
+	}
+	payload, _ := base64.RawURLEncoding.DecodeString(parts[1])
+	if json.Unmarshal(payload, &claims) != nil {
+		return nil, errors.New("the ID token is damaged: its claims cannot be read")
+	}
+	for _, provider := range providers {
+		if provider.Issuer == claims.Iss {
+			return provider, nil
+		}
+	}
+	return nil, fmt.Errorf("the ID token is from %.200q, which is not a provider of this fleet: see `fleetwave access`", claims.Iss)
+}
+
+func (v *Verifier) verifierFor(ctx context.Context, provider *api.Provider) (*gooidc.IDTokenVerifier, error) {
+	v.mu.Lock()
+	known := v.known[provider.Issuer]
+	v.mu.Unlock()
+	if known != nil && known.ca == provider.Ca && time.Since(known.at) < keysLife {
+		return known.verifier, nil
+	}
+
+	found, _, err := discover(ctx, provider)
+	if err != nil {
+		return nil, err
+	}
+	// Verify checks the audience itself, to give a clearer message.
+	verifier := found.Verifier(&gooidc.Config{SkipClientIDCheck: true, Now: clock.Wall})
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.known == nil {
+		v.known = map[string]*discovered{}
+	}
+	v.known[provider.Issuer] = &discovered{verifier: verifier, ca: provider.Ca, at: time.Now()}
+	return verifier, nil
+}
+
+// discover fetches a provider's configuration. Requests made with the context that it returns trust the provider's roots.
+func discover(ctx context.Context, provider *api.Provider) (*gooidc.Provider, context.Context, error) {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DisableKeepAlives = true
+	if provider.Ca != "" {
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM([]byte(provider.Ca))
+	}
+	ctx = gooidc.ClientContext(ctx, &http.Client{Transport: transport, Timeout: requestTimeout})
+	found, err := gooidc.NewProvider(ctx, provider.Issuer)
+	if err != nil {
+		return nil, nil, providerDown(provider, err)
+	}
+	return found, ctx, nil
+}
+
+func providerDown(provider *api.Provider, cause error) error {
+	return fmt.Errorf("%w (%s: %.300v); rollouts, sessions and key files are not affected", ErrProviderDown, provider.Name, cause)
+}
+
+// explain turns the library's reason for rejecting a token into advice.
+func explain(provider *api.Provider, err error) error {
+	if expired, ok := errors.AsType[*gooidc.TokenExpiredError](err); ok {
+		return fmt.Errorf("the ID token expired at %s: get a new one", expired.Expiry.UTC().Format(time.RFC3339))
+	}
+	// The library has no error types for these two.
+	switch text := err.Error(); {
+	case strings.Contains(text, "fetching keys"):
+		return providerDown(provider, err)
+	case strings.Contains(text, "signature"):
+		return fmt.Errorf("the ID token does not bear the signature of %s: it is forged or damaged", provider.Name)
+	}
+	return fmt.Errorf("the ID token is not valid: %.300v", err)
+}
+
+func accountOf(provider *api.Provider, token *gooidc.IDToken) (fleet.Account, error) {
+	var claims map[string]json.RawMessage
+	if err := token.Claims(&claims); err != nil {
+		return fleet.Account{}, fmt.Errorf("reading the ID token's claims: %w", err)
+	}
+	account := fleet.Account{Provider: provider.Name, Claims: map[string]string{}}
+	for name, raw := range claims {
+		// A number or a truth value is compared as it is written.
+		text := string(raw)
+		_ = json.Unmarshal(raw, &text)
+		account.Claims[name] = text
+	}
+	if group, ok := account.Claims[provider.GroupsClaim]; ok && json.Unmarshal(claims[provider.GroupsClaim], &account.Groups) != nil {
+		account.Groups = []string{group}
+	}
+
+	account.User = account.Claims[provider.UserClaim]
+	switch {
+	case account.User == "" || account.User == "null":
+		return account, fmt.Errorf("the ID token has no claim %q: an admin must change the provider's scopes or user_claim",
+			provider.UserClaim)
+	case provider.UserClaim == "email" && account.Claims["email_verified"] == "false":
+		return account, fmt.Errorf("%s has not verified the address %.200q", provider.Name, account.User)
+	}
+	return account, nil
+}
