@@ -5087,7 +5087,9 @@ type ExtendClaimRequest struct {
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Commit  string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The builder is not building the commit, but is about to push its revert.
-	Revert        bool `protobuf:"varint,20,opt,name=revert,proto3" json:"revert,omitempty"`
+	Revert bool `protobuf:"varint,20,opt,name=revert,proto3" json:"revert,omitempty"`
+	// The builder has built the commit, and is about to upload it.
+	Upload        bool `protobuf:"varint,100,opt,name=upload,proto3" json:"upload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5143,10 +5145,19 @@ func (x *ExtendClaimRequest) GetRevert() bool {
 	return false
 }
 
+func (x *ExtendClaimRequest) GetUpload() bool {
+	if x != nil {
+		return x.Upload
+	}
+	return false
+}
+
 type ExtendClaimResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The claim has ended: another builder has the commit, or it no longer needs building.
-	Lost          bool `protobuf:"varint,1,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,1,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Other uploads are to go first. The builder should ask again shortly.
+	Wait          bool `protobuf:"varint,100,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5184,6 +5195,13 @@ func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
 func (x *ExtendClaimResponse) GetLost() bool {
 	if x != nil {
 		return x.Lost
+	}
+	return false
+}
+
+func (x *ExtendClaimResponse) GetWait() bool {
+	if x != nil {
+		return x.Wait
 	}
 	return false
 }
@@ -5681,13 +5699,15 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\aculprit\x18\x02 \x01(\tR\aculprit\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\"^\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\"v\n" +
 	"\x12ExtendClaimRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x16\n" +
-	"\x06revert\x18\x14 \x01(\bR\x06revert\")\n" +
+	"\x06revert\x18\x14 \x01(\bR\x06revert\x12\x16\n" +
+	"\x06upload\x18d \x01(\bR\x06upload\"=\n" +
 	"\x13ExtendClaimResponse\x12\x12\n" +
-	"\x04lost\x18\x01 \x01(\bR\x04lost\"\xc8\x01\n" +
+	"\x04lost\x18\x01 \x01(\bR\x04lost\x12\x12\n" +
+	"\x04wait\x18d \x01(\bR\x04wait\"\xc8\x01\n" +
 	"\x13FinishCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +

@@ -2683,8 +2683,8 @@ type Stage struct {
 	// A host sets this on a good build that it should already be running, as after a rollback. The build is then fetched
 	// before those of other services.
 	Urgent bool `protobuf:"varint,4,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// So few hosts fetch this build that their neighbours will not have it, and they should go to the stores at once.
-	FromStores    bool `protobuf:"varint,100,opt,name=from_stores,json=fromStores,proto3" json:"from_stores,omitempty"`
+	// Only the hosts of one assignment's group fetch this build, so they use the group's own swarm.
+	ForGroup      bool `protobuf:"varint,100,opt,name=for_group,json=forGroup,proto3" json:"for_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2747,9 +2747,9 @@ func (x *Stage) GetUrgent() bool {
 	return false
 }
 
-func (x *Stage) GetFromStores() bool {
+func (x *Stage) GetForGroup() bool {
 	if x != nil {
-		return x.FromStores
+		return x.ForGroup
 	}
 	return false
 }
@@ -4306,15 +4306,14 @@ const file_fleet_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12\x18\n" +
 	"\arollout\x18\x05 \x01(\tR\arollout\x12\x16\n" +
 	"\x06commit\x18\x06 \x01(\tR\x06commit\x12+\n" +
-	"\x11settings_revision\x18Z \x01(\rR\x10settingsRevision\"\x89\x01\n" +
+	"\x11settings_revision\x18Z \x01(\rR\x10settingsRevision\"\x85\x01\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
-	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1f\n" +
-	"\vfrom_stores\x18d \x01(\bR\n" +
-	"fromStores\"\x8a\x05\n" +
+	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
+	"\tfor_group\x18d \x01(\bR\bforGroup\"\x8a\x05\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +

@@ -38,7 +38,9 @@ type Neighbourhood struct {
 	// The pieces that the region's other gateway groups bring in. Bit n stands for every piece whose number is n, modulo 64.
 	OtherGroupsPieces uint64 `protobuf:"fixed64,6,opt,name=other_groups_pieces,json=otherGroupsPieces,proto3" json:"other_groups_pieces,omitempty"`
 	// The rack gateways and gateways that are neighbours only so that their claims are heard.
-	Quiet         []string `protobuf:"bytes,7,rep,name=quiet,proto3" json:"quiet,omitempty"`
+	Quiet []string `protobuf:"bytes,7,rep,name=quiet,proto3" json:"quiet,omitempty"`
+	// The host's place among the hosts of its assignment's group, for builds that only they fetch. Absent for most hosts.
+	Group         *Neighbourhood `protobuf:"bytes,100,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +124,13 @@ func (x *Neighbourhood) GetQuiet() []string {
 	return nil
 }
 
+func (x *Neighbourhood) GetGroup() *Neighbourhood {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 // What a peer sends in answer to a request for a build's manifest.
 type SignedManifest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -189,7 +198,7 @@ var File_swarm_proto protoreflect.FileDescriptor
 
 const file_swarm_proto_rawDesc = "" +
 	"\n" +
-	"\vswarm.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\x87\x02\n" +
+	"\vswarm.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\xba\x02\n" +
 	"\rNeighbourhood\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x122\n" +
 	"\n" +
@@ -199,7 +208,8 @@ const file_swarm_proto_rawDesc = "" +
 	"\bgateways\x18\x04 \x03(\tR\bgateways\x12!\n" +
 	"\fregion_hosts\x18\x05 \x01(\rR\vregionHosts\x12.\n" +
 	"\x13other_groups_pieces\x18\x06 \x01(\x06R\x11otherGroupsPieces\x12\x14\n" +
-	"\x05quiet\x18\a \x03(\tR\x05quiet\"\x89\x01\n" +
+	"\x05quiet\x18\a \x03(\tR\x05quiet\x121\n" +
+	"\x05group\x18d \x01(\v2\x1b.fleetwave.v1.NeighbourhoodR\x05group\"\x89\x01\n" +
 	"\x0eSignedManifest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x122\n" +
 	"\tsignature\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\tsignature\x12'\n" +
@@ -226,12 +236,13 @@ var file_swarm_proto_goTypes = []any{
 }
 var file_swarm_proto_depIdxs = []int32{
 	2, // 0: fleetwave.v1.Neighbourhood.neighbours:type_name -> fleetwave.v1.Node
-	3, // 1: fleetwave.v1.SignedManifest.signature:type_name -> fleetwave.v1.Signed
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 1: fleetwave.v1.Neighbourhood.group:type_name -> fleetwave.v1.Neighbourhood
+	3, // 2: fleetwave.v1.SignedManifest.signature:type_name -> fleetwave.v1.Signed
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_swarm_proto_init() }

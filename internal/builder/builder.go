@@ -23,6 +23,7 @@ import (
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/distribution/publish"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
@@ -187,11 +188,22 @@ func (o commitRegistry) RegisterBuild(ctx context.Context, req *api.RegisterBuil
 func (f fleetStores) publish(
 	ctx context.Context, service, commit string, build *artifact.Source, bases []*artifact.Source,
 ) (func(context.Context) error, error) {
+	f.awaitTurn(ctx, service, commit)
 	p, err := publish.Register(ctx, commitRegistry{f.client, commit}, f.id, service, build, bases...)
 	if err != nil {
 		return nil, err
 	}
 	return p.AwaitReady, p.Upload(ctx, nil)
+}
+
+// awaitTurn waits while the leader wants more urgent builds stored first. If the leader does not answer, it waits no longer.
+func (f fleetStores) awaitTurn(ctx context.Context, service, commit string) {
+	for {
+		answer, _ := call(ctx, f.client.ExtendClaim, &api.ExtendClaimRequest{Service: service, Commit: commit, Upload: true})
+		if !answer.GetWait() || !wait.Sleep(ctx, fleet.AskToUploadEvery) {
+			return
+		}
+	}
 }
 
 func (f fleetStores) openLog(service, commit string) io.WriteCloser {

@@ -79,6 +79,9 @@ const (
 	SupervisorKillAfter         = 10 * time.Second
 )
 
+// AskToUploadEvery is how often a builder that is waiting for its turn at the stores asks the leader again.
+const AskToUploadEvery = 100 * time.Millisecond
+
 // HoldClients is how long a supervisor keeps a client waiting for a program before it turns the client away.
 const HoldClients = 15 * time.Second
 

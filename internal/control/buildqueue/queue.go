@@ -53,6 +53,7 @@ type Queue struct {
 	lastCall time.Duration
 
 	sourceErrors map[string]sourceError // by service
+	uploads      map[string]*uploads    // by service
 }
 
 type claimKey struct{ service, commit string }
@@ -91,7 +92,7 @@ const (
 func New(state *state.State, termBegan time.Duration, missing func(build string) bool) *Queue {
 	return &Queue{
 		state: state, missing: missing, termBegan: termBegan, claims: map[claimKey]*Claim{},
-		reverting: map[string]*Claim{}, idle: map[string]time.Duration{},
+		reverting: map[string]*Claim{}, idle: map[string]time.Duration{}, uploads: map[string]*uploads{},
 		lastServed: map[string]time.Duration{}, active: map[string]time.Duration{}, sourceErrors: map[string]sourceError{},
 	}
 }

@@ -57,6 +57,7 @@ func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*
 	return readUnconfirmed(ctx, func(t *term) (*api.ExtendClaimResponse, uint64, error) {
 		return &api.ExtendClaimResponse{
 			Lost: !t.leader.ExtendClaim(t.machine.now(), caller(ctx).Name, req.Service, req.Commit),
+			Wait: req.Upload && t.leader.MustWaitToUpload(t.machine.now(), req.Service, req.Commit),
 		}, 0, nil
 	})
 }

@@ -29,7 +29,8 @@ type canaries struct {
 	groups    []*canaryGroup
 	readIndex uint64
 	// flaky are the hosts on which a build that passed has recently failed.
-	flaky *roaring.Bitmap
+	flaky    *roaring.Bitmap
+	suspects []*api.Commit
 	// runs has the runs that have not ended, by id.
 	runs map[string]*canaryRun
 	// restingUntil says, by group number, when a group whose run timed out is tried again.
@@ -88,7 +89,7 @@ func (k *canaries) read(svc *state.Service) {
 			k.noteEnded(svc, k.runs[id])
 		}
 	}
-	k.runs = runs
+	k.runs, k.suspects = runs, svc.Suspects()
 
 	k.flaky = roaring.New()
 	for _, run := range svc.CanaryRuns[max(0, len(svc.CanaryRuns)-flakyForRuns):] {

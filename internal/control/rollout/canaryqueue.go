@@ -79,6 +79,8 @@ func (k *canaries) review(svc *state.Service) canaryQueue {
 		case !needed && results.Running == nil:
 			queue.cleared[c.Seq] = true
 		case offLimits || !k.mayStart(svc, w, results):
+		case slices.Contains(k.suspects, c):
+			suspects = append(suspects, w)
 		case svc.Stageable(c):
 			shippable = append(shippable, w)
 		case waiting || c.Canary.GetResult() != api.CanaryRun_RESULT_PASSED:

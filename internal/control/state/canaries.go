@@ -44,7 +44,7 @@ func (svc *Service) canaryAssignments() (assignments []*api.Assignment) {
 		a := &api.Assignment{Hosts: g.Hosts, Group: CanaryPermitGroup(uint32(i + 1)), Release: svc.Stable(), Fallback: svc.fallback()}
 		if g.Run != nil {
 			a.Stage = []*api.Stage{newStage(g.Release.Build, g.Release.SizeBytes, g.Base)}
-			a.Stage[0].FromStores = true
+			a.Stage[0].ForGroup = true
 		}
 		if g.Run.GetOpened() != nil {
 			a.Release, a.Fallback, a.Follows = g.Release, svc.Stable(), g.PassedRelease

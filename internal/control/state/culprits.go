@@ -143,21 +143,43 @@ func (svc *Service) blame(c *api.Commit, because string, provedBy []string) {
 	}
 }
 
-// Suspects returns the recent commits that must be built or tried before a failure can be put down to one commit, oldest
-// first. Each is the parent of a commit that has failed, or has failed to build once although its parent has not.
+// Suspects returns the recent commits among which a fault must have begun, oldest first: each that has failed and has not been
+// blamed, and those between it and the last commit that passed the same test.
 func (svc *Service) Suspects() (suspects []*api.Commit) {
-	failed := func(c *api.Commit) bool {
-		return len(c.GetFailedOn()) > 0 || c.GetCanary().GetResult() == api.CanaryRun_RESULT_FAILED
-	}
+	// The commits since the last that built and the last that passed the canaries, unless one of them has failed.
+	var sinceBuilt, sincePassed suspicion
 	for _, c := range svc.CanaryWindow() {
-		if Skipped(c) || c.CulpritBecause != "" || !failed(c) {
+		if Skipped(c) {
 			continue
 		}
-		if parent := svc.Parent(c); parent != nil && !failed(parent) {
-			suspects = append(suspects, parent, c)
-		}
+		result := c.Canary.GetResult()
+		suspects = append(suspects, sinceBuilt.next(c, c.Build != "", len(c.FailedOn) > 0)...)
+		suspects = append(suspects, sincePassed.next(c, result == api.CanaryRun_RESULT_PASSED, result == api.CanaryRun_RESULT_FAILED)...)
 	}
 	return suspects
+}
+
+// A suspicion follows the results of one test along the branch.
+type suspicion struct {
+	// commits begins with the last commit that passed, and goes on with those that have no result yet.
+	commits []*api.Commit
+	// failed means that a later commit has failed, so that further failures show nothing new.
+	failed bool
+}
+
+// next takes the next commit's result, and returns the commits that it puts under suspicion.
+func (s *suspicion) next(c *api.Commit, passed, failed bool) []*api.Commit {
+	if passed {
+		*s = suspicion{}
+	}
+	if s.failed {
+		return nil
+	}
+	s.commits, s.failed = append(s.commits, c), failed
+	if !failed || c.CulpritBecause != "" {
+		return nil
+	}
+	return s.commits
 }
 
 // buildsForCanaries returns the builds that canaries run or may yet have to run.

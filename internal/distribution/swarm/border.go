@@ -49,9 +49,9 @@ func (n *Node) border(d *download, beyond tier) *border {
 		return b
 	}
 	*b = border{fresh: true, backlog: b.backlog}
-	owners, role := d.service.place.GetRackGateways(), uint64(isRackGateway)
+	owners, role := d.place.GetRackGateways(), uint64(isRackGateway)
 	if beyond == otherRegion {
-		owners, role = d.service.place.GetGateways(), isGateway
+		owners, role = d.place.GetGateways(), isGateway
 	}
 
 	// Find the other importers on this side of the border. One that has the delta base outranks one that lacks it,
@@ -109,7 +109,7 @@ func placeInLine(self string, stripe int, owners, present []string) (rank, ahead
 // are responsible for fetching from this peer.
 func (d *download) leftToOtherGatewayGroups(from *Peer) uint64 {
 	if from.tier == otherRegion || from.isStore() {
-		return d.service.place.GetOtherGroupsPieces()
+		return d.place.GetOtherGroupsPieces()
 	}
 	return 0
 }

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 const (
@@ -21,10 +23,10 @@ type download struct {
 	*build
 	service *service
 	urgent  bool
-	// fromStores means that no neighbour is expected to fetch the build, so the download acts as if it had stalled.
-	fromStores bool
-	slot       uint32  // stands for this build in messages
-	lastWatch  Message // the latest Watch message that was sent to the peers
+	// place is this node's place in the swarm that carries the build: that of the service, or of the node's group.
+	place     *api.Neighbourhood
+	slot      uint32  // stands for this build in messages
+	lastWatch Message // the latest Watch message that was sent to the peers
 
 	sources       []*source // one for each peer, nearest first
 	requested     pieceSet  // pieces with an outstanding request that has not timed out
@@ -95,7 +97,10 @@ func (n *Node) replan(now Time) {
 				b.download = &download{build: b, slot: n.lastSlot, startedAt: now, lastPieceAt: now, lastRegularPieceAt: now}
 			}
 			b.download.service, b.download.urgent = s, stage.Urgent
-			b.download.fromStores = stage.FromStores && !n.isStore()
+			b.download.place = s.place
+			if stage.ForGroup && s.place.GetGroup() != nil {
+				b.download.place = s.place.Group
+			}
 			n.downloads = append(n.downloads, b.download)
 		}
 	}
@@ -126,10 +131,10 @@ func (n *Node) replan(now Time) {
 
 // watchFlags returns the flags for this node's Watch message.
 func (n *Node) watchFlags(d *download) (flags uint64) {
-	if slices.Contains(d.service.place.GetRackGateways(), n.self.Name) {
+	if slices.Contains(d.place.GetRackGateways(), n.self.Name) {
 		flags |= isRackGateway
 	}
-	if slices.Contains(d.service.place.GetGateways(), n.self.Name) || n.isStore() {
+	if slices.Contains(d.place.GetGateways(), n.self.Name) || n.isStore() {
 		flags |= isGateway
 	}
 	if d.opened && d.pausedUntil == 0 {
@@ -246,8 +251,8 @@ func (n *Node) review(now Time) {
 			}
 			s.trusted, s.quiet = trusted, n.isQuiet(d, s)
 		}
-		d.starving = d.fromStores || now-d.lastRegularPieceAt > n.est.starvedAfter()
-		jitter := uint64(stallJitterPerHost) * uint64(max(1, d.service.place.GetRegionHosts()))
+		d.starving = now-d.lastRegularPieceAt > n.est.starvedAfter()
+		jitter := uint64(stallJitterPerHost) * uint64(max(1, d.place.GetRegionHosts()))
 		d.stalled = d.stalled && d.starving ||
 			now-d.lastPieceAt > stalledAfter+Time(hashName(n.self.Name+d.id)%jitter) && d.pausedUntil == 0
 		if d.pausedUntil != 0 && now >= d.pausedUntil {
@@ -273,7 +278,7 @@ func (n *Node) review(now Time) {
 func (n *Node) isQuiet(d *download, s *source) bool {
 	lead := n.est.maxBacklog(d, sameRegion)
 	return d.lacks > lead/8 && d.pieces-d.lacks-s.holds < lead/2 && !d.starving &&
-		slices.Contains(d.service.place.GetQuiet(), s.peer.Node.Name)
+		slices.Contains(d.place.GetQuiet(), s.peer.Node.Name)
 }
 
 // updateInterest tells the source which stripes we want announced promptly. We are not interested in stripes that

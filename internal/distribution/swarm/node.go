@@ -150,7 +150,7 @@ func (n *Node) Drop(now Time, name string) {
 func (n *Node) Neighbours() []*api.Node {
 	var all []*api.Node
 	for _, s := range n.services {
-		all = append(all, s.place.GetNeighbours()...)
+		all = slices.Concat(all, s.place.GetNeighbours(), s.place.GetGroup().GetNeighbours())
 	}
 	if n.isStore() || n.Stalled() {
 		all = append(all, n.stores...)
@@ -160,7 +160,7 @@ func (n *Node) Neighbours() []*api.Node {
 
 // Stalled reports whether some download has made no progress for so long that the node should connect to the stores.
 func (n *Node) Stalled() bool {
-	return slices.ContainsFunc(n.downloads, func(d *download) bool { return d.stalled || d.fromStores })
+	return slices.ContainsFunc(n.downloads, func(d *download) bool { return d.stalled })
 }
 
 // Described records that this node has a build's manifest, and can serve it.

@@ -145,7 +145,7 @@ func (m *Machine) Wants() (stages []*api.Stage) {
 	}
 	if r := m.assigned.Release; r != nil {
 		s := m.stage(r)
-		add(&api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: s.Base, FromStores: s.FromStores, Urgent: r.Id == m.goal.Stable.GetId()})
+		add(&api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: s.Base, ForGroup: s.ForGroup, Urgent: r.Id == m.goal.Stable.GetId()})
 	}
 	for _, s := range m.staged() {
 		add(s)

@@ -7,6 +7,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/builder"
 	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // These are as in package builder.
@@ -149,6 +150,22 @@ func (j *Job) extend(t *Term, reply func(func())) {
 	} else {
 		reply(j.End)
 	}
+}
+
+// AwaitTurn calls then once the leader lets the job upload its build, unless the job is over by then.
+func (j *Job) AwaitTurn(then func()) {
+	j.builder.call(func(t *Term, reply func(func())) {
+		mustWait := t.driver.Leader.MustWaitToUpload(t.stamp(), j.Service, j.Commit)
+		reply(func() {
+			switch {
+			case j.Over:
+			case mustWait:
+				j.builder.After(fleet.AskToUploadEvery, func() { j.AwaitTurn(then) })
+			default:
+				then()
+			}
+		})
+	}, nil)
 }
 
 // Builder is the name of the builder that has the job.

@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,7 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 	if !known || !onlyReassigns(s.goal, goal) {
 		s.commonSince = goal.Epoch
 	}
+	regrouped := !maps.Equal(groupsOf(s.goal), groupsOf(goal))
 	s.goal, s.signed, s.shares = goal, signed, fleet.Partition(goal)
 	s.scopes, s.candidates = s.shares.Scopes(), comparedCandidates(goal)
 
@@ -41,7 +43,7 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 			r.wake(h)
 		}
 	}
-	r.fleet.unplanned = r.fleet.unplanned || reselect
+	r.fleet.unplanned = r.fleet.unplanned || reselect || regrouped
 	return nil
 }
 

@@ -145,6 +145,31 @@ type plan struct {
 	selector         *api.Selector
 	selected, placed *roaring.Bitmap // the service's hosts, and those of them that are not absent
 	layout           *swarm.Layout
+	// Each of the goal's named groups has a swarm of its own too. groups is what groupsOf returned.
+	groups       map[string]string
+	groupLayouts []*swarm.Layout
+}
+
+// groupsOf returns the encoded hosts of each named group in a goal, such as a group of canaries.
+func groupsOf(goal *api.Goal) map[string]string {
+	groups := map[string]string{}
+	for _, a := range goal.GetAssignments() {
+		if a.Group != "" {
+			groups[a.Group] = string(a.Hosts)
+		}
+	}
+	return groups
+}
+
+// neighbourhood returns a host's place in the service's swarm and in its group's, or nil if it has none.
+func (p plan) neighbourhood(name string) *api.Neighbourhood {
+	n := p.layout.Neighbourhood(name)
+	for _, layout := range p.groupLayouts {
+		if n != nil && n.Group == nil {
+			n.Group = layout.Neighbourhood(name)
+		}
+	}
+	return n
 }
 
 // Plan returns the neighbourhoods that differ from what their hosts have. The survey may be nil.
@@ -162,7 +187,7 @@ func (p *Planner) Plan(survey *Survey) []Placement {
 			if now.layout == before.layout && placed.id != (placeID{}) {
 				continue
 			}
-			n := now.layout.Neighbourhood(placed.host.node.Name)
+			n := now.neighbourhood(placed.host.node.Name)
 			if n == nil {
 				continue // the host is not in the directory yet
 			}
@@ -193,22 +218,33 @@ func (p *Planner) revise(old plan, survey *Survey, goal *api.Goal, updated *roar
 		old, updated = plan{selected: roaring.New()}, roaring.Flip(roaring.New(), 0, uint64(len(survey.hosts)))
 	}
 	next := plan{selector: goal.Hosts, selected: roaring.AndNot(old.selected, updated), layout: old.layout}
+	next.groups, next.groupLayouts = groupsOf(goal), old.groupLayouts
 	for number := range roaring.Values(updated) {
 		if n := survey.hosts[number]; n != nil && !n.Retired && fleet.Member(goal, n) {
 			next.selected.Add(number)
 		}
 	}
 	next.placed = roaring.AndNot(next.selected, survey.absent)
-	if old.layout != nil && next.placed.Equals(old.placed) && !next.placed.Intersects(updated) &&
+	if old.layout != nil && next.placed.Equals(old.placed) && !next.placed.Intersects(updated) && maps.Equal(next.groups, old.groups) &&
 		slices.Equal(survey.stores, p.last.stores) && maps.Equal(survey.regions, p.last.regions) {
 		return next
 	}
-	var hosts []*api.Node
-	for number := range roaring.Values(next.placed) {
-		hosts = append(hosts, survey.hosts[number])
+	next.layout = swarm.NewLayout(goal.Service, swarm.SeenFrom(survey.regions, survey.nodes(next.placed)), survey.stores)
+	next.groupLayouts = nil
+	for _, name := range slices.Sorted(maps.Keys(next.groups)) {
+		if hosts, err := fleet.DecodeHosts([]byte(next.groups[name])); err == nil && hosts.Intersects(next.placed) {
+			hosts.And(next.placed)
+			next.groupLayouts = append(next.groupLayouts, swarm.NewLayout(goal.Service, survey.nodes(hosts), survey.stores))
+		}
 	}
-	next.layout = swarm.NewLayout(goal.Service, swarm.SeenFrom(survey.regions, hosts), survey.stores)
 	return next
+}
+
+func (s *Survey) nodes(hosts *roaring.Bitmap) (nodes []*api.Node) {
+	for number := range roaring.Values(hosts) {
+		nodes = append(nodes, s.hosts[number])
+	}
+	return nodes
 }
 
 func idOf(n *api.Neighbourhood) placeID {

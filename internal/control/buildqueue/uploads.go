@@ -1,0 +1,104 @@
+package buildqueue
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A store writes every build whole, however small its delta. When builds come about as fast as it can write them, uploads
+// that share its disk all finish late. So the builders of a service with canaries take turns, and the build that matters
+// most goes first.
+
+const (
+	// waitingLife is how long a builder keeps its place in the line without asking again.
+	waitingLife = 10 * fleet.AskToUploadEvery
+	// leastUploads may always run at once, so that the store has work while one upload hands over to the next.
+	leastUploads = 2
+	// An upload that has taken this many times as long as the fastest has some trouble of its own, and holds up no other.
+	stuckUploadFactor = 4
+)
+
+// uploads tracks one service's uploads. It finds out how many the stores can take at once from how much they slow each other.
+type uploads struct {
+	// By commit: when each upload was allowed to begin, and when each waiting builder last asked.
+	running, waiting map[string]time.Duration
+	limit            int
+	// fastest is about the shortest time that a recent upload has taken, or zero before the first.
+	fastest time.Duration
+}
+
+// MustWaitToUpload reports whether a builder that has built a commit should let other uploads go first.
+func (q *Queue) MustWaitToUpload(at *api.Stamp, service, commit string) bool {
+	svc, err := q.state.Service(service)
+	if err != nil || len(svc.CanaryGroups) == 0 {
+		return false
+	}
+	if q.uploads[service] == nil {
+		q.uploads[service] = &uploads{running: map[string]time.Duration{}, waiting: map[string]time.Duration{}, limit: leastUploads}
+	}
+	u, now := q.uploads[service], fleet.Millis(at.FleetMs)
+	maps.DeleteFunc(u.waiting, func(_ string, asked time.Duration) bool { return now > asked+waitingLife })
+	u.noteFinished(now, svc)
+	if _, running := u.running[commit]; running {
+		return false
+	}
+	u.waiting[commit] = now
+	if u.fastest != 0 && !slices.Contains(u.next(svc), commit) {
+		return true
+	}
+	delete(u.waiting, commit)
+	u.running[commit] = now
+	return false
+}
+
+func (u *uploads) noteFinished(now time.Duration, svc *state.Service) {
+	for _, id := range slices.Sorted(maps.Keys(u.running)) {
+		c, began := svc.CommitByID(id), u.running[id]
+		switch took := fleet.Millis(c.GetBuilt().GetFleetMs()) - began; {
+		case took > 0 && c.Build != "":
+			u.measure(took)
+			delete(u.running, id)
+		case c == nil || c.Built != nil || u.fastest != 0 && now > began+stuckUploadFactor*u.fastest:
+			delete(u.running, id)
+		}
+	}
+}
+
+// measure allows one more upload at once if this one was hardly slowed although others had to wait, and one fewer if it was
+// slowed by more than one other.
+func (u *uploads) measure(took time.Duration) {
+	u.fastest = min(took, cmp.Or(u.fastest, took)*101/100+time.Millisecond)
+	switch {
+	case took < u.fastest*5/4 && len(u.waiting) > 0 && len(u.running) >= u.limit:
+		u.limit++
+	case took > u.fastest*2:
+		u.limit = max(leastUploads, u.limit-1)
+	}
+}
+
+// next returns the waiting commits that may begin now: suspects first, then those that could ship, newest first, and then
+// the rest.
+func (u *uploads) next(svc *state.Service) []string {
+	suspects := svc.Suspects()
+	rank := func(c *api.Commit) (priority, int64) {
+		switch {
+		case slices.Contains(suspects, c):
+			return suspect, int64(c.Seq)
+		case c.GetSeq() > svc.ShippedSeq && len(c.Without) == 0:
+			return unshipped, -int64(c.Seq)
+		}
+		return alreadyShipped, int64(c.GetSeq())
+	}
+	line := slices.SortedFunc(maps.Keys(u.waiting), func(a, b string) int {
+		priorityA, orderA := rank(svc.CommitByID(a))
+		priorityB, orderB := rank(svc.CommitByID(b))
+		return cmp.Or(cmp.Compare(priorityA, priorityB), cmp.Compare(orderA, orderB), cmp.Compare(a, b))
+	})
+	return line[:min(len(line), max(0, u.limit-len(u.running)))]
+}
