@@ -155,8 +155,9 @@ func (s *State) endCanaryRun(svc *Service, cmd *api.Command, end *api.EndCanaryR
 	if run.Result == api.CanaryRun_RESULT_FAILED {
 		s.rejectBuild(svc, cmd, run, release)
 	}
-	if end.Next != nil {
-		_ = s.startCanaryRun(svc, end.Next) // If that build has been barred meanwhile, the group is simply left free.
+	// If the next build has been barred meanwhile, the group is simply left free.
+	if end.Next != nil && s.startCanaryRun(svc, end.Next) == nil {
+		g.Base = run.Build // The group still serves it, and it is newer than what the other hosts hold.
 	}
 	return nil
 }

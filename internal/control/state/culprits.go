@@ -188,7 +188,7 @@ func (svc *Service) buildsForCanaries() (builds []string) {
 		return nil
 	}
 	for _, g := range svc.CanaryGroups {
-		builds = append(builds, g.Run.GetBuild())
+		builds = append(builds, g.Run.GetBuild(), g.Base)
 	}
 	for _, c := range svc.CanaryWindow() {
 		result := c.Canary.GetResult()

@@ -60,7 +60,7 @@ func (n *Node) spend(now Time, d *download, from *Peer, bytes int) {
 	if from.wan == nil || from.wan.rate == 0 || bytes == 0 {
 		return
 	}
-	byAllGatewayGroups := bytes * d.service.gatewayGroups()
+	byAllGatewayGroups := bytes * d.gatewayGroups()
 	from.wan.spend(now, byAllGatewayGroups)
 	msg := Message{Kind: Spent, Slot: uint32(hashName(from.Node.Region))}
 	for _, p := range n.peers {

@@ -50,8 +50,8 @@ type service struct {
 }
 
 // gatewayGroups returns how many gateway groups this gateway's region has.
-func (s *service) gatewayGroups() int {
-	return 64 / max(stripes, bits.OnesCount64(^s.place.GetOtherGroupsPieces()))
+func (d *download) gatewayGroups() int {
+	return 64 / max(stripes, bits.OnesCount64(^d.place.GetOtherGroupsPieces()))
 }
 
 // A build is the state of one build, which is kept while this node holds or wants it, or a peer watches it.

@@ -62,28 +62,7 @@ func (m *Machine) known() []*api.Release {
 func (m *Machine) hasCandidate() bool { return fleet.IsCandidate(m.goal, m.assigned.Release) }
 
 // staged returns the builds that the goal tells this host to fetch, most urgent first.
-func (m *Machine) staged() []*api.Stage {
-	stages := slices.Concat(m.assigned.Stage, m.goal.Stage)
-	for i, s := range stages {
-		if s.FromStores {
-			stages[i] = &api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: m.ownBase(s), FromStores: true}
-		}
-	}
-	return stages
-}
-
-// ownBase chooses the delta base of a build that this host fetches alone, so that it need not share its neighbours' base. A
-// candidate that the host is serving is newer than what the fleet holds, and so nearer to the build.
-func (m *Machine) ownBase(s *api.Stage) string {
-	serving := m.serving().GetRelease().GetBuild()
-	if serving == "" || serving == s.Build || !m.Holding(serving).Whole {
-		return s.Base
-	}
-	if serving == m.goal.Stable.GetBuild() && s.Base != "" && m.Holding(s.Base).Whole {
-		return s.Base
-	}
-	return serving
-}
+func (m *Machine) staged() []*api.Stage { return slices.Concat(m.assigned.Stage, m.goal.Stage) }
 
 // rememberGood updates the list of good builds that the host holds, and forgets the records of rollouts that are over.
 func (m *Machine) rememberGood() {

@@ -87,7 +87,7 @@ func (b *builder) Build(job *world.Job) {
 func (b *builder) publish(job *world.Job, output *build, then func()) {
 	output.builtAt = cmp.Or(output.builtAt, b.Now())
 	b.diskFreeAt = max(b.diskFreeAt, b.Now()) + readTime(output.size, b.w.Fleet.DiskMBPerS)
-	b.After(b.diskFreeAt-b.Now(), func() {
+	store := func() {
 		bases := b.outputs[output.service]
 		b.outputs[output.service] = append([]*build{output}, bases[:min(len(bases), 1)]...)
 		b.register(output, bases, job.Commit, "", func(r state.Result) {
@@ -97,5 +97,6 @@ func (b *builder) publish(job *world.Job, output *build, then func()) {
 				b.upload(output, bases, then)
 			}
 		})
-	})
+	}
+	b.After(b.diskFreeAt-b.Now(), func() { job.AwaitTurn(store) })
 }
