@@ -2683,7 +2683,8 @@ type Stage struct {
 	// A host sets this on a good build that it should already be running, as after a rollback. The build is then fetched
 	// before those of other services.
 	Urgent bool `protobuf:"varint,4,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// Only the hosts of one assignment's group fetch this build, so they use the group's own swarm.
+	// Only the hosts of one assignment's group fetch this build, so they use the group's own swarm. In a catalogue it
+	// means that stores should fetch the build from each other, and from hosts only as a last resort.
 	ForGroup      bool `protobuf:"varint,100,opt,name=for_group,json=forGroup,proto3" json:"for_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

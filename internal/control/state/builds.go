@@ -135,7 +135,10 @@ func (s *State) Catalogue() *api.Catalogue {
 		for _, stage := range fleet.Stages(svc.Goal) {
 			staged[stage.Build] = true
 			if svc.Build(stage.Build).GetUploadBase() != "" {
+				// Hosts have deltas against another base, and could send a store only whole chunks.
+				amongStores := stage.Base != svc.StoreBase(stage.Build)
 				stage = newStage(stage.Build, stage.SizeBytes, svc.StoreBase(stage.Build))
+				stage.ForGroup = amongStores
 			}
 			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: stage})
 		}

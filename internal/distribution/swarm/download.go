@@ -24,9 +24,11 @@ type download struct {
 	service *service
 	urgent  bool
 	// place is this node's place in the swarm that carries the build: that of the service, or of the node's group.
-	place     *api.Neighbourhood
-	slot      uint32  // stands for this build in messages
-	lastWatch Message // the latest Watch message that was sent to the peers
+	place *api.Neighbourhood
+	// amongStores means that this node is a store, and does not trust hosts to deliver the build in good time.
+	amongStores bool
+	slot        uint32  // stands for this build in messages
+	lastWatch   Message // the latest Watch message that was sent to the peers
 
 	sources       []*source // one for each peer, nearest first
 	requested     pieceSet  // pieces with an outstanding request that has not timed out
@@ -97,7 +99,7 @@ func (n *Node) replan(now Time) {
 				b.download = &download{build: b, slot: n.lastSlot, startedAt: now, lastPieceAt: now, lastRegularPieceAt: now}
 			}
 			b.download.service, b.download.urgent = s, stage.Urgent
-			b.download.place = s.place
+			b.download.place, b.download.amongStores = s.place, stage.ForGroup && n.isStore()
 			if stage.ForGroup && s.place.GetGroup() != nil {
 				b.download.place = s.place.Group
 			}

@@ -167,7 +167,7 @@ func (e *estimator) stretch(d *download, least time.Duration) time.Duration {
 // distrusted peers. A late gateway is usually just busy, and its pieces arrive through others. In case it is not, this
 // applies only while few pieces are affected and the download is neither starving nor near its end.
 func (e *estimator) canWaitForDistrusted(d *download) bool {
-	return !d.starving && e.timeFor(d, d.onlyOnDistrusted) < regionLead/4 && e.timeFor(d, d.lacks) > regionLead/2
+	return !d.starving && !d.amongStores && e.timeFor(d, d.onlyOnDistrusted) < regionLead/4 && e.timeFor(d, d.lacks) > regionLead/2
 }
 
 // timeout returns how long a request to a peer of this tier may take.

@@ -175,6 +175,9 @@ func (d *download) inRack(piece int32) bool {
 // trusts reports whether the peer can be expected to deliver in good time. A slow peer gets another chance after
 // slowPeerFactor times its latency.
 func (n *Node) trusts(now Time, d *download, p *Peer) bool {
+	if d.amongStores && !p.isStore() {
+		return false
+	}
 	if now < p.distrustedUntil || now < p.bannedUntil || len(p.requests) > 0 && p.requests[0].timedOut {
 		return false
 	}
@@ -223,7 +226,7 @@ func (n *Node) requestPieces(now Time, d *download) bool {
 		// Imports come first, because every node on this side of the border waits for them.
 		var from *source
 		for _, s := range d.sources {
-			if !s.exhausted && (from == nil || s.before(from)) && n.room(now, d, s, size) > 0 {
+			if s.holds > 0 && !s.exhausted && (from == nil || s.before(from)) && n.room(now, d, s, size) > 0 {
 				from = s
 			}
 		}
