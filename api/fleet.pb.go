@@ -2135,7 +2135,11 @@ type CanaryRun struct {
 	// The regions in which hosts proved that the build passed or, for any other result, that it failed.
 	Regions []string `protobuf:"bytes,11,rep,name=regions,proto3" json:"regions,omitempty"`
 	// The hosts that proved, in this run or an earlier one of the same release, that the build failed on them.
-	FailedOn      []string `protobuf:"bytes,12,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"`
+	FailedOn []string `protobuf:"bytes,12,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"`
+	// For a failed run: two hosts proved that the program never even became ready.
+	FailedAtStart bool `protobuf:"varint,13,opt,name=failed_at_start,json=failedAtStart,proto3" json:"failed_at_start,omitempty"`
+	// The regions in which hosts have proved that the program starts. It is recorded only if the next commit's does not.
+	StartedIn     []string `protobuf:"bytes,14,rep,name=started_in,json=startedIn,proto3" json:"started_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2250,6 +2254,20 @@ func (x *CanaryRun) GetRegions() []string {
 func (x *CanaryRun) GetFailedOn() []string {
 	if x != nil {
 		return x.FailedOn
+	}
+	return nil
+}
+
+func (x *CanaryRun) GetFailedAtStart() bool {
+	if x != nil {
+		return x.FailedAtStart
+	}
+	return false
+}
+
+func (x *CanaryRun) GetStartedIn() []string {
+	if x != nil {
+		return x.StartedIn
 	}
 	return nil
 }
@@ -4241,7 +4259,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bCanaries\x12,\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xe7\x03\n" +
+	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xae\x04\n" +
 	"\tCanaryRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -4255,7 +4273,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12\x18\n" +
 	"\aregions\x18\v \x03(\tR\aregions\x12\x1b\n" +
-	"\tfailed_on\x18\f \x03(\tR\bfailedOn\"\\\n" +
+	"\tfailed_on\x18\f \x03(\tR\bfailedOn\x12&\n" +
+	"\x0ffailed_at_start\x18\r \x01(\bR\rfailedAtStart\x12\x1d\n" +
+	"\n" +
+	"started_in\x18\x0e \x03(\tR\tstartedIn\"\\\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x11\n" +

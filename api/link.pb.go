@@ -819,7 +819,9 @@ type Challenge struct {
 	// The hosts that are asked. If it is empty, all of the service's are.
 	Hosts []byte `protobuf:"bytes,101,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// With failed_in: hosts are to attest that its requests have gone worse than those of their past.
-	ByTraffic     bool `protobuf:"varint,70,opt,name=by_traffic,json=byTraffic,proto3" json:"by_traffic,omitempty"`
+	ByTraffic bool `protobuf:"varint,70,opt,name=by_traffic,json=byTraffic,proto3" json:"by_traffic,omitempty"`
+	// With failed_in: the release's latest failure must have come before its program was ready.
+	AtStart       bool `protobuf:"varint,102,opt,name=at_start,json=atStart,proto3" json:"at_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,6 +901,13 @@ func (x *Challenge) GetHosts() []byte {
 func (x *Challenge) GetByTraffic() bool {
 	if x != nil {
 		return x.ByTraffic
+	}
+	return false
+}
+
+func (x *Challenge) GetAtStart() bool {
+	if x != nil {
+		return x.AtStart
 	}
 	return false
 }
@@ -1969,7 +1978,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\xcd\x01\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\xe8\x01\n" +
 	"\tChallenge\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -1978,7 +1987,8 @@ const file_link_proto_rawDesc = "" +
 	"\tfailed_in\x18d \x01(\tR\bfailedIn\x12\x14\n" +
 	"\x05hosts\x18e \x01(\fR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"by_traffic\x18F \x01(\bR\tbyTraffic\"/\n" +
+	"by_traffic\x18F \x01(\bR\tbyTraffic\x12\x19\n" +
+	"\bat_start\x18f \x01(\bR\aatStart\"/\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\x84\x02\n" +

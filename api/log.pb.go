@@ -87,6 +87,7 @@ type Command struct {
 	//	*Command_StartCanaryRun
 	//	*Command_OpenCanaryRun
 	//	*Command_EndCanaryRun
+	//	*Command_CanariesStarted
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -561,6 +562,15 @@ func (x *Command) GetEndCanaryRun() *EndCanaryRun {
 	return nil
 }
 
+func (x *Command) GetCanariesStarted() *CanariesStarted {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CanariesStarted); ok {
+			return x.CanariesStarted
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -734,6 +744,10 @@ type Command_EndCanaryRun struct {
 	EndCanaryRun *EndCanaryRun `protobuf:"bytes,103,opt,name=end_canary_run,json=endCanaryRun,proto3,oneof"`
 }
 
+type Command_CanariesStarted struct {
+	CanariesStarted *CanariesStarted `protobuf:"bytes,104,opt,name=canaries_started,json=canariesStarted,proto3,oneof"`
+}
+
 func (*Command_BeginTerm) isCommand_Kind() {}
 
 func (*Command_Enrol) isCommand_Kind() {}
@@ -815,6 +829,8 @@ func (*Command_StartCanaryRun) isCommand_Kind() {}
 func (*Command_OpenCanaryRun) isCommand_Kind() {}
 
 func (*Command_EndCanaryRun) isCommand_Kind() {}
+
+func (*Command_CanariesStarted) isCommand_Kind() {}
 
 // A leader's first command.
 type BeginTerm struct {
@@ -1594,6 +1610,7 @@ type EndCanaryRun struct {
 	FailedHosts  []byte `protobuf:"bytes,5,opt,name=failed_hosts,json=failedHosts,proto3" json:"failed_hosts,omitempty"`
 	// The same group's next run, if one is waiting. It spares the group a return to the stable release in between.
 	Next          *StartCanaryRun `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`
+	FailedAtStart bool            `protobuf:"varint,7,opt,name=failed_at_start,json=failedAtStart,proto3" json:"failed_at_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1670,6 +1687,66 @@ func (x *EndCanaryRun) GetNext() *StartCanaryRun {
 	return nil
 }
 
+func (x *EndCanaryRun) GetFailedAtStart() bool {
+	if x != nil {
+		return x.FailedAtStart
+	}
+	return false
+}
+
+// The hosts that have proved that the program of a canary run has started and become healthy.
+type CanariesStarted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Hosts         []byte                 `protobuf:"bytes,2,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CanariesStarted) Reset() {
+	*x = CanariesStarted{}
+	mi := &file_log_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CanariesStarted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CanariesStarted) ProtoMessage() {}
+
+func (x *CanariesStarted) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CanariesStarted.ProtoReflect.Descriptor instead.
+func (*CanariesStarted) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CanariesStarted) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *CanariesStarted) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 // Canaries that run the same build.
 type CanaryGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1689,7 +1766,7 @@ type CanaryGroup struct {
 
 func (x *CanaryGroup) Reset() {
 	*x = CanaryGroup{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1778,7 @@ func (x *CanaryGroup) String() string {
 func (*CanaryGroup) ProtoMessage() {}
 
 func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1791,7 @@ func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryGroup.ProtoReflect.Descriptor instead.
 func (*CanaryGroup) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CanaryGroup) GetHosts() []byte {
@@ -1789,7 +1866,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1878,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1891,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Snapshot) GetFormat() uint32 {
@@ -1975,7 +2052,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2064,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2077,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ServiceRecord) GetSpec() *Service {
@@ -2202,7 +2279,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2291,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2304,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Recall) GetRollout() string {
@@ -2280,7 +2357,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2369,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2382,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Notice) GetId() string {
@@ -2370,7 +2447,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2459,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2472,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Bar) GetBuild() string {
@@ -2460,7 +2537,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2549,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2562,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -2527,7 +2604,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xab\x15\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xf7\x15\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -2588,7 +2665,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0egroup_canaries\x18d \x01(\v2\x1b.fleetwave.v1.GroupCanariesH\x00R\rgroupCanaries\x12H\n" +
 	"\x10start_canary_run\x18e \x01(\v2\x1c.fleetwave.v1.StartCanaryRunH\x00R\x0estartCanaryRun\x12(\n" +
 	"\x0fopen_canary_run\x18f \x01(\tH\x00R\ropenCanaryRun\x12B\n" +
-	"\x0eend_canary_run\x18g \x01(\v2\x1a.fleetwave.v1.EndCanaryRunH\x00R\fendCanaryRunB\x06\n" +
+	"\x0eend_canary_run\x18g \x01(\v2\x1a.fleetwave.v1.EndCanaryRunH\x00R\fendCanaryRun\x12J\n" +
+	"\x10canaries_started\x18h \x01(\v2\x1d.fleetwave.v1.CanariesStartedH\x00R\x0fcanariesStartedB\x06\n" +
 	"\x04kind\"\xb8\x01\n" +
 	"\tBeginTerm\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
@@ -2650,14 +2728,18 @@ const file_log_proto_rawDesc = "" +
 	"\x0eStartCanaryRun\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
-	"\x05build\x18\x03 \x01(\tR\x05build\"\xea\x01\n" +
+	"\x05build\x18\x03 \x01(\tR\x05build\"\x92\x02\n" +
 	"\fEndCanaryRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x126\n" +
 	"\x06result\x18\x02 \x01(\x0e2\x1e.fleetwave.v1.CanaryRun.ResultR\x06result\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12#\n" +
 	"\rhealthy_hosts\x18\x04 \x01(\fR\fhealthyHosts\x12!\n" +
 	"\ffailed_hosts\x18\x05 \x01(\fR\vfailedHosts\x120\n" +
-	"\x04next\x18\x06 \x01(\v2\x1c.fleetwave.v1.StartCanaryRunR\x04next\"\xe5\x01\n" +
+	"\x04next\x18\x06 \x01(\v2\x1c.fleetwave.v1.StartCanaryRunR\x04next\x12&\n" +
+	"\x0ffailed_at_start\x18\a \x01(\bR\rfailedAtStart\"9\n" +
+	"\x0fCanariesStarted\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
+	"\x05hosts\x18\x02 \x01(\fR\x05hosts\"\xe5\x01\n" +
 	"\vCanaryGroup\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
 	"\x03run\x18\x02 \x01(\v2\x17.fleetwave.v1.CanaryRunR\x03run\x12/\n" +
@@ -2761,7 +2843,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: fleetwave.v1.Command
 	(*BeginTerm)(nil),               // 1: fleetwave.v1.BeginTerm
@@ -2777,135 +2859,137 @@ var file_log_proto_goTypes = []any{
 	(*GroupCanaries)(nil),           // 11: fleetwave.v1.GroupCanaries
 	(*StartCanaryRun)(nil),          // 12: fleetwave.v1.StartCanaryRun
 	(*EndCanaryRun)(nil),            // 13: fleetwave.v1.EndCanaryRun
-	(*CanaryGroup)(nil),             // 14: fleetwave.v1.CanaryGroup
-	(*Snapshot)(nil),                // 15: fleetwave.v1.Snapshot
-	(*ServiceRecord)(nil),           // 16: fleetwave.v1.ServiceRecord
-	(*Recall)(nil),                  // 17: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 18: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 19: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 20: fleetwave.v1.OrderReceipt
-	nil,                             // 21: fleetwave.v1.Succeed.ReasonsEntry
-	(*Stamp)(nil),                   // 22: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 23: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 24: fleetwave.v1.Node
-	(*ChangeNodeRequest)(nil),       // 25: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 26: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 27: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 28: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 29: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 30: fleetwave.v1.Keys
-	(*Service)(nil),                 // 31: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 32: fleetwave.v1.ServiceOrder
-	(*Secret)(nil),                  // 33: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 34: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 35: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 36: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 37: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 38: fleetwave.v1.RebuildRequest
-	(*FinishRevertRequest)(nil),     // 39: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 40: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 41: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 42: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 43: fleetwave.v1.LiftBarRequest
-	(*MemberList)(nil),              // 44: fleetwave.v1.MemberList
-	(Role)(0),                       // 45: fleetwave.v1.Role
-	(*Selector)(nil),                // 46: fleetwave.v1.Selector
-	(Cause)(0),                      // 47: fleetwave.v1.Cause
-	(CanaryRun_Result)(0),           // 48: fleetwave.v1.CanaryRun.Result
-	(*CanaryRun)(nil),               // 49: fleetwave.v1.CanaryRun
-	(*Release)(nil),                 // 50: fleetwave.v1.Release
-	(*AuditRecord)(nil),             // 51: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 52: fleetwave.v1.Access
-	(*Goal)(nil),                    // 53: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 54: fleetwave.v1.Rollout
-	(*Build)(nil),                   // 55: fleetwave.v1.Build
-	(*Commit)(nil),                  // 56: fleetwave.v1.Commit
+	(*CanariesStarted)(nil),         // 14: fleetwave.v1.CanariesStarted
+	(*CanaryGroup)(nil),             // 15: fleetwave.v1.CanaryGroup
+	(*Snapshot)(nil),                // 16: fleetwave.v1.Snapshot
+	(*ServiceRecord)(nil),           // 17: fleetwave.v1.ServiceRecord
+	(*Recall)(nil),                  // 18: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 19: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 20: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 21: fleetwave.v1.OrderReceipt
+	nil,                             // 22: fleetwave.v1.Succeed.ReasonsEntry
+	(*Stamp)(nil),                   // 23: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 24: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 25: fleetwave.v1.Node
+	(*ChangeNodeRequest)(nil),       // 26: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 27: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 28: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 29: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 30: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 31: fleetwave.v1.Keys
+	(*Service)(nil),                 // 32: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 33: fleetwave.v1.ServiceOrder
+	(*Secret)(nil),                  // 34: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 35: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 36: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 37: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 38: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 39: fleetwave.v1.RebuildRequest
+	(*FinishRevertRequest)(nil),     // 40: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 41: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 42: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 43: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 44: fleetwave.v1.LiftBarRequest
+	(*MemberList)(nil),              // 45: fleetwave.v1.MemberList
+	(Role)(0),                       // 46: fleetwave.v1.Role
+	(*Selector)(nil),                // 47: fleetwave.v1.Selector
+	(Cause)(0),                      // 48: fleetwave.v1.Cause
+	(CanaryRun_Result)(0),           // 49: fleetwave.v1.CanaryRun.Result
+	(*CanaryRun)(nil),               // 50: fleetwave.v1.CanaryRun
+	(*Release)(nil),                 // 51: fleetwave.v1.Release
+	(*AuditRecord)(nil),             // 52: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 53: fleetwave.v1.Access
+	(*Goal)(nil),                    // 54: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 55: fleetwave.v1.Rollout
+	(*Build)(nil),                   // 56: fleetwave.v1.Build
+	(*Commit)(nil),                  // 57: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
-	22, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	22, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	23, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	24, // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	23, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	23, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	24, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	25, // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	1,  // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
 	2,  // 5: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	24, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	24, // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	25, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	25, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	25, // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	26, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	4,  // 9: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	26, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	27, // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	28, // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	29, // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	30, // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	31, // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	32, // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	32, // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	32, // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	33, // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	34, // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	35, // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	27, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	28, // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	29, // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	30, // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	31, // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	32, // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	33, // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	33, // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	33, // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	34, // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	35, // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	36, // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	5,  // 22: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	36, // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	37, // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	37, // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	38, // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	6,  // 25: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
 	6,  // 26: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	38, // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	39, // 28: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	40, // 29: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	39, // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	40, // 28: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	41, // 29: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	7,  // 30: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	8,  // 31: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	9,  // 32: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	10, // 33: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	41, // 34: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	42, // 35: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	43, // 36: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	42, // 34: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	43, // 35: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	44, // 36: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	11, // 37: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
 	12, // 38: fleetwave.v1.Command.start_canary_run:type_name -> fleetwave.v1.StartCanaryRun
 	13, // 39: fleetwave.v1.Command.end_canary_run:type_name -> fleetwave.v1.EndCanaryRun
-	24, // 40: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	44, // 41: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	3,  // 42: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	24, // 43: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	45, // 44: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	22, // 45: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	46, // 46: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	22, // 47: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	21, // 48: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	47, // 49: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	48, // 50: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	12, // 51: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
-	49, // 52: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
-	50, // 53: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
-	22, // 54: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	22, // 55: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	24, // 56: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	4,  // 57: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	44, // 58: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	16, // 59: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	20, // 60: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	51, // 61: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	33, // 62: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	52, // 63: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	31, // 64: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	53, // 65: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	54, // 66: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	50, // 67: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	55, // 68: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	19, // 69: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	56, // 70: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 71: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	18, // 72: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	22, // 73: fleetwave.v1.ServiceRecord.settings_requested:type_name -> fleetwave.v1.Stamp
-	17, // 74: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	14, // 75: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	49, // 76: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	49, // 77: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	47, // 78: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	14, // 40: fleetwave.v1.Command.canaries_started:type_name -> fleetwave.v1.CanariesStarted
+	25, // 41: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	45, // 42: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	3,  // 43: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	25, // 44: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	46, // 45: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	23, // 46: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	47, // 47: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	23, // 48: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	22, // 49: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	48, // 50: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	49, // 51: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	12, // 52: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
+	50, // 53: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
+	51, // 54: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
+	23, // 55: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	23, // 56: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	25, // 57: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	4,  // 58: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	45, // 59: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	17, // 60: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	21, // 61: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	52, // 62: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	34, // 63: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	53, // 64: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	32, // 65: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	54, // 66: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	55, // 67: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	51, // 68: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	56, // 69: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	20, // 70: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	57, // 71: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 72: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	19, // 73: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	23, // 74: fleetwave.v1.ServiceRecord.settings_requested:type_name -> fleetwave.v1.Stamp
+	18, // 75: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	15, // 76: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	50, // 77: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	50, // 78: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	48, // 79: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2958,6 +3042,7 @@ func file_log_proto_init() {
 		(*Command_StartCanaryRun)(nil),
 		(*Command_OpenCanaryRun)(nil),
 		(*Command_EndCanaryRun)(nil),
+		(*Command_CanariesStarted)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2965,7 +3050,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

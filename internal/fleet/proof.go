@@ -23,6 +23,8 @@ func Prove(proofKey []byte, c *api.Challenge) []byte {
 		how := "failed"
 		if c.ByTraffic {
 			how = "worse traffic"
+		} else if c.AtStart {
+			how = "failed at its start"
 		}
 		// It has more fields than a proof of health, so neither can pass for the other.
 		return mac(proofKey, []byte(c.Service), []byte(c.Release), c.Nonce, []byte(how), []byte(c.FailedIn))[:ProofBytes]

@@ -166,7 +166,9 @@ func (k *canaries) decide(svc *state.Service) (commands []*api.Command, challeng
 		if cmd != nil {
 			commands = append(commands, cmd)
 		}
-		challenges = append(challenges, run.dueChallenges()...)
+		for _, proofs := range run.allProofs() {
+			challenges = append(challenges, proofs.due(k.now())...)
+		}
 	}
 	for _, g := range free {
 		start := k.takeWanted(&wanted, g, true)
@@ -260,9 +262,9 @@ func (k *canaries) scopesBeforeSuccess(svc *state.Service) (scopes []fleet.Scope
 
 func (k *canaries) takeProofs(batch *api.ProofBatch) {
 	for _, run := range k.runs {
-		run.health.take(k.term, batch)
-		run.failure.take(k.term, batch)
-		run.worseTraffic.take(k.term, batch)
+		for _, proofs := range run.allProofs() {
+			proofs.take(k.term, batch)
+		}
 	}
 }
 

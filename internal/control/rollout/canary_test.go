@@ -243,3 +243,14 @@ func TestEveryKeepsRolloutsApart(t *testing.T) {
 		t.Errorf("after %v the train took %s", gap, next.Release.Commit)
 	}
 }
+
+func TestAProgramThatCannotStartIsBlamedBeforeItsParentsBakeIsOver(t *testing.T) {
+	r := newCanaryRig(t, 6, 3)
+	r.crashes = is("bad")
+	r.land("parent", "bad")
+	r.runUntil("a culprit", func() bool { return r.Culprits() != nil })
+	if runs := r.runsOf("parent"); runs != nil {
+		t.Errorf("the blame waited for %v", runs)
+	}
+	r.settle("bad")
+}

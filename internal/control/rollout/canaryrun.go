@@ -18,6 +18,9 @@ import (
 // program's start timeout.
 const canaryPatience = time.Minute
 
+// provesStart is how long a program must have been healthy to count as having started.
+const provesStart = 2 * time.Second
+
 // A canaryRun is what the leader has observed of one run, and decides how it ends. Relays' reports say when to ask, but a
 // pass or a failure rests only on the hosts' own proofs.
 type canaryRun struct {
@@ -34,10 +37,10 @@ type canaryRun struct {
 	started      *roaring.Bitmap
 	evidence     evidence
 	healthySince map[uint32]time.Duration // when each host was first seen healthy
-	health       *proofs
-	failure      *proofs
-	traffic      trafficJudge
-	worseTraffic *proofs
+	// The hosts' proofs: of a whole bake and of a healthy start, and of any failure and of one at the start.
+	health, start, failure, failureAtStart *proofs
+	traffic                                trafficJudge
+	worseTraffic                           *proofs
 	// output is the first error that a failed host reported, with the host's name.
 	output string
 
@@ -67,6 +70,8 @@ func (r *canaryRun) observe(svc *state.Service, g *canaryGroup, doubted *roaring
 	if bake := svc.Spec.Policy.BakeMs; r.health == nil || r.health.challenge.HealthyForMs != bake {
 		r.health = r.newProofs(&api.Challenge{Service: svc.Name(), Release: r.release.Id, HealthyForMs: bake})
 		r.failure = r.newProofs(&api.Challenge{Service: svc.Name(), Release: r.release.Id, FailedIn: g.Run.Id})
+		r.start = r.newProofs(&api.Challenge{Service: svc.Name(), Release: r.release.Id, HealthyForMs: provesStart.Milliseconds()})
+		r.failureAtStart = r.newProofs(&api.Challenge{Service: svc.Name(), Release: r.release.Id, FailedIn: g.Run.Id, AtStart: true})
 	}
 	r.traffic.observe(r.term, svc.Spec.Policy.Traffic, g.Run.Id)
 
@@ -120,18 +125,49 @@ func (r *canaryRun) decide(svc *state.Service) *api.Command {
 	}
 	suspicious := roaring.AndNot(r.evidence.failed, r.doubted)
 	r.failure.want(suspicious)
+	r.failureAtStart.want(roaring.AndNot(suspicious, r.failure.proven))
 	switch witnesses := r.witnesses(); {
 	case tooMany(witnesses):
+		atStart := count(roaring.And(witnesses, r.failureAtStart.proven)) > 1
 		witnesses.Or(earlier)
-		return r.end(api.CanaryRun_RESULT_FAILED, fmt.Sprintf("the build failed on the canaries %s (%s)",
+		cmd := r.end(api.CanaryRun_RESULT_FAILED, fmt.Sprintf("the build failed on the canaries %s (%s)",
 			strings.Join(r.someNames(witnesses), ", "), cmp.Or(r.output, "they gave no reason")))
+		cmd.GetEndCanaryRun().FailedAtStart = atStart
+		return cmd
 	case tooMany(suspicious):
 		return nil
 	}
 	if r.traffic.whyBad() != "" {
 		return r.endForTraffic(svc)
 	}
-	return r.decideAfterBake(svc)
+	return cmp.Or(r.decideAfterBake(svc), r.recordStart(svc))
+}
+
+// recordStart returns the command which records that the program starts, if the next commit's does not and so can be blamed at once.
+func (r *canaryRun) recordStart(svc *state.Service) *api.Command {
+	run := r.group.Run
+	childFailed := func(c *api.Commit) bool { return c.Canary.GetFailedAtStart() && svc.Parent(c).GetBuild() == run.Build }
+	if len(run.StartedIn) > 0 || !r.evidence.failed.IsEmpty() || !slices.ContainsFunc(r.suspects, childFailed) {
+		return nil
+	}
+	r.start.want(r.healthyFor(provesStart))
+	if r.start.proven.IsEmpty() || !r.needNotWaitBeyond(svc, r.start.proven) {
+		return nil
+	}
+	return &api.Command{Kind: &api.Command_CanariesStarted{
+		CanariesStarted: &api.CanariesStarted{Run: run.Id, Hosts: fleet.EncodeHosts(r.start.proven)},
+	}}
+}
+
+// healthyFor returns the hosts that have never failed, and that the relays say have been healthy for so long.
+func (r *canaryRun) healthyFor(d time.Duration) *roaring.Bitmap {
+	hosts := roaring.New()
+	for host := range roaring.Values(roaring.AndNot(r.healthy, r.evidence.failed)) {
+		if r.now() >= r.healthySince[host]+d {
+			hosts.Add(host)
+		}
+	}
+	return hosts
 }
 
 // witnesses returns the hosts that have proved a failure, and have since shown that they can run a program.
@@ -144,12 +180,7 @@ func (r *canaryRun) witnesses() *roaring.Bitmap {
 
 // decideAfterBake ends a run in which too few hosts have failed for a verdict, once the others have had their bake.
 func (r *canaryRun) decideAfterBake(svc *state.Service) *api.Command {
-	baked := roaring.New()
-	for host := range roaring.Values(roaring.AndNot(r.healthy, r.evidence.failed)) {
-		if r.now() >= r.healthySince[host]+fleet.Millis(svc.Spec.Policy.BakeMs) {
-			baked.Add(host)
-		}
-	}
+	baked := r.healthyFor(fleet.Millis(svc.Spec.Policy.BakeMs))
 	if !r.needNotWaitBeyond(svc, baked) {
 		return nil
 	}
@@ -254,6 +285,7 @@ func (r *canaryRun) bakeEnds(svc *state.Service) (at time.Duration) {
 	return at
 }
 
-func (r *canaryRun) dueChallenges() []*api.Challenge {
-	return slices.Concat(r.health.due(r.now()), r.failure.due(r.now()), r.worseTraffic.due(r.now()))
+// allProofs has failureAtStart before failure, so that its answers are in when the verdict is reached.
+func (r *canaryRun) allProofs() []*proofs {
+	return []*proofs{r.health, r.start, r.failureAtStart, r.failure, r.worseTraffic}
 }

@@ -128,6 +128,15 @@ func (s *State) openCanaryRun(svc *Service, id string) error {
 	return nil
 }
 
+func (s *State) canariesStarted(svc *Service, started *api.CanariesStarted) error {
+	g, err := svc.groupRunning(started.Run)
+	if err == nil {
+		g.Run = proto.CloneOf(g.Run)
+		g.Run.StartedIn = s.RegionsOf(provenIn(g, started.Hosts))
+	}
+	return err
+}
+
 func (s *State) endCanaryRun(svc *Service, cmd *api.Command, end *api.EndCanaryRun) error {
 	g, err := svc.groupRunning(end.Run)
 	if err != nil {
@@ -147,6 +156,7 @@ func (s *State) endCanaryRun(svc *Service, cmd *api.Command, end *api.EndCanaryR
 	case end.Result == api.CanaryRun_RESULT_PASSED && baked && !healthy.IsEmpty():
 		run.Regions = s.RegionsOf(healthy)
 	case end.Result == api.CanaryRun_RESULT_FAILED && opened && len(run.FailedOn) >= failuresToBlame:
+		run.FailedAtStart = end.FailedAtStart
 	case end.Result == api.CanaryRun_RESULT_CANCELLED:
 	default:
 		return reject(Conflict, "canary run %s has given no grounds for %v", run.Id, end.Result)

@@ -129,10 +129,26 @@ func (svc *Service) reviewCanaryResults() {
 		if failure == nil || Skipped(c) || c.Build == "" || c.CulpritBecause != "" {
 			continue
 		}
-		if parent := svc.Parent(c); parent.GetBuild() != "" && svc.CanaryResults(parent.Build).PassedIn(ConfinedTo(failure)) {
-			svc.blame(c, fmt.Sprintf("its parent %s passed, and %s", fleet.Short(parent.Id), failure.Reason), failure.FailedOn)
+		parent := svc.Parent(c)
+		if did := svc.CanaryResults(parent.GetBuild()).didBetter(failure); did != "" {
+			svc.blame(c, fmt.Sprintf("its parent %s %s, and %s", fleet.Short(parent.Id), did, failure.Reason), failure.FailedOn)
 		}
 	}
+}
+
+// didBetter says how the build has passed the test that another failed, or is empty if it has not. A program that cannot
+// even start is known to be worse than one that can, without waiting for the rest of that one's bake.
+func (r CanaryResults) didBetter(failure *api.CanaryRun) string {
+	region := ConfinedTo(failure)
+	if r.PassedIn(region) {
+		return "passed"
+	}
+	started := r.Running.GetStartedIn()
+	if failure.FailedAtStart && r.Running.GetSettings() == failure.Settings && len(started) > 0 &&
+		(region == "" || slices.Contains(started, region)) {
+		return "starts"
+	}
+	return ""
 }
 
 // blame names a culprit. provedBy are the hosts or builders that proved its failure.

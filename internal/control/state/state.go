@@ -260,6 +260,8 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.startCanaryRun(svc, kind.StartCanaryRun)
 	case *api.Command_OpenCanaryRun:
 		return nil, s.openCanaryRun(svc, kind.OpenCanaryRun)
+	case *api.Command_CanariesStarted:
+		return nil, s.canariesStarted(svc, kind.CanariesStarted)
 	case *api.Command_EndCanaryRun:
 		return nil, s.endCanaryRun(svc, cmd, kind.EndCanaryRun)
 	case *api.Command_Notified:

@@ -124,15 +124,15 @@ func (m *Machine) answer(c *api.Challenge) {
 	proof, p := &api.Proof{Nonce: c.Nonce}, m.serving()
 	healthyFor := time.Duration(m.supervisor.AtNs - p.GetHealthySinceNs())
 	var why string
-	switch {
+	switch record := m.record(&api.Release{Rollout: c.FailedIn}); {
 	case c.ByTraffic && m.trafficIsWorse(c.FailedIn):
 		proof.Mac, why = fleet.Prove(m.ProofKey, c), "prove that the release's requests have gone worse here"
 	case c.ByTraffic:
 		why = "decline a challenge: that release's requests have not gone worse here"
-	case c.FailedIn != "" && m.record(&api.Release{Rollout: c.FailedIn}).GetFailed():
+	case c.FailedIn != "" && record.GetFailed() && (!c.AtStart || record.StartupMs == 0):
 		proof.Mac, why = fleet.Prove(m.ProofKey, c), "prove that the release has failed here"
 	case c.FailedIn != "":
-		why = "decline a challenge: that release has not failed here"
+		why = "decline a challenge: that release has not failed here in that way"
 	case p == nil || p.GetRelease().GetId() != c.Release:
 		why = "decline a challenge: that release does not serve"
 	case p.HealthySinceNs == 0:

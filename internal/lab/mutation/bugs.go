@@ -142,7 +142,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "blame-the-child", Promise: "P9", What: "a commit that fails on the canaries is blamed although its parent has not passed",
-		Edits: []Edit{{"internal/control/state/culprits.go", " && svc.CanaryResults(parent.Build).PassedIn(ConfinedTo(failure))", ""}},
+		Edits: []Edit{{"internal/control/state/culprits.go", "\tif r.PassedIn(region) {", "\tif len(r.Ended) > 0 {"}},
 		Check: []string{"explore", "--first", "250000000", "--seeds", "40"},
 	},
 	{
