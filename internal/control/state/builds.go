@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
@@ -127,16 +128,26 @@ func (svc *Service) StoreBase(build string) string {
 	return svc.Base()
 }
 
+// stagesInOrder returns what the goal has hosts fetch. The canaries' builds come last, in the order in which their uploads
+// began, so that a store finishes one before it takes up the next.
+func (svc *Service) stagesInOrder() []*api.Stage {
+	stages := fleet.Stages(svc.Goal)
+	slices.SortStableFunc(stages[len(svc.Goal.Stage):], func(a, b *api.Stage) int {
+		return cmp.Compare(svc.Build(a.Build).GetRegistered().GetFleetMs(), svc.Build(b.Build).GetRegistered().GetFleetMs())
+	})
+	return stages
+}
+
 // Catalogue lists the builds that stores must keep: first those that hosts need, and then the rest, newest first.
 func (s *State) Catalogue() *api.Catalogue {
 	var needed, rest []*api.CatalogueEntry
 	for _, svc := range s.Services() {
 		staged := map[string]bool{}
-		for _, stage := range fleet.Stages(svc.Goal) {
+		for _, stage := range svc.stagesInOrder() {
 			staged[stage.Build] = true
 			if svc.Build(stage.Build).GetUploadBase() != "" {
 				// Hosts have deltas against another base, and could send a store only whole chunks.
-				amongStores := stage.Base != svc.StoreBase(stage.Build)
+				amongStores := stage.ForGroup || stage.Base != svc.StoreBase(stage.Build)
 				stage = newStage(stage.Build, stage.SizeBytes, svc.StoreBase(stage.Build))
 				stage.ForGroup = amongStores
 			}

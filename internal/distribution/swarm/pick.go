@@ -3,6 +3,7 @@ package swarm
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 )
 
@@ -15,6 +16,9 @@ const wordsToCompare = 16
 func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, lastResort bool) {
 	tier := from.peer.tier
 	if from.quiet || !from.trusted && !d.starving {
+		return Span{}, false
+	}
+	if d.amongStores && !from.peer.isStore() && slices.ContainsFunc(d.sources, func(s *source) bool { return d.storeSupplies(now, s) }) {
 		return Span{}, false
 	}
 	var line *border
@@ -92,6 +96,19 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 	}
 	best.Bits = someOf(best.Bits, limit, int(start>>20))
 	return best, !from.trusted || best.Bits&others != 0 || line != nil && line.turn[0] == mayNotImport
+}
+
+// storeSupplies reports whether the source is a store that is answering, and has a piece that is missing here.
+func (d *download) storeSupplies(now Time, s *source) bool {
+	if !s.peer.isStore() || !s.trusted && now > s.peer.answeredAt+stalledAfter {
+		return false
+	}
+	for w, missing := range d.missing {
+		if missing&s.has.word(uint32(w)) != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // myTurn narrows an offer from beyond a border to the pieces that this node may import now, in the stripes where its
