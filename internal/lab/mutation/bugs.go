@@ -87,7 +87,7 @@ var Bugs = []Bug{
 		Name: "trim-the-canary-bake", Promise: "P6", What: "a canary run passes after a quarter of its bake",
 		Edits: []Edit{
 			{"internal/control/rollout/canaryrun.go", "if bake := svc.Spec.Policy.BakeMs; r.health", "if bake := svc.Spec.Policy.BakeMs / 4; r.health"},
-			{"internal/control/rollout/canaryrun.go", "r.healthySince[host]+fleet.Millis(svc.Spec.Policy.BakeMs)", "r.healthySince[host]+fleet.Millis(svc.Spec.Policy.BakeMs/4)"},
+			{"internal/control/rollout/canaryrun.go", "r.healthyFor(fleet.Millis(svc.Spec.Policy.BakeMs))", "r.healthyFor(fleet.Millis(svc.Spec.Policy.BakeMs / 4))"},
 		},
 		Check: scenario("two-culprits"),
 	},

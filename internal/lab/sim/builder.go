@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -94,7 +95,9 @@ func (b *builder) publish(job *world.Job, output *build, then func()) {
 			if r.Err != nil {
 				job.End()
 			} else if !job.Over {
-				b.upload(output, bases, then)
+				b.AskForBase(output.service, output.ID, func(chosen string) {
+					b.upload(output, slices.DeleteFunc(slices.Clone(bases), func(base *build) bool { return base.ID != chosen }), then)
+				})
 			}
 		})
 	}

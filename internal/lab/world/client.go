@@ -74,3 +74,12 @@ func (p *Process) Order(cmd *api.Command, then func(state.Result)) {
 		})
 	}, refused)
 }
+
+// AskForBase finds out which earlier build the leader wants a registered build to be uploaded against.
+func (p *Process) AskForBase(service, build string, then func(base string)) {
+	p.call(func(t *Term, reply func(func())) {
+		record, _ := t.state.Service(service)
+		base := record.StoreBase(build)
+		reply(func() { then(base) })
+	}, nil)
+}
