@@ -18,6 +18,7 @@ import (
 	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 	"golang.org/x/sys/unix"
@@ -38,6 +39,7 @@ func TestContainers(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, devtest.Fleet, v1.Image){
 		"a small change to a large layer moves little, from a registry": testRegistry,
 		"an image has its own files, user and environment":              testFidelity,
+		"an image of one file inherits its socket":                      testInheritedSocket,
 		"a hostile image gets nowhere":                                  testHostileImage,
 		"a container has limits, and dies with its supervisor":          testContainerLimits,
 	} {
@@ -136,6 +138,25 @@ func testRegistry(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	}
 	fleet.Do(t, "rollback", "web")
 	service.awaitOnly(t, "one")
+	stopLoad()
+}
+
+func testInheritedSocket(t *testing.T, fleet devtest.Fleet, _ v1.Image) {
+	program := filepath.Join(t.TempDir(), "server")
+	devtest.Run(t, "env", "CGO_ENABLED=0", "go", "build", "-o", program, "./inherit")
+	server := imagetest.File("server", string(must(os.ReadFile(program))))
+	server.Mode = 0o755
+	image := must(mutate.Config(imagetest.AddLayer(t, empty.Image, server), v1.Config{Cmd: []string{"/server"}, User: "1234"}))
+
+	service := deployed{fleet, "scratch", "8806"}
+	applyRun(t, fleet, service.name, `{runtime: container, listen: ":8806", front: inherit}`)
+	fleet.Do(t, "ship", "--image", imagetest.Save(t, image), "--service", service.name)
+	first := service.get("/")
+	stopLoad := startWrk(t, service.address(), "8")
+	fleet.Do(t, "ship", "--image", imagetest.Save(t, imagetest.AddLayer(t, image, imagetest.File("version", "2"))), "--service", service.name)
+	fleet.Do(t, "rollback", service.name)
+	supervisortest.Eventually(t, "two programs have stopped", func() bool { return strings.Count(service.log(), " stopped\n") >= 2 })
+	service.awaitOnly(t, first)
 	stopLoad()
 }
 

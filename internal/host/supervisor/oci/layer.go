@@ -15,7 +15,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/image"
@@ -27,6 +29,8 @@ const (
 	attributeLayer = mountPoint + "/attributes"
 	// keptLayers covers a service's candidate, its stable build and its fallback.
 	keptLayers = 3
+	// maxWorkers bounds the threads that fill a layer.
+	maxWorkers = 8
 )
 
 // Layers makes attribute layers, and keeps the last few. Making one for a large image can take longer than a permit lasts,
@@ -117,61 +121,123 @@ func (l layer) fill(entries []image.Entry) error {
 	if err := os.Mkdir(attributeLayer, 0o755); err != nil {
 		return err
 	}
-	for _, e := range entries {
-		if err := l.create(e); err != nil {
-			return fmt.Errorf("laying out /%s: %w", e.Path, err)
-		}
+	names, err := os.Open(attributeLayer)
+	if err != nil {
+		return err
 	}
-	// Creating an entry changes its folder's time, so the times come last.
-	for _, e := range entries {
-		if e.Type != image.HardLink {
-			times := []unix.Timespec{{Sec: e.ModTime}, {Sec: e.ModTime}}
-			_ = unix.UtimesNanoAt(unix.AT_FDCWD, filepath.Join(attributeLayer, e.Path), times, unix.AT_SYMLINK_NOFOLLOW)
+	defer names.Close()
+	contents, err := os.Open(filepath.Join(l.build, image.RootFS))
+	if err != nil {
+		return err
+	}
+	defer contents.Close()
+
+	f := filler{names: int(names.Fd()), contents: int(contents.Fd()), firstID: l.firstID}
+	steps := []struct {
+		of      image.Type
+		workers int
+		do      func(image.Entry) error
+	}{
+		{image.Folder, 1, func(e image.Entry) error { return unix.Mkdirat(f.names, e.Path, 0o700) }},
+		{image.File, maxWorkers, f.createFile},
+		{image.Symlink, maxWorkers, f.createSymlink},
+		{image.HardLink, 1, f.createHardLink},
+		{image.Folder, maxWorkers, f.finishFolder}, // This comes last, since each new entry changes its folder's time.
+	}
+	for _, step := range steps {
+		if err := each(entries, step.of, step.workers, step.do); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (l layer) create(e image.Entry) (err error) {
-	path := filepath.Join(attributeLayer, e.Path)
-	switch e.Type {
-	case image.HardLink:
-		// The build has the contents under the file's first name only.
-		first := filepath.Join(attributeLayer, e.Target)
-		return errors.Join(unix.Lsetxattr(first, "trusted.overlay.redirect", []byte("/"+e.Target), 0), unix.Link(first, path))
-	case image.Symlink:
-		err = unix.Symlink(e.Target, path)
-	case image.Folder:
-		err = unix.Mkdir(path, 0o700)
-	case image.File:
-		err = createHollow(path, filepath.Join(l.build, image.RootFS, e.Path))
+// each divides the entries into runs, one for each worker, and calls do for those of one type.
+func each(entries []image.Entry, of image.Type, workers int, do func(image.Entry) error) error {
+	var group errgroup.Group
+	for run := range slices.Chunk(entries, len(entries)/workers+1) {
+		group.Go(func() error {
+			for _, e := range run {
+				if e.Type != of {
+					continue
+				}
+				if err := do(e); err != nil {
+					return fmt.Errorf("laying out /%s: %w", e.Path, err)
+				}
+			}
+			return nil
+		})
 	}
-	if err != nil {
-		return err
-	}
-	// A change of owner clears set-uid bits and capabilities, so it comes first.
-	if err := unix.Lchown(path, int(l.firstID+e.UID), int(l.firstID+e.GID)); err != nil || e.Type == image.Symlink {
-		return err
-	}
-	for name, value := range e.Xattrs {
-		// Before Linux 6.6, tmpfs cannot hold a user's attributes.
-		if err := unix.Lsetxattr(path, name, value, 0); err != nil && err != unix.ENOTSUP {
-			return fmt.Errorf("%w: its attribute %s: %w", image.ErrInvalid, name, err)
-		}
-	}
-	return unix.Chmod(path, e.Mode)
+	return group.Wait()
 }
 
-// createHollow creates a file that takes no memory, and whose contents overlayfs will take from the layer below.
-func createHollow(path, contents string) error {
+// A filler reaches the attribute layer and the build through open folders, so it works on threads outside the namespace.
+type filler struct {
+	names, contents int
+	firstID         uint32
+}
+
+// createFile creates a file that takes no memory, and whose contents overlayfs will take from the layer below.
+func (f filler) createFile(e image.Entry) error {
 	var stat unix.Stat_t
-	if err := unix.Lstat(contents, &stat); err != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+	if err := unix.Fstatat(f.contents, e.Path, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG {
 		return fmt.Errorf("%w: the build lacks its contents", image.ErrInvalid)
 	}
-	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
+	return f.withOpen(e.Path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, func(fd int) error {
+		if err := errors.Join(unix.Ftruncate(fd, stat.Size), unix.Fsetxattr(fd, "trusted.overlay.metacopy", nil, 0)); err != nil {
+			return err
+		}
+		return f.setAttributes(fd, e)
+	})
+}
+
+func (f filler) createSymlink(e image.Entry) error {
+	if err := unix.Symlinkat(e.Target, f.names, e.Path); err != nil {
+		return err
+	}
+	uid, gid := f.owner(e)
+	return errors.Join(unix.Fchownat(f.names, e.Path, uid, gid, unix.AT_SYMLINK_NOFOLLOW), f.setTime(e))
+}
+
+func (f filler) createHardLink(e image.Entry) error {
+	// The build has the contents under the file's first name only.
+	redirect := func(fd int) error { return unix.Fsetxattr(fd, "trusted.overlay.redirect", []byte("/"+e.Target), 0) }
+	return errors.Join(f.withOpen(e.Target, unix.O_RDONLY, redirect), unix.Linkat(f.names, e.Target, f.names, e.Path, 0))
+}
+
+func (f filler) finishFolder(e image.Entry) error {
+	return f.withOpen(e.Path, unix.O_RDONLY|unix.O_DIRECTORY, func(fd int) error { return f.setAttributes(fd, e) })
+}
+
+func (f filler) withOpen(path string, flags int, do func(fd int) error) error {
+	fd, err := unix.Openat(f.names, path, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(fd)
-	return errors.Join(unix.Ftruncate(fd, stat.Size), unix.Fsetxattr(fd, "trusted.overlay.metacopy", nil, 0))
+	return do(fd)
+}
+
+func (f filler) owner(e image.Entry) (uid, gid int) {
+	return int(f.firstID + e.UID), int(f.firstID + e.GID)
+}
+
+func (f filler) setAttributes(fd int, e image.Entry) error {
+	// A change of owner clears set-uid bits and capabilities, so it comes first.
+	uid, gid := f.owner(e)
+	if err := unix.Fchown(fd, uid, gid); err != nil {
+		return err
+	}
+	for name, value := range e.Xattrs {
+		// Before Linux 6.6, tmpfs cannot hold a user's attributes.
+		if err := unix.Fsetxattr(fd, name, value, 0); err != nil && err != unix.ENOTSUP {
+			return fmt.Errorf("%w: its attribute %s: %w", image.ErrInvalid, name, err)
+		}
+	}
+	return errors.Join(unix.Fchmod(fd, e.Mode), f.setTime(e))
+}
+
+func (f filler) setTime(e image.Entry) error {
+	at := unix.NsecToTimespec(time.Unix(e.ModTime, 0).UnixNano())
+	return unix.UtimesNanoAt(f.names, e.Path, []unix.Timespec{at, at}, unix.AT_SYMLINK_NOFOLLOW)
 }
