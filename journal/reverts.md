@@ -22,7 +22,8 @@ The controllers learn of a revert as they learn of any commit, from the lines `T
 counts too, and the webhook is queued by the same log entry that records the commit.
 
 `explore` has seeds in which two builders race, pushes take up to 8 s, and a builder dies after three pushes in ten. The planted
-bug `revert-twice` removes the look at the branch.
+bug `revert-twice` removes the look at the branch. A stolen relay there claims that sound builds fail, and `revert-without-proof`
+shows that only the hosts' own proofs stop it from having them reverted.
 
 ## What goes with the culprit
 
@@ -47,6 +48,9 @@ A commit that conflicts with leaving the others out gets neither a build nor a f
 
 While a revert is pending, the train takes nothing that contains the culprit. That lasts about a second, and otherwise the train
 would spend a whole rollout on a build that is known to be bad.
+
+In the simulated `bad-day` (one seed, with canaries) all six culprits and the one conflicting commit were reverted, and the time from
+merge to success had a median of 30.3 s and a 99th percentile of 38.5 s.
 
 ## The limit
 

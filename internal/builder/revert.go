@@ -126,7 +126,8 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 		return "", errBranchMoved
 	}
 	return "", fmt.Errorf("the repository did not accept the push to %s. If the branch is protected, let Fleetwave's account "+
-		"push to it; if a login is missing, set source.push_credential. Then apply the service file again.\n%w", src.Branch, err)
+		"push to it; if a login is missing, set source.push_credential. `fleetwave rebuild %s` tries again.\n%w",
+		src.Branch, fleet.Short(job.Culprit.Commit), err)
 }
 
 // FindRevert returns the id of the commit in a list that reverts the given one, or "". A builder that finds one on the branch

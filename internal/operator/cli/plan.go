@@ -33,6 +33,9 @@ type plan struct {
 	ExpectedMs int64 `json:"expected_ms"`
 	DeadlineMs int64 `json:"deadline_ms"`
 	StopFirst  bool  `json:"stop_first"`
+	// RevertsPerHour is zero unless culprits are reverted.
+	RevertsPerHour uint32   `json:"reverts_per_hour,omitempty"`
+	Paths          []string `json:"paths,omitempty"`
 	// Traffic is judge or observe, or is absent if builds are not compared by their requests.
 	Traffic string `json:"traffic,omitempty"`
 	// Canaries are not among Hosts.
@@ -94,6 +97,10 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		p.Traffic = "observe"
 	} else if traffic != nil {
 		p.Traffic = "judge"
+	}
+	p.Paths = next.Source.GetPaths()
+	if next.Source.GetOnCulprit() == api.Source_ON_CULPRIT_REVERT {
+		p.RevertsPerHour = next.Source.MaxRevertsPerHour
 	}
 	if now := current.GetService(); now != nil {
 		p.Changes = servicefile.ChangedSections(now, next)
@@ -188,6 +195,12 @@ func (a *app) printPlan(p *plan) {
 		t.add("Traffic", "a build whose requests fail or slow down is rolled back; a wave without a verdict may bake longer")
 	case "observe":
 		t.add("Traffic", "verdicts from the requests are shown, and change nothing")
+	}
+	if len(p.Paths) > 0 {
+		t.add("Commits", "only those that change "+strings.Join(p.Paths, ", ")+" are built")
+	}
+	if p.RevertsPerHour > 0 {
+		t.addf("Culprits", "builders push a revert of each to the branch, up to %d an hour", p.RevertsPerHour)
 	}
 	t.add("Deadline", millis(p.DeadlineMs))
 	a.printf("%s", t)

@@ -197,7 +197,7 @@ export function commitFound(found) {
   const times = [['Queue', 'queue', 'fetching'], ['Build', 'build', 'stored'], ['Transfer', 'transfer', 'staged'],
     ['Start-up', 'start', 'starting'], ['Bake', 'bake', 'healthy']]
     .map(([name, field, colour]) => ({name, colour, ms: +found[field + 'Ms']}));
-  const tone = {live: 'good', failed: 'bad', held: 'warn', dropped: 'idle'}[found.stage] ?? 'busy';
+  const tone = {live: 'good', failed: 'bad', held: 'warn', dropped: 'idle', reverted: 'bad', ignored: 'idle'}[found.stage] ?? 'busy';
   return h('section', h('h2', 'Commit ', h('code', short(commit.id)), badge([tone, sentence(found.stage.replace('_', ' '))])),
     h('p', h('b', commit.subject), h('br'), h('span.quiet', `${commit.author}, in ${service}`)),
     h('p', sentence(found.explanation), found.hostCount > 0 && h('span.quiet',
