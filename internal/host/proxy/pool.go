@@ -80,6 +80,7 @@ func (c *pooledConn) ask(r *http.Request) (*http.Response, error) {
 	if err := c.out.Flush(); err != nil {
 		return nil, err
 	}
+	batchWrites() // By then the answer has often come, which also saves a read that would find nothing.
 	c.allowance.N = maxResponseHeaderBytes
 	for {
 		response, err := http.ReadResponse(c.in, r)
