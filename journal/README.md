@@ -108,6 +108,8 @@ day and a 10 GB program.
 | [impatient-checker](impatient-checker.md) | Programs that misbehave, a slow link without netem, and rules that do not wait for the healing. |
 | [simulator](simulator.md) | 120,000 hosts in virtual time: what is left out, and the check that this does not flatter. |
 | [one-simulator](one-simulator.md) | One driver for each role, shared by the product and by the one world that `sim` and `explore` run. |
+| [fronts](fronts.md) | Steering connections in the kernel, and what made the http front cheaper. |
+| [traffic-verdicts](traffic-verdicts.md) | Comparing builds by their requests, when hosts differ and requests are not independent. |
 | [baseline](baseline.md) | The first whole version, against which later ones are timed. |
 | [performance-history](performance-history.md) | Earlier measurements of speed, with every run and caveat. |
 | [scale-history](scale-history.md) | Earlier measurements of large fleets: real, simulated and on separate machines. |

@@ -30,6 +30,7 @@ func loadTestCommand() *cobra.Command {
 	flags.DurationVar(&config.RoundTrip, "round-trip", 80*time.Millisecond, "the delay between regions")
 	flags.DurationVar(&config.Bake, "bake", 2*time.Second, "the bake after each of the three waves")
 	flags.BoolVar(&config.Plain, "plain", false, "give all processes the same priority, and let hosts collect garbage during the phases")
+	flags.BoolVar(&config.Traffic, "traffic", false, "have hosts report their requests, for verdicts that are only observed")
 	flags.StringSliceVar(&config.Phases, "phases", nil, "run only these of "+strings.Join(load.AllPhases, ","))
 	flags.StringVar(&config.Fleetwave, "fleetwave", filepath.Join(filepath.Dir(self), "fleetwave"), "the `BINARY` to test")
 	flags.StringVar(&config.Logs, "out", filepath.Join("out", "swell"), "the `DIR` for result.json and the logs")

@@ -1,11 +1,16 @@
 package proxy
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/iotest"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
 
 // The fronts are tested with real programs and switches, in package supervisor.
@@ -32,4 +37,78 @@ func TestARequestBodyStaysAtItsEndAfterTheServerHasClosedIt(t *testing.T) {
 	if _, err := body.Read(make([]byte, 1)); err != io.EOF {
 		t.Errorf("got %v, want io.EOF", err)
 	}
+}
+
+// serveBehind returns the URL of an http front with a program behind it, and that program's meter.
+func serveBehind(t *testing.T, program http.HandlerFunc) (url string, server *httptest.Server, meter *Meter) {
+	server = httptest.NewServer(program)
+	t.Cleanup(server.Close)
+	backend, router := NewBackend(server.Listener.Addr().String(), &api.Run{Front: api.Run_FRONT_HTTP}), NewRouter()
+	backend.Meter = new(Meter)
+	router.Switch(backend, func() bool { return true })
+	front := httptest.NewServer(http.HandlerFunc(router.passRequest))
+	t.Cleanup(front.Close)
+	return front.URL, server, backend.Meter
+}
+
+func get(t *testing.T, url string) (response *http.Response, body string) {
+	t.Helper()
+	response, err := http.Get(url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return response, string(text)
+}
+
+func TestGetsPassWholeOverAConnectionThatIsKept(t *testing.T) {
+	url, server, meter := serveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/trailer":
+			w.WriteHeader(http.StatusEarlyHints)
+			w.Header().Set("Trailer", "Sum")
+			io.WriteString(w, strings.Repeat("x", 1<<20))
+			w.Header().Set("Sum", "7")
+		case "/empty":
+			w.WriteHeader(http.StatusNoContent)
+		case "/broken":
+			w.WriteHeader(http.StatusInternalServerError)
+		default:
+			w.WriteHeader(http.StatusNotFound)
+		}
+	})
+	if response, body := get(t, url+"/trailer"); len(body) != 1<<20 || response.Trailer.Get("Sum") != "7" {
+		t.Errorf("got %d bytes and the trailer %v", len(body), response.Trailer)
+	}
+	for path, want := range map[string]int{"/empty": 204, "/broken": 500, "/missing": 404} {
+		if response, _ := get(t, url+path); response.StatusCode != want {
+			t.Errorf("%s gave %s", path, response.Status)
+		}
+	}
+	server.CloseClientConnections()
+	if response, _ := get(t, url+"/empty"); response.StatusCode != http.StatusNoContent {
+		t.Errorf("after the program closed its idle connections: %s", response.Status)
+	}
+	if counts := meter.Read(); traffic.Requests(counts) != 5 || counts.Failed != 1 {
+		t.Errorf("the meter has %v", counts)
+	}
+}
+
+func TestAProgramLearnsThatItsClientHasHungUp(t *testing.T) {
+	ctx, hangUp := context.WithCancel(t.Context())
+	noticed := make(chan struct{})
+	url, _, _ := serveBehind(t, func(_ http.ResponseWriter, r *http.Request) {
+		hangUp()
+		<-r.Context().Done()
+		close(noticed)
+	})
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if _, err := http.DefaultClient.Do(request); err == nil {
+		t.Error("the request was answered")
+	}
+	<-noticed
 }

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -49,6 +50,26 @@ func TestTheKernelSteersOnlyToTheProgramThatWasPermittedToServe(t *testing.T) {
 	r.expectSteeredTo("v1")
 	r.switchBy(longPermit(), next)
 	r.expectSteeredTo("v2")
+}
+
+func TestTheKernelSteersClientsOfEveryAddress(t *testing.T) {
+	r := newSteeringRig(t)
+	port, err := reservePort()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer port.release()
+	r.address = fmt.Sprint(":", port.number)
+	r.serve(r.namedNginx("v1"))
+	r.address = fmt.Sprint("127.0.0.7:", port.number)
+	r.expectSteeredTo("v1")
+
+	// The program listens on IPv4 only, so an IPv6 client is passed on by the front.
+	if listener, err := net.Listen("tcp", "[::1]:0"); err == nil {
+		listener.Close()
+		r.address = fmt.Sprint("[::1]:", port.number)
+		r.expect("/", "v1 127.0.0.1")
+	}
 }
 
 func TestTheKernelSteersToAProgramWrittenInGo(t *testing.T) {

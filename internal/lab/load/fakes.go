@@ -140,11 +140,32 @@ func (k *supervisor) Send(order *api.SupervisorOrder) {
 			for _, p := range k.state.Programs {
 				p.Phase, p.HealthySinceNs = api.Program_PHASE_SERVING, now
 				k.timeline.note(step{p.Release.Build, switched})
+				if p.Release.Run.GetFront() == api.Run_FRONT_HTTP {
+					k.countRequests(p.Release)
+				}
 			}
 		default:
 			k.state.Programs = slices.DeleteFunc(k.state.Programs, func(p *api.Program) bool { return p.Id == order.GetStop() })
 		}
 	})
+}
+
+// countRequests has a release serve the same requests every second, until another one serves. The caller holds mu.
+func (k *supervisor) countRequests(release *api.Release) {
+	counts := &api.RequestCounts{ByLatency: make([]uint64, 40)}
+	mine := &api.ReleaseTraffic{Release: release.Id, Rollout: release.Rollout, Total: counts, Recent: counts}
+	k.state.Traffic = append(k.state.Traffic[max(len(k.state.Traffic)-1, 0):], mine)
+	var serve func(int64)
+	serve = func(int64) {
+		if k.state.Traffic[len(k.state.Traffic)-1] != mine {
+			return
+		}
+		for i := range counts.ByLatency {
+			counts.ByLatency[i] += 10
+		}
+		time.AfterFunc(time.Second, func() { k.change(serve) })
+	}
+	serve(0)
 }
 
 func (k *supervisor) change(how func(nowNs int64)) {

@@ -37,6 +37,8 @@ type Config struct {
 	// Plain turns off the adjustments for sharing one machine: all processes get the same priority, and workers collect
 	// garbage during phases.
 	Plain bool
+	// Traffic has the main service's hosts report their requests, and the leader observe them.
+	Traffic bool
 	// Phases are those of AllPhases to run once the fleet is up. None means all.
 	Phases []string
 	// Fleetwave is the product's binary, Dir an empty folder for keys and data, and Logs a folder for logs.

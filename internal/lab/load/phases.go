@@ -286,6 +286,8 @@ func (t *loadTest) apply(ctx context.Context, name string, deadline time.Duratio
 	}
 	if name != mainService {
 		s.Hosts = &api.Selector{Labels: map[string]*api.Values{"team": {AnyOf: []string{name}}}}
+	} else if t.Traffic {
+		s.Run.Front, s.Policy.Traffic = api.Run_FRONT_HTTP, &api.TrafficPolicy{ObserveOnly: true}
 	}
 	_, err := t.ApplyService(ctx, &api.ApplyServiceRequest{Service: s})
 	return err
