@@ -20,11 +20,14 @@ var examples = []struct {
 	// build is the folder to ship, or empty for a Go program. Page is the file in it that a new version changes.
 	build, page string
 	connections string
+	// kernel names the example that this one is a copy of, behind the kernel front.
+	kernel string
 }{
 	{name: "inherit", needs: "go", port: "8781", page: "version", connections: "16"},
 	// Python's server queues five connections, and no more.
 	{name: "python", needs: "python3", port: "8782", build: "python/site", page: "index.html", connections: "4"},
 	{name: "nginx", needs: "nginx", port: "8783", build: "nginx/build", page: "site/index.html", connections: "16"},
+	{name: "nginx-kernel", kernel: "nginx", needs: "nginx", port: "8796", build: "nginx/build", page: "site/index.html", connections: "16"},
 }
 
 func TestNoRequestFailsThroughARolloutAndARollback(t *testing.T) {
@@ -44,7 +47,11 @@ func TestNoRequestFailsThroughARolloutAndARollback(t *testing.T) {
 			} else if err := os.CopyFS(build, os.DirFS(e.build)); err != nil {
 				t.Fatal(err)
 			}
-			fleet.Do(t, "apply", e.name+"/service.yaml")
+			file := e.name + "/service.yaml"
+			if e.kernel != "" {
+				file = behindKernelFront(t, e.kernel+"/service.yaml", e.name, e.port, "40s")
+			}
+			fleet.Do(t, "apply", file)
 			fleet.Do(t, "ship", build, "--service", e.name)
 			first := supervisortest.Get(address, "/")
 

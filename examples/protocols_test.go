@@ -54,7 +54,7 @@ func TestNoCallOfAnyProtocolFailsThroughARolloutAndARollback(t *testing.T) {
 		service, file := e.name, e.name+"/service.yaml"
 		if e.kernel {
 			service += "-kernel"
-			file = behindKernelFront(t, file, service, e.port)
+			file = behindKernelFront(t, file, service, e.port, "10s")
 		}
 		t.Run(service, func(t *testing.T) {
 			t.Parallel()
@@ -91,13 +91,13 @@ func TestNoCallOfAnyProtocolFailsThroughARolloutAndARollback(t *testing.T) {
 }
 
 // behindKernelFront returns a changed copy of a service file.
-func behindKernelFront(t *testing.T, file, name, port string) string {
+func behindKernelFront(t *testing.T, file, name, port, drain string) string {
 	text, err := os.ReadFile(file)
 	if err != nil {
 		t.Fatal(err)
 	}
 	text = regexp.MustCompile(`(?m)^(name|  front|  listen|  drain):.*\n`).ReplaceAll(text, nil)
-	settings := fmt.Sprintf("name: %s\nrun:\n  front: kernel\n  listen: ':%s'\n  drain: 10s\n", name, port)
+	settings := fmt.Sprintf("name: %s\nrun:\n  front: kernel\n  listen: ':%s'\n  drain: %s\n", name, port, drain)
 	changed := filepath.Join(t.TempDir(), "service.yaml")
 	if err := os.WriteFile(changed, bytes.Replace(text, []byte("run:\n"), []byte(settings), 1), 0o644); err != nil {
 		t.Fatal(err)

@@ -37,7 +37,6 @@ type modelHost struct {
 	spellEnds, reports time.Duration
 	switched           bool
 	counters           *api.RequestCounts
-	past               *api.RequestCounts
 	score              *Score
 	warm               bool
 }

@@ -35,9 +35,10 @@ func (s *supervisor) prepareSteering(p *program) {
 	if steered {
 		return
 	}
-	listener, err := p.findListener()
+	var listener *openSocket
+	err := p.front.PrepareSteering()
 	if err == nil {
-		err = p.front.PrepareSteering()
+		listener, err = p.findListener()
 	}
 	if err == nil {
 		s.mu.Lock()

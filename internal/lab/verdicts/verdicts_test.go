@@ -91,4 +91,11 @@ func TestACommitWhoseRequestsFailIsCaughtOnTheCanaries(t *testing.T) {
 		t.Fatalf("the run is %v", run)
 	}
 	must(t, f.settle(t.Context(), "sound"))
+
+	// This rollout's only wave is its last, so the canaries are the only hosts left on the stable build.
+	r, err := f.ship(t.Context(), Behaviour{Name: "shipped", Failing: 0.5})
+	must(t, err)
+	if !strings.Contains(r.Ending.Reason, "its traffic is bad") || !strings.Contains(r.Ending.Reason, "on the old:") {
+		t.Errorf("the idle canaries were not the control: %s", r.Ending.Reason)
+	}
 }

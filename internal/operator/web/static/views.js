@@ -59,6 +59,8 @@ function waiting(status, now) {
     frozenBecause && h('p.note.warn', h('span', h('b', 'Frozen until someone thaws it'),
       h('span.why', sentence(frozenBecause)))),
     sourceTrouble && h('p.note.warn', h('span', h('b', 'New commits may go unseen'), h('span.why', sentence(sourceTrouble)))),
+    status.traffic && h(status.traffic.startsWith('bad') ? 'p.note.warn' : 'p.note',
+      h('span', h('b', 'Verdict from the traffic'), h('span.why', sentence(status.traffic)))),
     waitingFor && !(frozenBecause && waitingFor.includes(frozenBecause)) && h('p.note.busy',
       h('span', h('b', 'Waiting for '), what, h('span.why', why)),
       left > 0 && h('small', `${duration(left)} at most`)),
