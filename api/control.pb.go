@@ -82,7 +82,7 @@ func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SteerRequest_Action.Descriptor instead.
 func (SteerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28, 0}
+	return file_control_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -140,7 +140,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38, 0}
+	return file_control_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -196,7 +196,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49, 0}
+	return file_control_proto_rawDescGZIP(), []int{51, 0}
 }
 
 type Done struct {
@@ -989,8 +989,10 @@ type GetServiceResponse struct {
 	Head            string           `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	HostCount       uint32           `protobuf:"varint,6,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	PendingSettings *PendingSettings `protobuf:"bytes,20,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Empty for a service that has no stages. The goal's stable and fallback are those of the first stage.
+	Stages        []*StageStatus `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetServiceResponse) Reset() {
@@ -1068,6 +1070,13 @@ func (x *GetServiceResponse) GetHostCount() uint32 {
 func (x *GetServiceResponse) GetPendingSettings() *PendingSettings {
 	if x != nil {
 		return x.PendingSettings
+	}
+	return nil
+}
+
+func (x *GetServiceResponse) GetStages() []*StageStatus {
+	if x != nil {
+		return x.Stages
 	}
 	return nil
 }
@@ -1832,7 +1841,9 @@ type RollbackRequest struct {
 	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// If set, the order is refused unless this is a rollout that it would undo. If it is not set, the order is refused
 	// when the newest rollout has been rolled back already.
-	Rollout       string `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Rollout string `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// If set, the order is about the release that this stage is rolling out or else runs, and not about the newest.
+	Stage         string `protobuf:"bytes,170,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1895,6 +1906,108 @@ func (x *RollbackRequest) GetRollout() string {
 	return ""
 }
 
+func (x *RollbackRequest) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+type ApproveRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	// The stage to be entered. It may be empty if only one stage has such a release waiting.
+	Stage string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
+	// The order is about the oldest waiting release that has no approval, and that has this build, has this commit and
+	// succeeded in this rollout. Each of the three may be empty, or a prefix.
+	Build         string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	Commit        string `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	Rollout       string `protobuf:"bytes,6,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Reason        string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproveRequest) Reset() {
+	*x = ApproveRequest{}
+	mi := &file_control_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveRequest) ProtoMessage() {}
+
+func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveRequest.ProtoReflect.Descriptor instead.
+func (*ApproveRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ApproveRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ApproveRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ApproveRequest) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *ApproveRequest) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *ApproveRequest) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *ApproveRequest) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *ApproveRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type LiftBarRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1908,7 +2021,7 @@ type LiftBarRequest struct {
 
 func (x *LiftBarRequest) Reset() {
 	*x = LiftBarRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2033,7 @@ func (x *LiftBarRequest) String() string {
 func (*LiftBarRequest) ProtoMessage() {}
 
 func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2046,7 @@ func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftBarRequest.ProtoReflect.Descriptor instead.
 func (*LiftBarRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LiftBarRequest) GetKey() string {
@@ -1976,7 +2089,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2101,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2114,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SteerRequest) GetKey() string {
@@ -2043,7 +2156,7 @@ type GetCommitRequest struct {
 
 func (x *GetCommitRequest) Reset() {
 	*x = GetCommitRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2168,7 @@ func (x *GetCommitRequest) String() string {
 func (*GetCommitRequest) ProtoMessage() {}
 
 func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2181,7 @@ func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetCommitRequest) GetService() string {
@@ -2089,7 +2202,7 @@ type GetCommitResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Commit  *Commit                `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	// waiting, building, failed, built, canary, staged, rolling_out, held, live, dropped, reverted or ignored.
+	// waiting, building, failed, built, canary, staged, rolling_out, at_gate, held, live, dropped, reverted or ignored.
 	Stage       string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	Explanation string `protobuf:"bytes,4,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	Rollout     string `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
@@ -2103,14 +2216,16 @@ type GetCommitResponse struct {
 	BakeMs     int64 `protobuf:"varint,12,opt,name=bake_ms,json=bakeMs,proto3" json:"bake_ms,omitempty"`
 	// The commit in every other service that has it, if the request named none. The fields above are about the service in
 	// which it has fared worst, so their stage is live only if it is live everywhere.
-	Others        []*GetCommitResponse `protobuf:"bytes,13,rep,name=others,proto3" json:"others,omitempty"`
+	Others []*GetCommitResponse `protobuf:"bytes,13,rep,name=others,proto3" json:"others,omitempty"`
+	// For a service with stages: how far the commit has come in each, in order.
+	Stages        []*CommitInStage `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetCommitResponse) Reset() {
 	*x = GetCommitResponse{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2237,7 @@ func (x *GetCommitResponse) String() string {
 func (*GetCommitResponse) ProtoMessage() {}
 
 func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2250,7 @@ func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetCommitResponse) GetService() string {
@@ -2229,6 +2344,92 @@ func (x *GetCommitResponse) GetOthers() []*GetCommitResponse {
 	return nil
 }
 
+func (x *GetCommitResponse) GetStages() []*CommitInStage {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+type CommitInStage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// live, rolling_out, at_gate or not_reached.
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// At a gate: what the commit is waiting for.
+	WaitingFor    string `protobuf:"bytes,3,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	NeedsApproval bool   `protobuf:"varint,4,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"`
+	// The build that carries the commit there.
+	Build         string `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitInStage) Reset() {
+	*x = CommitInStage{}
+	mi := &file_control_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitInStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitInStage) ProtoMessage() {}
+
+func (x *CommitInStage) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitInStage.ProtoReflect.Descriptor instead.
+func (*CommitInStage) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *CommitInStage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CommitInStage) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *CommitInStage) GetWaitingFor() string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return ""
+}
+
+func (x *CommitInStage) GetNeedsApproval() bool {
+	if x != nil {
+		return x.NeedsApproval
+	}
+	return false
+}
+
+func (x *CommitInStage) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
 type RebuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2240,7 +2441,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2453,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2466,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -2302,7 +2503,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2515,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2528,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -2368,7 +2569,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2581,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2594,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -2417,7 +2618,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2630,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2643,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -2491,7 +2692,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2704,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2717,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -2544,7 +2745,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2757,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2770,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -2611,7 +2812,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2824,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2837,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HostService) GetService() string {
@@ -2707,7 +2908,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2920,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2933,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -2772,7 +2973,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2985,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2998,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -2824,7 +3025,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +3037,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +3050,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -2904,7 +3105,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3117,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3130,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -2956,7 +3157,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3169,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3182,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -3007,7 +3208,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3220,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3233,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -3052,7 +3253,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3265,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3278,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -3098,7 +3299,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3311,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3324,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -3155,7 +3356,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3368,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3381,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 type DescribeResponse struct {
@@ -3208,7 +3409,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3421,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3434,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -3336,7 +3537,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3549,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3562,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -3383,7 +3584,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3596,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3609,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -3441,7 +3642,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3654,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3667,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -3484,7 +3685,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3697,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +3710,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 type BackupPart struct {
@@ -3523,7 +3724,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3736,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3749,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -3575,7 +3776,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +3788,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +3801,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -3621,7 +3822,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3834,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3847,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -3681,7 +3882,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +3894,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +3907,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -3736,7 +3937,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +3949,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +3962,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -3818,14 +4019,17 @@ type ServiceStatus struct {
 	// The culprits that have yet to ship with their fixes, oldest first. There are 10 at most.
 	Culprits []*Commit `protobuf:"bytes,101,rep,name=culprits,proto3" json:"culprits,omitempty"`
 	// The verdict from the running rollout's traffic so far: good, bad or undecided, then a colon and the evidence.
-	Traffic       string `protobuf:"bytes,70,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Traffic string `protobuf:"bytes,70,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// Empty for a service that has no stages. If it has some, stable_build and stable_commit are those of the first. The
+	// counts are then about the running rollout's stage or else about every host, each on the stable build of its own stage.
+	Stages        []*StageStatus `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3837,7 +4041,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3850,7 +4054,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -4007,6 +4211,201 @@ func (x *ServiceStatus) GetTraffic() string {
 	return ""
 }
 
+func (x *ServiceStatus) GetStages() []*StageStatus {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+type StageStatus struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Hosts        uint32                 `protobuf:"varint,2,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	StableBuild  string                 `protobuf:"bytes,3,opt,name=stable_build,json=stableBuild,proto3" json:"stable_build,omitempty"`
+	StableCommit string                 `protobuf:"bytes,4,opt,name=stable_commit,json=stableCommit,proto3" json:"stable_commit,omitempty"`
+	// The rollout that is running in this stage, if any.
+	Rollout string `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// The releases that have succeeded in the stage before and are at this one's gate, oldest first.
+	Waiting       []*GateStatus `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageStatus) Reset() {
+	*x = StageStatus{}
+	mi := &file_control_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageStatus) ProtoMessage() {}
+
+func (x *StageStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
+func (*StageStatus) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *StageStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StageStatus) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *StageStatus) GetStableBuild() string {
+	if x != nil {
+		return x.StableBuild
+	}
+	return ""
+}
+
+func (x *StageStatus) GetStableCommit() string {
+	if x != nil {
+		return x.StableCommit
+	}
+	return ""
+}
+
+func (x *StageStatus) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *StageStatus) GetWaiting() []*GateStatus {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+type GateStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Build  string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Commit string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The release's rollout in the stage before, and when that succeeded.
+	Rollout string `protobuf:"bytes,3,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Since   *Stamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
+	// What it waits for, in words, and the fleet time at which its soak ends, if that is still to come.
+	WaitingFor      string `protobuf:"bytes,5,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	SoakEndsFleetMs int64  `protobuf:"varint,6,opt,name=soak_ends_fleet_ms,json=soakEndsFleetMs,proto3" json:"soak_ends_fleet_ms,omitempty"`
+	NeedsApproval   bool   `protobuf:"varint,7,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"`
+	ApprovedBy      string `protobuf:"bytes,8,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GateStatus) Reset() {
+	*x = GateStatus{}
+	mi := &file_control_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateStatus) ProtoMessage() {}
+
+func (x *GateStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
+func (*GateStatus) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *GateStatus) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *GateStatus) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *GateStatus) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *GateStatus) GetSince() *Stamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *GateStatus) GetWaitingFor() string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return ""
+}
+
+func (x *GateStatus) GetSoakEndsFleetMs() int64 {
+	if x != nil {
+		return x.SoakEndsFleetMs
+	}
+	return 0
+}
+
+func (x *GateStatus) GetNeedsApproval() bool {
+	if x != nil {
+		return x.NeedsApproval
+	}
+	return false
+}
+
+func (x *GateStatus) GetApprovedBy() string {
+	if x != nil {
+		return x.ApprovedBy
+	}
+	return ""
+}
+
 type CanaryStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Hosts  uint32                 `protobuf:"varint,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
@@ -4020,7 +4419,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +4431,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +4444,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -4091,7 +4490,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +4502,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4515,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -4163,7 +4562,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4574,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4587,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -4252,7 +4651,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4663,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4676,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -4318,7 +4717,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4330,7 +4729,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4343,7 +4742,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -4378,7 +4777,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4789,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4802,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Flow) GetBuild() string {
@@ -4468,7 +4867,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4879,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4892,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -4527,7 +4926,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4539,7 +4938,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4552,7 +4951,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -4575,7 +4974,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4587,7 +4986,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4600,7 +4999,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -4632,7 +5031,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4644,7 +5043,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4657,7 +5056,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 type ObserveCommitsRequest struct {
@@ -4675,7 +5074,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4687,7 +5086,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4700,7 +5099,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -4748,7 +5147,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4760,7 +5159,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4773,7 +5172,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -4798,7 +5197,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4810,7 +5209,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4823,7 +5222,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -4866,7 +5265,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4878,7 +5277,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4891,7 +5290,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Change) GetCommit() string {
@@ -4916,7 +5315,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4928,7 +5327,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4941,7 +5340,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 // A culprit to revert. It is empty if there is none.
@@ -4957,7 +5356,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4969,7 +5368,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4982,7 +5381,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -5026,7 +5425,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5038,7 +5437,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5051,7 +5450,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -5096,7 +5495,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5108,7 +5507,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5121,7 +5520,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -5164,7 +5563,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5176,7 +5575,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5189,7 +5588,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -5225,7 +5624,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5237,7 +5636,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5250,7 +5649,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -5365,7 +5764,7 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"-\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\"\xbc\x02\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"\xf0\x02\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -5374,7 +5773,8 @@ const file_control_proto_rawDesc = "" +
 	"\x04head\x18\x05 \x01(\tR\x04head\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\x06 \x01(\rR\thostCount\x12H\n" +
-	"\x10pending_settings\x18\x14 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\x9e\x03\n" +
+	"\x10pending_settings\x18\x14 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x122\n" +
+	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\"\x9e\x03\n" +
 	"\bGoalView\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -5426,12 +5826,21 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"I\n" +
 	"\x14ListRolloutsResponse\x121\n" +
-	"\brollouts\x18\x01 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\"o\n" +
+	"\brollouts\x18\x01 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\"\x86\x01\n" +
 	"\x0fRollbackRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
-	"\arollout\x18\x04 \x01(\tR\arollout\"j\n" +
+	"\arollout\x18\x04 \x01(\tR\arollout\x12\x15\n" +
+	"\x05stage\x18\xaa\x01 \x01(\tR\x05stage\"\xb2\x01\n" +
+	"\x0eApproveRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
+	"\x05stage\x18\x03 \x01(\tR\x05stage\x12\x14\n" +
+	"\x05build\x18\x04 \x01(\tR\x05build\x12\x16\n" +
+	"\x06commit\x18\x05 \x01(\tR\x06commit\x12\x18\n" +
+	"\arollout\x18\x06 \x01(\tR\arollout\x12\x16\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\"j\n" +
 	"\x0eLiftBarRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -5450,7 +5859,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xaf\x03\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xe5\x03\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -5468,7 +5877,15 @@ const file_control_proto_rawDesc = "" +
 	"transferMs\x12\x19\n" +
 	"\bstart_ms\x18\v \x01(\x03R\astartMs\x12\x17\n" +
 	"\abake_ms\x18\f \x01(\x03R\x06bakeMs\x127\n" +
-	"\x06others\x18\r \x03(\v2\x1f.fleetwave.v1.GetCommitResponseR\x06others\"T\n" +
+	"\x06others\x18\r \x03(\v2\x1f.fleetwave.v1.GetCommitResponseR\x06others\x124\n" +
+	"\x06stages\x18\xaa\x01 \x03(\v2\x1b.fleetwave.v1.CommitInStageR\x06stages\"\x97\x01\n" +
+	"\rCommitInStage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
+	"\vwaiting_for\x18\x03 \x01(\tR\n" +
+	"waitingFor\x12%\n" +
+	"\x0eneeds_approval\x18\x04 \x01(\bR\rneedsApproval\x12\x14\n" +
+	"\x05build\x18\x05 \x01(\tR\x05build\"T\n" +
 	"\x0eRebuildRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -5591,7 +6008,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x89\a\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xbd\a\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -5617,7 +6034,27 @@ const file_control_proto_rawDesc = "" +
 	"\aoverdue\x18) \x01(\v2\x1a.fleetwave.v1.OverdueHostsR\aoverdue\x126\n" +
 	"\bcanaries\x18d \x01(\v2\x1a.fleetwave.v1.CanaryStatusR\bcanaries\x120\n" +
 	"\bculprits\x18e \x03(\v2\x14.fleetwave.v1.CommitR\bculprits\x12\x18\n" +
-	"\atraffic\x18F \x01(\tR\atraffic\"\x90\x01\n" +
+	"\atraffic\x18F \x01(\tR\atraffic\x122\n" +
+	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\"\xcd\x01\n" +
+	"\vStageStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12!\n" +
+	"\fstable_build\x18\x03 \x01(\tR\vstableBuild\x12#\n" +
+	"\rstable_commit\x18\x04 \x01(\tR\fstableCommit\x12\x18\n" +
+	"\arollout\x18\x05 \x01(\tR\arollout\x122\n" +
+	"\awaiting\x18\x06 \x03(\v2\x18.fleetwave.v1.GateStatusR\awaiting\"\x95\x02\n" +
+	"\n" +
+	"GateStatus\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x18\n" +
+	"\arollout\x18\x03 \x01(\tR\arollout\x12)\n" +
+	"\x05since\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12\x1f\n" +
+	"\vwaiting_for\x18\x05 \x01(\tR\n" +
+	"waitingFor\x12+\n" +
+	"\x12soak_ends_fleet_ms\x18\x06 \x01(\x03R\x0fsoakEndsFleetMs\x12%\n" +
+	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\x12\x1f\n" +
+	"\vapproved_by\x18\b \x01(\tR\n" +
+	"approvedBy\"\x90\x01\n" +
 	"\fCanaryStatus\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x16\n" +
 	"\x06groups\x18\x02 \x01(\rR\x06groups\x12\x1f\n" +
@@ -5715,7 +6152,7 @@ const file_control_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x17\n" +
 	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x1c\n" +
-	"\tconflicts\x18\x14 \x01(\bR\tconflicts2\xa0\x14\n" +
+	"\tconflicts\x18\x14 \x01(\bR\tconflicts2\xe0\x14\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -5735,7 +6172,8 @@ const file_control_proto_rawDesc = "" +
 	"\fListRollouts\x12!.fleetwave.v1.ListRolloutsRequest\x1a\".fleetwave.v1.ListRolloutsResponse\x12@\n" +
 	"\bRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x15.fleetwave.v1.Rollout\x12;\n" +
 	"\aLiftBar\x12\x1c.fleetwave.v1.LiftBarRequest\x1a\x12.fleetwave.v1.Done\x12:\n" +
-	"\x05Steer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x15.fleetwave.v1.Rollout\x12L\n" +
+	"\x05Steer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x15.fleetwave.v1.Rollout\x12>\n" +
+	"\aApprove\x12\x1c.fleetwave.v1.ApproveRequest\x1a\x15.fleetwave.v1.Rollout\x12L\n" +
 	"\tGetCommit\x12\x1e.fleetwave.v1.GetCommitRequest\x1a\x1f.fleetwave.v1.GetCommitResponse\x12R\n" +
 	"\vListCommits\x12 .fleetwave.v1.ListCommitsRequest\x1a!.fleetwave.v1.ListCommitsResponse\x12;\n" +
 	"\aRebuild\x12\x1c.fleetwave.v1.RebuildRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
@@ -5790,7 +6228,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -5822,244 +6260,255 @@ var file_control_proto_goTypes = []any{
 	(*ListRolloutsRequest)(nil),         // 27: fleetwave.v1.ListRolloutsRequest
 	(*ListRolloutsResponse)(nil),        // 28: fleetwave.v1.ListRolloutsResponse
 	(*RollbackRequest)(nil),             // 29: fleetwave.v1.RollbackRequest
-	(*LiftBarRequest)(nil),              // 30: fleetwave.v1.LiftBarRequest
-	(*SteerRequest)(nil),                // 31: fleetwave.v1.SteerRequest
-	(*GetCommitRequest)(nil),            // 32: fleetwave.v1.GetCommitRequest
-	(*GetCommitResponse)(nil),           // 33: fleetwave.v1.GetCommitResponse
-	(*RebuildRequest)(nil),              // 34: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 35: fleetwave.v1.ListCommitsRequest
-	(*ListCommitsResponse)(nil),         // 36: fleetwave.v1.ListCommitsResponse
-	(*ListHostsRequest)(nil),            // 37: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 38: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 39: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 40: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 41: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 42: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 43: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 44: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 45: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 46: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 47: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 48: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 49: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 50: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 51: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 52: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 53: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 54: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 55: fleetwave.v1.BackupPart
-	(*RestoreResponse)(nil),             // 56: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 57: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 58: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 59: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 60: fleetwave.v1.ServiceStatus
-	(*CanaryStatus)(nil),                // 61: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 62: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 63: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 64: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 65: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 66: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 67: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 68: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 69: fleetwave.v1.Credentials
-	(*GetRosterRequest)(nil),            // 70: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 71: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 72: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 73: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 74: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 75: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 76: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 77: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 78: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 79: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 80: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 81: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 82: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	(*Service)(nil),                     // 83: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 84: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 85: fleetwave.v1.Selector
-	(*Release)(nil),                     // 86: fleetwave.v1.Release
-	(*Stage)(nil),                       // 87: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 88: fleetwave.v1.Signed
-	(*Node)(nil),                        // 89: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 90: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 91: fleetwave.v1.Commit
-	(Role)(0),                           // 92: fleetwave.v1.Role
-	(*Limits)(nil),                      // 93: fleetwave.v1.Limits
-	(*CanaryRun)(nil),                   // 94: fleetwave.v1.CanaryRun
-	(*SetAccessRequest)(nil),            // 95: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 96: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 97: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 98: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 99: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 100: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 101: fleetwave.v1.ListProvidersResponse
+	(*ApproveRequest)(nil),              // 30: fleetwave.v1.ApproveRequest
+	(*LiftBarRequest)(nil),              // 31: fleetwave.v1.LiftBarRequest
+	(*SteerRequest)(nil),                // 32: fleetwave.v1.SteerRequest
+	(*GetCommitRequest)(nil),            // 33: fleetwave.v1.GetCommitRequest
+	(*GetCommitResponse)(nil),           // 34: fleetwave.v1.GetCommitResponse
+	(*CommitInStage)(nil),               // 35: fleetwave.v1.CommitInStage
+	(*RebuildRequest)(nil),              // 36: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 37: fleetwave.v1.ListCommitsRequest
+	(*ListCommitsResponse)(nil),         // 38: fleetwave.v1.ListCommitsResponse
+	(*ListHostsRequest)(nil),            // 39: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 40: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 41: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 42: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 43: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 44: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 45: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 46: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 47: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 48: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 49: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 50: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 51: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 52: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 53: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 54: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 55: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 56: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 57: fleetwave.v1.BackupPart
+	(*RestoreResponse)(nil),             // 58: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 59: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 60: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 61: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 62: fleetwave.v1.ServiceStatus
+	(*StageStatus)(nil),                 // 63: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 64: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 65: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 66: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 67: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 68: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 69: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 70: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 71: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 72: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 73: fleetwave.v1.Credentials
+	(*GetRosterRequest)(nil),            // 74: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 75: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 76: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 77: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 78: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 79: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 80: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 81: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 82: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 83: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 84: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 85: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 86: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	(*Service)(nil),                     // 87: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 88: fleetwave.v1.Stamp
+	(*Selector)(nil),                    // 89: fleetwave.v1.Selector
+	(*Release)(nil),                     // 90: fleetwave.v1.Release
+	(*Stage)(nil),                       // 91: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 92: fleetwave.v1.Signed
+	(*Node)(nil),                        // 93: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 94: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 95: fleetwave.v1.Commit
+	(Role)(0),                           // 96: fleetwave.v1.Role
+	(*Limits)(nil),                      // 97: fleetwave.v1.Limits
+	(*CanaryRun)(nil),                   // 98: fleetwave.v1.CanaryRun
+	(*SetAccessRequest)(nil),            // 99: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 100: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 101: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 102: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 103: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 104: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 105: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	83,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	87,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	18,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	18,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	84,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	88,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	81,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	83,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	85,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	87,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	17,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	18,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	85,  // 9: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	86,  // 10: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	86,  // 11: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	86,  // 12: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	87,  // 13: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
-	16,  // 14: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	88,  // 15: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	89,  // 16: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	90,  // 17: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	0,   // 18: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	91,  // 19: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	33,  // 20: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	91,  // 21: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	85,  // 22: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	39,  // 23: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	89,  // 24: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	40,  // 25: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 26: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	92,  // 27: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	85,  // 28: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	93,  // 29: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	48,  // 30: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	84,  // 31: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	89,  // 32: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	2,   // 33: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	89,  // 34: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	60,  // 35: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	84,  // 36: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	90,  // 37: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	63,  // 38: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	64,  // 39: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	66,  // 40: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	18,  // 41: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	62,  // 42: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	61,  // 43: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	91,  // 44: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	94,  // 45: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	63,  // 46: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	66,  // 47: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	65,  // 48: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	63,  // 49: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	89,  // 50: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	88,  // 51: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	91,  // 52: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	82,  // 53: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	83,  // 54: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	91,  // 55: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	74,  // 56: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	83,  // 57: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	74,  // 58: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	4,   // 59: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 60: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 61: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	19,  // 62: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 63: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 64: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 65: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 66: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 67: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	21,  // 68: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	24,  // 69: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	25,  // 70: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	26,  // 71: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	27,  // 72: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	29,  // 73: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	30,  // 74: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	31,  // 75: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	32,  // 76: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	35,  // 77: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	34,  // 78: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 79: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	41,  // 80: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	43,  // 81: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	42,  // 82: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	95,  // 83: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	96,  // 84: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	45,  // 85: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	46,  // 86: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	52,  // 87: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	54,  // 88: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	53,  // 89: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	53,  // 90: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	49,  // 91: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	51,  // 92: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	55,  // 93: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	57,  // 94: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	58,  // 95: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	58,  // 96: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	67,  // 97: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	97,  // 98: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	98,  // 99: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	68,  // 100: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	70,  // 101: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 102: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	71,  // 103: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	72,  // 104: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	78,  // 105: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	80,  // 106: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	75,  // 107: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	77,  // 108: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 109: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 110: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 111: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	20,  // 112: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 113: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 114: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 115: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 116: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 117: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	22,  // 118: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	99,  // 119: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	90,  // 120: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	90,  // 121: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	28,  // 122: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	90,  // 123: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 124: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	90,  // 125: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	33,  // 126: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	36,  // 127: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,   // 128: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	38,  // 129: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	89,  // 130: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	44,  // 131: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 132: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 133: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	100, // 134: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 135: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	47,  // 136: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 137: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	55,  // 138: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 139: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 140: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	50,  // 141: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 142: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	56,  // 143: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 144: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	59,  // 145: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	59,  // 146: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	69,  // 147: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	101, // 148: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	69,  // 149: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	69,  // 150: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	88,  // 151: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 152: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 153: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	73,  // 154: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	79,  // 155: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 156: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	76,  // 157: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 158: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	109, // [109:159] is the sub-list for method output_type
-	59,  // [59:109] is the sub-list for method input_type
-	59,  // [59:59] is the sub-list for extension type_name
-	59,  // [59:59] is the sub-list for extension extendee
-	0,   // [0:59] is the sub-list for field type_name
+	63,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	89,  // 10: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	90,  // 11: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	90,  // 12: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	90,  // 13: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	91,  // 14: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	16,  // 15: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	92,  // 16: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	93,  // 17: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	94,  // 18: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	0,   // 19: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	95,  // 20: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	34,  // 21: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	35,  // 22: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	95,  // 23: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	89,  // 24: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	41,  // 25: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	93,  // 26: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	42,  // 27: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 28: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	96,  // 29: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	89,  // 30: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	97,  // 31: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	50,  // 32: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	88,  // 33: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	93,  // 34: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	2,   // 35: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	93,  // 36: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	62,  // 37: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	88,  // 38: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	94,  // 39: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	67,  // 40: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	68,  // 41: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	70,  // 42: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	18,  // 43: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	66,  // 44: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	65,  // 45: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	95,  // 46: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	63,  // 47: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	64,  // 48: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	88,  // 49: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	98,  // 50: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	67,  // 51: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	70,  // 52: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	69,  // 53: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	67,  // 54: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	93,  // 55: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	92,  // 56: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	95,  // 57: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	86,  // 58: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	87,  // 59: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	95,  // 60: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	78,  // 61: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	87,  // 62: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	78,  // 63: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	4,   // 64: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 65: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 66: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	19,  // 67: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 68: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 69: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 70: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 71: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 72: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	21,  // 73: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	24,  // 74: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	25,  // 75: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	26,  // 76: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	27,  // 77: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	29,  // 78: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	31,  // 79: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	32,  // 80: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	30,  // 81: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	33,  // 82: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	37,  // 83: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	36,  // 84: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	39,  // 85: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	43,  // 86: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	45,  // 87: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	44,  // 88: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	99,  // 89: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	100, // 90: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	47,  // 91: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	48,  // 92: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	54,  // 93: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	56,  // 94: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	55,  // 95: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	55,  // 96: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	51,  // 97: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	53,  // 98: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	57,  // 99: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	59,  // 100: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	60,  // 101: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	60,  // 102: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	71,  // 103: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	101, // 104: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	102, // 105: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	72,  // 106: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	74,  // 107: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 108: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	75,  // 109: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	76,  // 110: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	82,  // 111: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	84,  // 112: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	79,  // 113: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	81,  // 114: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 115: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 116: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 117: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	20,  // 118: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 119: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 120: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 121: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 122: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 123: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	22,  // 124: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	103, // 125: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	94,  // 126: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	94,  // 127: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	28,  // 128: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	94,  // 129: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 130: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	94,  // 131: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	94,  // 132: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	34,  // 133: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	38,  // 134: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,   // 135: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	40,  // 136: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	93,  // 137: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	46,  // 138: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 139: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 140: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	104, // 141: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 142: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	49,  // 143: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 144: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	57,  // 145: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 146: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 147: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	52,  // 148: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 149: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	58,  // 150: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 151: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	61,  // 152: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	61,  // 153: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	73,  // 154: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	105, // 155: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	73,  // 156: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	73,  // 157: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	92,  // 158: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 159: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 160: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	77,  // 161: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	83,  // 162: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 163: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	80,  // 164: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 165: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	115, // [115:166] is the sub-list for method output_type
+	64,  // [64:115] is the sub-list for method input_type
+	64,  // [64:64] is the sub-list for extension type_name
+	64,  // [64:64] is the sub-list for extension extendee
+	0,   // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -6075,7 +6524,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   80,
+			NumMessages:   84,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

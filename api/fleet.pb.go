@@ -249,7 +249,7 @@ func (x Source_OnCulprit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Source_OnCulprit.Descriptor instead.
 func (Source_OnCulprit) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{11, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Run_Front int32
@@ -312,7 +312,7 @@ func (x Run_Front) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Front.Descriptor instead.
 func (Run_Front) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{12, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Run_Replace int32
@@ -360,7 +360,7 @@ func (x Run_Replace) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Replace.Descriptor instead.
 func (Run_Replace) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{12, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{14, 1}
 }
 
 type Run_Runtime int32
@@ -407,7 +407,7 @@ func (x Run_Runtime) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Runtime.Descriptor instead.
 func (Run_Runtime) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{12, 2}
+	return file_fleet_proto_rawDescGZIP(), []int{14, 2}
 }
 
 type CanaryRun_Result int32
@@ -462,7 +462,7 @@ func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CanaryRun_Result.Descriptor instead.
 func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -1212,7 +1212,9 @@ type Service struct {
 	Hosts  *Selector `protobuf:"bytes,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	Policy *Policy   `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The URLs that get a webhook for every ending and withdrawal.
-	Notify        []string `protobuf:"bytes,6,rep,name=notify,proto3" json:"notify,omitempty"`
+	Notify []string `protobuf:"bytes,6,rep,name=notify,proto3" json:"notify,omitempty"`
+	// The order in which parts of the fleet get each release. Empty for a service that rolls out everywhere at once.
+	Stages        []*RolloutStage `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1291,165 @@ func (x *Service) GetNotify() []string {
 	return nil
 }
 
+func (x *Service) GetStages() []*RolloutStage {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+// A part of a service's hosts that has rollouts of its own. It takes only releases that have succeeded in the stage before
+// it, and have then passed its gate: the soak, the approval and the window, whichever are set.
+type RolloutStage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A member belongs to the first stage that selects it. The last stage has all the rest.
+	Hosts *Selector `protobuf:"bytes,2,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// The least time from a release's success in the stage before.
+	SoakMs        int64   `protobuf:"varint,3,opt,name=soak_ms,json=soakMs,proto3" json:"soak_ms,omitempty"`
+	Approval      bool    `protobuf:"varint,4,opt,name=approval,proto3" json:"approval,omitempty"`
+	Window        *Window `protobuf:"bytes,5,opt,name=window,proto3" json:"window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RolloutStage) Reset() {
+	*x = RolloutStage{}
+	mi := &file_fleet_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RolloutStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RolloutStage) ProtoMessage() {}
+
+func (x *RolloutStage) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RolloutStage.ProtoReflect.Descriptor instead.
+func (*RolloutStage) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RolloutStage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RolloutStage) GetHosts() *Selector {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *RolloutStage) GetSoakMs() int64 {
+	if x != nil {
+		return x.SoakMs
+	}
+	return 0
+}
+
+func (x *RolloutStage) GetApproval() bool {
+	if x != nil {
+		return x.Approval
+	}
+	return false
+}
+
+func (x *RolloutStage) GetWindow() *Window {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+// The times of the week at which a rollout may start.
+type Window struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The days on which the window opens, with 0 for Sunday. Empty for every day.
+	Days []uint32 `protobuf:"varint,1,rep,packed,name=days,proto3" json:"days,omitempty"`
+	// Minutes after midnight. Unless to_minute is the later one, the window closes on the next day.
+	FromMinute uint32 `protobuf:"varint,2,opt,name=from_minute,json=fromMinute,proto3" json:"from_minute,omitempty"`
+	ToMinute   uint32 `protobuf:"varint,3,opt,name=to_minute,json=toMinute,proto3" json:"to_minute,omitempty"`
+	// A name such as Europe/Paris. Empty for UTC.
+	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Window) Reset() {
+	*x = Window{}
+	mi := &file_fleet_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Window) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Window) ProtoMessage() {}
+
+func (x *Window) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Window.ProtoReflect.Descriptor instead.
+func (*Window) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Window) GetDays() []uint32 {
+	if x != nil {
+		return x.Days
+	}
+	return nil
+}
+
+func (x *Window) GetFromMinute() uint32 {
+	if x != nil {
+		return x.FromMinute
+	}
+	return 0
+}
+
+func (x *Window) GetToMinute() uint32 {
+	if x != nil {
+		return x.ToMinute
+	}
+	return 0
+}
+
+func (x *Window) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type Source struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Repository string                 `protobuf:"bytes,1,opt,name=repository,proto3" json:"repository,omitempty"`
@@ -1315,7 +1476,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1488,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1501,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{11}
+	return file_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Source) GetRepository() string {
@@ -1452,7 +1613,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1625,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1638,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{12}
+	return file_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Run) GetCommand() []string {
@@ -1599,7 +1760,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1772,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1785,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{13}
+	return file_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Resources) GetMemoryBytes() int64 {
@@ -1660,7 +1821,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1833,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1846,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14}
+	return file_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Override) GetHosts() *Selector {
@@ -1724,7 +1885,7 @@ type SecretRef struct {
 
 func (x *SecretRef) Reset() {
 	*x = SecretRef{}
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1897,7 @@ func (x *SecretRef) String() string {
 func (*SecretRef) ProtoMessage() {}
 
 func (x *SecretRef) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1910,7 @@ func (x *SecretRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretRef.ProtoReflect.Descriptor instead.
 func (*SecretRef) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15}
+	return file_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SecretRef) GetName() string {
@@ -1796,7 +1957,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1969,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1982,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16}
+	return file_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Health) GetHttpPath() string {
@@ -1876,7 +2037,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2049,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2062,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Selector) GetLabels() map[string]*Values {
@@ -1920,7 +2081,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2093,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2106,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Values) GetAnyOf() []string {
@@ -1976,7 +2137,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2149,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2162,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Policy) GetWavesPercent() []float64 {
@@ -2072,7 +2233,7 @@ type Canaries struct {
 
 func (x *Canaries) Reset() {
 	*x = Canaries{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2245,7 @@ func (x *Canaries) String() string {
 func (*Canaries) ProtoMessage() {}
 
 func (x *Canaries) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2258,7 @@ func (x *Canaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canaries.ProtoReflect.Descriptor instead.
 func (*Canaries) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Canaries) GetHosts() *Selector {
@@ -2146,7 +2307,7 @@ type CanaryRun struct {
 
 func (x *CanaryRun) Reset() {
 	*x = CanaryRun{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2319,7 @@ func (x *CanaryRun) String() string {
 func (*CanaryRun) ProtoMessage() {}
 
 func (x *CanaryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2332,7 @@ func (x *CanaryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRun.ProtoReflect.Descriptor instead.
 func (*CanaryRun) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CanaryRun) GetId() string {
@@ -2284,7 +2445,7 @@ type TrafficPolicy struct {
 
 func (x *TrafficPolicy) Reset() {
 	*x = TrafficPolicy{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2457,7 @@ func (x *TrafficPolicy) String() string {
 func (*TrafficPolicy) ProtoMessage() {}
 
 func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2470,7 @@ func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficPolicy.ProtoReflect.Descriptor instead.
 func (*TrafficPolicy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TrafficPolicy) GetObserveOnly() bool {
@@ -2338,7 +2499,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2511,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2524,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RequestCounts) GetFailed() uint64 {
@@ -2402,7 +2563,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2575,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2588,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Comparison) GetName() string {
@@ -2511,7 +2672,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2684,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2697,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{25}
+	return file_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Build) GetId() string {
@@ -2608,13 +2769,15 @@ type Release struct {
 	Commit  string `protobuf:"bytes,6,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The revision of the service's settings that run comes from.
 	SettingsRevision uint32 `protobuf:"varint,90,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Counts the releases of a service with stages as they enter the first stage, and stays the same in the later ones.
+	Sequence      uint64 `protobuf:"varint,170,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2789,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2802,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Release) GetId() string {
@@ -2691,6 +2854,13 @@ func (x *Release) GetSettingsRevision() uint32 {
 	return 0
 }
 
+func (x *Release) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // A build to fetch ahead of need.
 type Stage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2710,7 +2880,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2892,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2905,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Stage) GetBuild() string {
@@ -2809,7 +2979,7 @@ type Goal struct {
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2991,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +3004,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Goal) GetService() string {
@@ -2945,14 +3115,16 @@ type Assignment struct {
 	Group string `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
 	// A release that did nothing wrong here, although it is not a good one. A host that still serves it may go straight to
 	// the assigned release, without first returning to the fallback.
-	Follows       string `protobuf:"bytes,100,opt,name=follows,proto3" json:"follows,omitempty"`
+	Follows string `protobuf:"bytes,100,opt,name=follows,proto3" json:"follows,omitempty"`
+	// If set, this replaces the goal's stable and fallback for these hosts, because their stage is ahead of the last one.
+	Good          *GoodReleases `protobuf:"bytes,170,opt,name=good,proto3" json:"good,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3136,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3149,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29}
+	return file_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -3029,6 +3201,66 @@ func (x *Assignment) GetFollows() string {
 	return ""
 }
 
+func (x *Assignment) GetGood() *GoodReleases {
+	if x != nil {
+		return x.Good
+	}
+	return nil
+}
+
+// The newest release that has succeeded in one stage and was not withdrawn, and the one before it.
+type GoodReleases struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stable        *Release               `protobuf:"bytes,1,opt,name=stable,proto3" json:"stable,omitempty"`
+	Fallback      *Release               `protobuf:"bytes,2,opt,name=fallback,proto3" json:"fallback,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GoodReleases) Reset() {
+	*x = GoodReleases{}
+	mi := &file_fleet_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GoodReleases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GoodReleases) ProtoMessage() {}
+
+func (x *GoodReleases) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GoodReleases.ProtoReflect.Descriptor instead.
+func (*GoodReleases) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *GoodReleases) GetStable() *Release {
+	if x != nil {
+		return x.Stable
+	}
+	return nil
+}
+
+func (x *GoodReleases) GetFallback() *Release {
+	if x != nil {
+		return x.Fallback
+	}
+	return nil
+}
+
 // What a permit covers: one release, on the hosts of one group that have it as their release or their fallback.
 type PermitScope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3040,7 +3272,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3284,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3297,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{30}
+	return file_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -3114,14 +3346,19 @@ type Rollout struct {
 	// The leader started it, to bring new settings to the stable build.
 	SettingsOnly bool `protobuf:"varint,90,opt,name=settings_only,json=settingsOnly,proto3" json:"settings_only,omitempty"`
 	// Until the rollout ends: the members that are out of the count because they are canaries.
-	CanaryHosts   []byte `protobuf:"bytes,100,opt,name=canary_hosts,json=canaryHosts,proto3" json:"canary_hosts,omitempty"`
+	CanaryHosts []byte `protobuf:"bytes,100,opt,name=canary_hosts,json=canaryHosts,proto3" json:"canary_hosts,omitempty"`
+	// For a service with stages: the stage whose hosts the rollout is for, and its position from 0.
+	Stage      string `protobuf:"bytes,170,opt,name=stage,proto3" json:"stage,omitempty"`
+	StageIndex uint32 `protobuf:"varint,171,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
+	// Who let the release through the stage's gate, if that needs an approval.
+	ApprovedBy    string `protobuf:"bytes,172,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3370,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3383,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{31}
+	return file_fleet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Rollout) GetId() string {
@@ -3296,6 +3533,27 @@ func (x *Rollout) GetCanaryHosts() []byte {
 	return nil
 }
 
+func (x *Rollout) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *Rollout) GetStageIndex() uint32 {
+	if x != nil {
+		return x.StageIndex
+	}
+	return 0
+}
+
+func (x *Rollout) GetApprovedBy() string {
+	if x != nil {
+		return x.ApprovedBy
+	}
+	return ""
+}
+
 type Wave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many hosts the wave should have, counting those of earlier waves.
@@ -3316,7 +3574,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3586,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3599,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{32}
+	return file_fleet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -3406,7 +3664,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3418,7 +3676,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3431,7 +3689,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{33}
+	return file_fleet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -3509,7 +3767,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3779,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3792,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{34}
+	return file_fleet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Notification) GetType() string {
@@ -3589,7 +3847,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3859,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3872,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{35}
+	return file_fleet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MissingHost) GetName() string {
@@ -3643,7 +3901,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3913,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3926,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{36}
+	return file_fleet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -3717,7 +3975,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3987,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +4000,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{37}
+	return file_fleet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -3839,7 +4097,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +4109,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +4122,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{38}
+	return file_fleet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Commit) GetId() string {
@@ -4145,14 +4403,27 @@ const file_fleet_proto_rawDesc = "" +
 	"\bWanLimit\x12\x19\n" +
 	"\bregion_a\x18\x01 \x01(\tR\aregionA\x12\x19\n" +
 	"\bregion_b\x18\x02 \x01(\tR\aregionB\x12\x12\n" +
-	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\xe4\x01\n" +
+	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\x99\x02\n" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06source\x18\x02 \x01(\v2\x14.fleetwave.v1.SourceR\x06source\x12#\n" +
 	"\x03run\x18\x03 \x01(\v2\x11.fleetwave.v1.RunR\x03run\x12,\n" +
 	"\x05hosts\x18\x04 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12,\n" +
 	"\x06policy\x18\x05 \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\x12\x16\n" +
-	"\x06notify\x18\x06 \x03(\tR\x06notify\"\xcf\x03\n" +
+	"\x06notify\x18\x06 \x03(\tR\x06notify\x123\n" +
+	"\x06stages\x18\xaa\x01 \x03(\v2\x1a.fleetwave.v1.RolloutStageR\x06stages\"\xb3\x01\n" +
+	"\fRolloutStage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
+	"\x05hosts\x18\x02 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x17\n" +
+	"\asoak_ms\x18\x03 \x01(\x03R\x06soakMs\x12\x1a\n" +
+	"\bapproval\x18\x04 \x01(\bR\bapproval\x12,\n" +
+	"\x06window\x18\x05 \x01(\v2\x14.fleetwave.v1.WindowR\x06window\"n\n" +
+	"\x06Window\x12\x12\n" +
+	"\x04days\x18\x01 \x03(\rR\x04days\x12\x1f\n" +
+	"\vfrom_minute\x18\x02 \x01(\rR\n" +
+	"fromMinute\x12\x1b\n" +
+	"\tto_minute\x18\x03 \x01(\rR\btoMinute\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xcf\x03\n" +
 	"\x06Source\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -4319,7 +4590,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06stores\x18\x06 \x03(\tR\x06stores\x12\x18\n" +
 	"\aservice\x18\a \x01(\tR\aservice\x12\x1f\n" +
 	"\vupload_base\x18\x0f \x01(\tR\n" +
-	"uploadBase\"\xd2\x01\n" +
+	"uploadBase\"\xef\x01\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +
@@ -4328,7 +4599,8 @@ const file_fleet_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12\x18\n" +
 	"\arollout\x18\x05 \x01(\tR\arollout\x12\x16\n" +
 	"\x06commit\x18\x06 \x01(\tR\x06commit\x12+\n" +
-	"\x11settings_revision\x18Z \x01(\rR\x10settingsRevision\"\x85\x01\n" +
+	"\x11settings_revision\x18Z \x01(\rR\x10settingsRevision\x12\x1b\n" +
+	"\bsequence\x18\xaa\x01 \x01(\x04R\bsequence\"\x85\x01\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
@@ -4353,7 +4625,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\breissued\x18d \x01(\x04R\breissued\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfe\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x02\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x1b\n" +
@@ -4362,10 +4634,14 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfallback\x18\x04 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\x12)\n" +
 	"\x05stage\x18\x05 \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x14\n" +
 	"\x05group\x18\x06 \x01(\tR\x05group\x12\x18\n" +
-	"\afollows\x18d \x01(\tR\afollows\"=\n" +
+	"\afollows\x18d \x01(\tR\afollows\x12/\n" +
+	"\x04good\x18\xaa\x01 \x01(\v2\x1a.fleetwave.v1.GoodReleasesR\x04good\"p\n" +
+	"\fGoodReleases\x12-\n" +
+	"\x06stable\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\x06stable\x121\n" +
+	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\x9c\x06\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\xf7\x06\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -4392,7 +4668,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\x11settings_revision\x182 \x01(\rR\x10settingsRevision\x12+\n" +
 	"\x11settings_withheld\x183 \x01(\bR\x10settingsWithheld\x12#\n" +
 	"\rsettings_only\x18Z \x01(\bR\fsettingsOnly\x12!\n" +
-	"\fcanary_hosts\x18d \x01(\fR\vcanaryHosts\"\xdc\x01\n" +
+	"\fcanary_hosts\x18d \x01(\fR\vcanaryHosts\x12\x15\n" +
+	"\x05stage\x18\xaa\x01 \x01(\tR\x05stage\x12 \n" +
+	"\vstage_index\x18\xab\x01 \x01(\rR\n" +
+	"stageIndex\x12 \n" +
+	"\vapproved_by\x18\xac\x01 \x01(\tR\n" +
+	"approvedBy\"\xdc\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +
@@ -4507,7 +4788,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -4528,131 +4809,140 @@ var file_fleet_proto_goTypes = []any{
 	(*Limits)(nil),        // 16: fleetwave.v1.Limits
 	(*WanLimit)(nil),      // 17: fleetwave.v1.WanLimit
 	(*Service)(nil),       // 18: fleetwave.v1.Service
-	(*Source)(nil),        // 19: fleetwave.v1.Source
-	(*Run)(nil),           // 20: fleetwave.v1.Run
-	(*Resources)(nil),     // 21: fleetwave.v1.Resources
-	(*Override)(nil),      // 22: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 23: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 24: fleetwave.v1.Health
-	(*Selector)(nil),      // 25: fleetwave.v1.Selector
-	(*Values)(nil),        // 26: fleetwave.v1.Values
-	(*Policy)(nil),        // 27: fleetwave.v1.Policy
-	(*Canaries)(nil),      // 28: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 29: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 30: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 31: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 32: fleetwave.v1.Comparison
-	(*Build)(nil),         // 33: fleetwave.v1.Build
-	(*Release)(nil),       // 34: fleetwave.v1.Release
-	(*Stage)(nil),         // 35: fleetwave.v1.Stage
-	(*Goal)(nil),          // 36: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 37: fleetwave.v1.Assignment
-	(*PermitScope)(nil),   // 38: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 39: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 40: fleetwave.v1.Wave
-	(*Ending)(nil),        // 41: fleetwave.v1.Ending
-	(*Notification)(nil),  // 42: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 43: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 44: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 45: fleetwave.v1.Revert
-	(*Commit)(nil),        // 46: fleetwave.v1.Commit
-	nil,                   // 47: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 48: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 49: fleetwave.v1.Run.EnvEntry
-	nil,                   // 50: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 51: fleetwave.v1.Override.EnvEntry
-	nil,                   // 52: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 53: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 54: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*RolloutStage)(nil),  // 19: fleetwave.v1.RolloutStage
+	(*Window)(nil),        // 20: fleetwave.v1.Window
+	(*Source)(nil),        // 21: fleetwave.v1.Source
+	(*Run)(nil),           // 22: fleetwave.v1.Run
+	(*Resources)(nil),     // 23: fleetwave.v1.Resources
+	(*Override)(nil),      // 24: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 25: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 26: fleetwave.v1.Health
+	(*Selector)(nil),      // 27: fleetwave.v1.Selector
+	(*Values)(nil),        // 28: fleetwave.v1.Values
+	(*Policy)(nil),        // 29: fleetwave.v1.Policy
+	(*Canaries)(nil),      // 30: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 31: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 32: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 33: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 34: fleetwave.v1.Comparison
+	(*Build)(nil),         // 35: fleetwave.v1.Build
+	(*Release)(nil),       // 36: fleetwave.v1.Release
+	(*Stage)(nil),         // 37: fleetwave.v1.Stage
+	(*Goal)(nil),          // 38: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 39: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),  // 40: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),   // 41: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 42: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 43: fleetwave.v1.Wave
+	(*Ending)(nil),        // 44: fleetwave.v1.Ending
+	(*Notification)(nil),  // 45: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 46: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 47: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 48: fleetwave.v1.Revert
+	(*Commit)(nil),        // 49: fleetwave.v1.Commit
+	nil,                   // 50: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 51: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 52: fleetwave.v1.Run.EnvEntry
+	nil,                   // 53: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 54: fleetwave.v1.Override.EnvEntry
+	nil,                   // 55: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 56: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 57: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	47, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	50, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	11, // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
 	12, // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
 	0,  // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	48, // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	51, // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
 	10, // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
 	16, // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
 	14, // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
 	9,  // 9: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
 	15, // 10: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
 	17, // 11: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	19, // 12: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	20, // 13: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	25, // 14: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	27, // 15: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	3,  // 16: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	49, // 17: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	50, // 18: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	22, // 19: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	4,  // 20: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	24, // 21: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	5,  // 22: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	21, // 23: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	6,  // 24: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	25, // 25: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	51, // 26: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	52, // 27: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	53, // 28: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	32, // 29: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	30, // 30: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	28, // 31: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	25, // 32: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	9,  // 33: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	9,  // 34: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	9,  // 35: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	7,  // 36: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	9,  // 37: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	9,  // 38: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	20, // 39: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	25, // 40: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	37, // 41: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	34, // 42: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	34, // 43: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	54, // 44: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	35, // 45: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	20, // 46: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	30, // 47: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	34, // 48: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	34, // 49: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	35, // 50: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	34, // 51: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	34, // 52: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	27, // 53: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	9,  // 54: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	40, // 55: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	41, // 56: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	44, // 57: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	9,  // 58: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	9,  // 59: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 60: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 61: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	9,  // 62: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	9,  // 63: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	43, // 64: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	39, // 65: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	29, // 66: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	46, // 67: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	46, // 68: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	9,  // 69: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	9,  // 70: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	9,  // 71: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	9,  // 72: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	9,  // 73: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	9,  // 74: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	45, // 75: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	9,  // 76: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	29, // 77: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	0,  // 78: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	23, // 79: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	23, // 80: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	26, // 81: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	21, // 12: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	22, // 13: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	27, // 14: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	29, // 15: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	19, // 16: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	27, // 17: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	20, // 18: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	3,  // 19: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	52, // 20: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	53, // 21: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	24, // 22: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	4,  // 23: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	26, // 24: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	5,  // 25: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	23, // 26: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	6,  // 27: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	27, // 28: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	54, // 29: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	55, // 30: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	56, // 31: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	34, // 32: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	32, // 33: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	30, // 34: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	27, // 35: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	9,  // 36: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	9,  // 37: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	9,  // 38: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	7,  // 39: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	9,  // 40: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	9,  // 41: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	22, // 42: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	27, // 43: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	39, // 44: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	36, // 45: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	36, // 46: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	57, // 47: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	37, // 48: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	22, // 49: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	32, // 50: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	36, // 51: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	36, // 52: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	37, // 53: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	40, // 54: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	36, // 55: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	36, // 56: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	36, // 57: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	36, // 58: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	29, // 59: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	9,  // 60: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	43, // 61: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	44, // 62: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	47, // 63: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	9,  // 64: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	9,  // 65: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 66: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 67: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	9,  // 68: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	9,  // 69: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	46, // 70: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	42, // 71: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	31, // 72: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	49, // 73: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	49, // 74: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	9,  // 75: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	9,  // 76: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	9,  // 77: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	9,  // 78: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	9,  // 79: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	9,  // 80: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	48, // 81: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	9,  // 82: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	31, // 83: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	0,  // 84: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	25, // 85: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	25, // 86: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	28, // 87: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -4660,14 +4950,14 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
-	file_fleet_proto_msgTypes[24].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   47,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

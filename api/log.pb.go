@@ -88,6 +88,9 @@ type Command struct {
 	//	*Command_OpenCanaryRun
 	//	*Command_EndCanaryRun
 	//	*Command_CanariesStarted
+	//	*Command_Approve
+	//	*Command_EnterStage
+	//	*Command_RegroupStages
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -571,6 +574,33 @@ func (x *Command) GetCanariesStarted() *CanariesStarted {
 	return nil
 }
 
+func (x *Command) GetApprove() *ApproveRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Approve); ok {
+			return x.Approve
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEnterStage() *EnterStage {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_EnterStage); ok {
+			return x.EnterStage
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRegroupStages() *Done {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RegroupStages); ok {
+			return x.RegroupStages
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -748,6 +778,19 @@ type Command_CanariesStarted struct {
 	CanariesStarted *CanariesStarted `protobuf:"bytes,104,opt,name=canaries_started,json=canariesStarted,proto3,oneof"`
 }
 
+type Command_Approve struct {
+	Approve *ApproveRequest `protobuf:"bytes,170,opt,name=approve,proto3,oneof"`
+}
+
+type Command_EnterStage struct {
+	EnterStage *EnterStage `protobuf:"bytes,171,opt,name=enter_stage,json=enterStage,proto3,oneof"`
+}
+
+type Command_RegroupStages struct {
+	// Puts the hosts that have enrolled or changed their labels into their stages.
+	RegroupStages *Done `protobuf:"bytes,172,opt,name=regroup_stages,json=regroupStages,proto3,oneof"`
+}
+
 func (*Command_BeginTerm) isCommand_Kind() {}
 
 func (*Command_Enrol) isCommand_Kind() {}
@@ -831,6 +874,12 @@ func (*Command_OpenCanaryRun) isCommand_Kind() {}
 func (*Command_EndCanaryRun) isCommand_Kind() {}
 
 func (*Command_CanariesStarted) isCommand_Kind() {}
+
+func (*Command_Approve) isCommand_Kind() {}
+
+func (*Command_EnterStage) isCommand_Kind() {}
+
+func (*Command_RegroupStages) isCommand_Kind() {}
 
 // A leader's first command.
 type BeginTerm struct {
@@ -2045,7 +2094,11 @@ type ServiceRecord struct {
 	Recalls      []*Recall      `protobuf:"bytes,42,rep,name=recalls,proto3" json:"recalls,omitempty"`
 	CanaryGroups []*CanaryGroup `protobuf:"bytes,100,rep,name=canary_groups,json=canaryGroups,proto3" json:"canary_groups,omitempty"`
 	// The most recent canary runs that have ended, oldest first.
-	CanaryRuns    []*CanaryRun `protobuf:"bytes,101,rep,name=canary_runs,json=canaryRuns,proto3" json:"canary_runs,omitempty"`
+	CanaryRuns []*CanaryRun `protobuf:"bytes,101,rep,name=canary_runs,json=canaryRuns,proto3" json:"canary_runs,omitempty"`
+	// One for each of the service's stages. The fields above, from good to shipped_seq, are about the first.
+	Stages []*StageRecord `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
+	// The sequence of the newest release.
+	LastSequence  uint64 `protobuf:"varint,171,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2262,6 +2315,196 @@ func (x *ServiceRecord) GetCanaryRuns() []*CanaryRun {
 	return nil
 }
 
+func (x *ServiceRecord) GetStages() []*StageRecord {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+type StageRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hosts []byte                 `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// The releases that succeeded here and were not withdrawn, newest first. The first stage's are in the ServiceRecord.
+	Good []*Release `protobuf:"bytes,2,rep,name=good,proto3" json:"good,omitempty"`
+	// The releases at the stage's gate, oldest first. One stays here until it, or a newer one, has succeeded in the stage.
+	Waiting       []*WaitingRelease `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageRecord) Reset() {
+	*x = StageRecord{}
+	mi := &file_log_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageRecord) ProtoMessage() {}
+
+func (x *StageRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
+func (*StageRecord) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StageRecord) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *StageRecord) GetGood() []*Release {
+	if x != nil {
+		return x.Good
+	}
+	return nil
+}
+
+func (x *StageRecord) GetWaiting() []*WaitingRelease {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+type WaitingRelease struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// When it succeeded in the stage before.
+	Since         *Stamp `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
+	ApprovedBy    string `protobuf:"bytes,3,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitingRelease) Reset() {
+	*x = WaitingRelease{}
+	mi := &file_log_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingRelease) ProtoMessage() {}
+
+func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
+func (*WaitingRelease) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *WaitingRelease) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *WaitingRelease) GetSince() *Stamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *WaitingRelease) GetApprovedBy() string {
+	if x != nil {
+		return x.ApprovedBy
+	}
+	return ""
+}
+
+// Starts the rollout of a release that has passed a stage's gate.
+type EnterStage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnterStage) Reset() {
+	*x = EnterStage{}
+	mi := &file_log_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnterStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnterStage) ProtoMessage() {}
+
+func (x *EnterStage) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
+func (*EnterStage) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *EnterStage) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *EnterStage) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // A release that has been taken away from hosts, by a rollback or a withdrawal.
 type Recall struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2279,7 +2522,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2534,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2547,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recall) GetRollout() string {
@@ -2357,7 +2600,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2612,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2625,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Notice) GetId() string {
@@ -2440,14 +2683,19 @@ type Bar struct {
 	// The build was rejected by a canary run, and not by a rollout.
 	ByCanaries bool `protobuf:"varint,100,opt,name=by_canaries,json=byCanaries,proto3" json:"by_canaries,omitempty"`
 	// The hosts that proved that it failed on them.
-	ProvedBy      []string `protobuf:"bytes,101,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
+	ProvedBy []string `protobuf:"bytes,101,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
+	// Set if the build was withdrawn after it had succeeded in the first of several stages. That stage may then be blind to
+	// the fault.
+	PassedFirstStage bool `protobuf:"varint,170,opt,name=passed_first_stage,json=passedFirstStage,proto3" json:"passed_first_stage,omitempty"`
+	// The build was not rejected itself, but came after one that was.
+	Inherited     bool `protobuf:"varint,171,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2707,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2720,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Bar) GetBuild() string {
@@ -2524,6 +2772,20 @@ func (x *Bar) GetProvedBy() []string {
 	return nil
 }
 
+func (x *Bar) GetPassedFirstStage() bool {
+	if x != nil {
+		return x.PassedFirstStage
+	}
+	return false
+}
+
+func (x *Bar) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
 type OrderReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
@@ -2537,7 +2799,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2811,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2824,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -2604,7 +2866,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xf7\x15\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xae\x17\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -2666,7 +2928,11 @@ const file_log_proto_rawDesc = "" +
 	"\x10start_canary_run\x18e \x01(\v2\x1c.fleetwave.v1.StartCanaryRunH\x00R\x0estartCanaryRun\x12(\n" +
 	"\x0fopen_canary_run\x18f \x01(\tH\x00R\ropenCanaryRun\x12B\n" +
 	"\x0eend_canary_run\x18g \x01(\v2\x1a.fleetwave.v1.EndCanaryRunH\x00R\fendCanaryRun\x12J\n" +
-	"\x10canaries_started\x18h \x01(\v2\x1d.fleetwave.v1.CanariesStartedH\x00R\x0fcanariesStartedB\x06\n" +
+	"\x10canaries_started\x18h \x01(\v2\x1d.fleetwave.v1.CanariesStartedH\x00R\x0fcanariesStarted\x129\n" +
+	"\aapprove\x18\xaa\x01 \x01(\v2\x1c.fleetwave.v1.ApproveRequestH\x00R\aapprove\x12<\n" +
+	"\venter_stage\x18\xab\x01 \x01(\v2\x18.fleetwave.v1.EnterStageH\x00R\n" +
+	"enterStage\x12<\n" +
+	"\x0eregroup_stages\x18\xac\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\rregroupStagesB\x06\n" +
 	"\x04kind\"\xb8\x01\n" +
 	"\tBeginTerm\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
@@ -2764,7 +3030,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12.\n" +
 	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
 	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
-	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xd3\b\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xad\t\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -2797,7 +3063,22 @@ const file_log_proto_rawDesc = "" +
 	"\arecalls\x18* \x03(\v2\x14.fleetwave.v1.RecallR\arecalls\x12>\n" +
 	"\rcanary_groups\x18d \x03(\v2\x19.fleetwave.v1.CanaryGroupR\fcanaryGroups\x128\n" +
 	"\vcanary_runs\x18e \x03(\v2\x17.fleetwave.v1.CanaryRunR\n" +
-	"canaryRuns\"\x94\x01\n" +
+	"canaryRuns\x122\n" +
+	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageRecordR\x06stages\x12$\n" +
+	"\rlast_sequence\x18\xab\x01 \x01(\x04R\flastSequence\"\x86\x01\n" +
+	"\vStageRecord\x12\x14\n" +
+	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
+	"\x04good\x18\x02 \x03(\v2\x15.fleetwave.v1.ReleaseR\x04good\x126\n" +
+	"\awaiting\x18\x03 \x03(\v2\x1c.fleetwave.v1.WaitingReleaseR\awaiting\"\x8d\x01\n" +
+	"\x0eWaitingRelease\x12/\n" +
+	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12)\n" +
+	"\x05since\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12\x1f\n" +
+	"\vapproved_by\x18\x03 \x01(\tR\n" +
+	"approvedBy\">\n" +
+	"\n" +
+	"EnterStage\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x94\x01\n" +
 	"\x06Recall\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -2813,7 +3094,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x18\n" +
 	"\arollout\x18\x04 \x01(\tR\arollout\x12\x16\n" +
 	"\x06commit\x18d \x01(\tR\x06commit\x12/\n" +
-	"\x06canary\x18e \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\"\xec\x01\n" +
+	"\x06canary\x18e \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\"\xba\x02\n" +
 	"\x03Bar\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
 	"\fonly_release\x18\x02 \x01(\tR\vonlyRelease\x12)\n" +
@@ -2823,7 +3104,9 @@ const file_log_proto_rawDesc = "" +
 	" \x01(\rR\x10settingsRevision\x12\x1f\n" +
 	"\vby_canaries\x18d \x01(\bR\n" +
 	"byCanaries\x12\x1b\n" +
-	"\tproved_by\x18e \x03(\tR\bprovedBy\"\x8f\x01\n" +
+	"\tproved_by\x18e \x03(\tR\bprovedBy\x12-\n" +
+	"\x12passed_first_stage\x18\xaa\x01 \x01(\bR\x10passedFirstStage\x12\x1d\n" +
+	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\x8f\x01\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -2843,7 +3126,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: fleetwave.v1.Command
 	(*BeginTerm)(nil),               // 1: fleetwave.v1.BeginTerm
@@ -2863,133 +3146,146 @@ var file_log_proto_goTypes = []any{
 	(*CanaryGroup)(nil),             // 15: fleetwave.v1.CanaryGroup
 	(*Snapshot)(nil),                // 16: fleetwave.v1.Snapshot
 	(*ServiceRecord)(nil),           // 17: fleetwave.v1.ServiceRecord
-	(*Recall)(nil),                  // 18: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 19: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 20: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 21: fleetwave.v1.OrderReceipt
-	nil,                             // 22: fleetwave.v1.Succeed.ReasonsEntry
-	(*Stamp)(nil),                   // 23: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 24: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 25: fleetwave.v1.Node
-	(*ChangeNodeRequest)(nil),       // 26: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 27: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 28: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 29: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 30: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 31: fleetwave.v1.Keys
-	(*Service)(nil),                 // 32: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 33: fleetwave.v1.ServiceOrder
-	(*Secret)(nil),                  // 34: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 35: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 36: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 37: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 38: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 39: fleetwave.v1.RebuildRequest
-	(*FinishRevertRequest)(nil),     // 40: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 41: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 42: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 43: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 44: fleetwave.v1.LiftBarRequest
-	(*MemberList)(nil),              // 45: fleetwave.v1.MemberList
-	(Role)(0),                       // 46: fleetwave.v1.Role
-	(*Selector)(nil),                // 47: fleetwave.v1.Selector
-	(Cause)(0),                      // 48: fleetwave.v1.Cause
-	(CanaryRun_Result)(0),           // 49: fleetwave.v1.CanaryRun.Result
-	(*CanaryRun)(nil),               // 50: fleetwave.v1.CanaryRun
-	(*Release)(nil),                 // 51: fleetwave.v1.Release
-	(*AuditRecord)(nil),             // 52: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 53: fleetwave.v1.Access
-	(*Goal)(nil),                    // 54: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 55: fleetwave.v1.Rollout
-	(*Build)(nil),                   // 56: fleetwave.v1.Build
-	(*Commit)(nil),                  // 57: fleetwave.v1.Commit
+	(*StageRecord)(nil),             // 18: fleetwave.v1.StageRecord
+	(*WaitingRelease)(nil),          // 19: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 20: fleetwave.v1.EnterStage
+	(*Recall)(nil),                  // 21: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 22: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 23: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 24: fleetwave.v1.OrderReceipt
+	nil,                             // 25: fleetwave.v1.Succeed.ReasonsEntry
+	(*Stamp)(nil),                   // 26: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 27: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 28: fleetwave.v1.Node
+	(*ChangeNodeRequest)(nil),       // 29: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 30: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 31: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 32: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 33: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 34: fleetwave.v1.Keys
+	(*Service)(nil),                 // 35: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 36: fleetwave.v1.ServiceOrder
+	(*Secret)(nil),                  // 37: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 38: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 39: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 40: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 41: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 42: fleetwave.v1.RebuildRequest
+	(*FinishRevertRequest)(nil),     // 43: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 44: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 45: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 46: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 47: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 48: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 49: fleetwave.v1.Done
+	(*MemberList)(nil),              // 50: fleetwave.v1.MemberList
+	(Role)(0),                       // 51: fleetwave.v1.Role
+	(*Selector)(nil),                // 52: fleetwave.v1.Selector
+	(Cause)(0),                      // 53: fleetwave.v1.Cause
+	(CanaryRun_Result)(0),           // 54: fleetwave.v1.CanaryRun.Result
+	(*CanaryRun)(nil),               // 55: fleetwave.v1.CanaryRun
+	(*Release)(nil),                 // 56: fleetwave.v1.Release
+	(*AuditRecord)(nil),             // 57: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 58: fleetwave.v1.Access
+	(*Goal)(nil),                    // 59: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 60: fleetwave.v1.Rollout
+	(*Build)(nil),                   // 61: fleetwave.v1.Build
+	(*Commit)(nil),                  // 62: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
-	23, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	23, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	24, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	25, // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	26, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	26, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	27, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	28, // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	1,  // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
 	2,  // 5: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	25, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	25, // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	26, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	28, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	28, // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	29, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	4,  // 9: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	27, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	28, // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	29, // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	30, // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	31, // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	32, // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	33, // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	33, // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	33, // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	34, // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	35, // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	36, // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	30, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	31, // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	32, // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	33, // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	34, // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	35, // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	36, // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	36, // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	36, // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	37, // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	38, // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	39, // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	5,  // 22: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	37, // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	38, // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	40, // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	41, // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	6,  // 25: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
 	6,  // 26: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	39, // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	40, // 28: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	41, // 29: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	42, // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	43, // 28: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	44, // 29: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	7,  // 30: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	8,  // 31: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	9,  // 32: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	10, // 33: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	42, // 34: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	43, // 35: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	44, // 36: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	45, // 34: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	46, // 35: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	47, // 36: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	11, // 37: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
 	12, // 38: fleetwave.v1.Command.start_canary_run:type_name -> fleetwave.v1.StartCanaryRun
 	13, // 39: fleetwave.v1.Command.end_canary_run:type_name -> fleetwave.v1.EndCanaryRun
 	14, // 40: fleetwave.v1.Command.canaries_started:type_name -> fleetwave.v1.CanariesStarted
-	25, // 41: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	45, // 42: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	3,  // 43: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	25, // 44: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	46, // 45: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	23, // 46: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	47, // 47: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	23, // 48: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	22, // 49: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	48, // 50: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	49, // 51: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	12, // 52: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
-	50, // 53: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
-	51, // 54: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
-	23, // 55: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	23, // 56: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	25, // 57: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	4,  // 58: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	45, // 59: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	17, // 60: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	21, // 61: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	52, // 62: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	34, // 63: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	53, // 64: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	32, // 65: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	54, // 66: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	55, // 67: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	51, // 68: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	56, // 69: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	20, // 70: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	57, // 71: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 72: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	19, // 73: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	23, // 74: fleetwave.v1.ServiceRecord.settings_requested:type_name -> fleetwave.v1.Stamp
-	18, // 75: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	15, // 76: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	50, // 77: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	50, // 78: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	48, // 79: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	48, // 41: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	20, // 42: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	49, // 43: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	28, // 44: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	50, // 45: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	3,  // 46: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	28, // 47: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	51, // 48: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	26, // 49: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	52, // 50: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	26, // 51: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	25, // 52: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	53, // 53: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	54, // 54: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	12, // 55: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
+	55, // 56: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
+	56, // 57: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
+	26, // 58: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	26, // 59: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	28, // 60: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	4,  // 61: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	50, // 62: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	17, // 63: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	24, // 64: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	57, // 65: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	37, // 66: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	58, // 67: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	35, // 68: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	59, // 69: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	60, // 70: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	56, // 71: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	61, // 72: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	23, // 73: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	62, // 74: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 75: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	22, // 76: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	26, // 77: fleetwave.v1.ServiceRecord.settings_requested:type_name -> fleetwave.v1.Stamp
+	21, // 78: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	15, // 79: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	55, // 80: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18, // 81: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	56, // 82: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	19, // 83: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	56, // 84: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	26, // 85: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	55, // 86: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	53, // 87: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -3043,6 +3339,9 @@ func file_log_proto_init() {
 		(*Command_OpenCanaryRun)(nil),
 		(*Command_EndCanaryRun)(nil),
 		(*Command_CanariesStarted)(nil),
+		(*Command_Approve)(nil),
+		(*Command_EnterStage)(nil),
+		(*Command_RegroupStages)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3050,7 +3349,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

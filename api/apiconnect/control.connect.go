@@ -79,6 +79,8 @@ const (
 	ControlLiftBarProcedure = "/fleetwave.v1.Control/LiftBar"
 	// ControlSteerProcedure is the fully-qualified name of the Control's Steer RPC.
 	ControlSteerProcedure = "/fleetwave.v1.Control/Steer"
+	// ControlApproveProcedure is the fully-qualified name of the Control's Approve RPC.
+	ControlApproveProcedure = "/fleetwave.v1.Control/Approve"
 	// ControlGetCommitProcedure is the fully-qualified name of the Control's GetCommit RPC.
 	ControlGetCommitProcedure = "/fleetwave.v1.Control/GetCommit"
 	// ControlListCommitsProcedure is the fully-qualified name of the Control's ListCommits RPC.
@@ -176,6 +178,8 @@ type ControlClient interface {
 	// Lifts the bar on a build that an admin says was not at fault. The build runs again only through a new rollout.
 	LiftBar(context.Context, *api.LiftBarRequest) (*api.Done, error)
 	Steer(context.Context, *api.SteerRequest) (*api.Rollout, error)
+	// Approves a release that is waiting at a stage's gate. It answers with the release's success in the stage before.
+	Approve(context.Context, *api.ApproveRequest) (*api.Rollout, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
 	ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error)
 	// Builds a commit again whose build failed, or was rejected by a health verdict.
@@ -322,6 +326,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("Steer")),
 			connect.WithClientOptions(opts...),
 		),
+		approve: connect.NewClient[api.ApproveRequest, api.Rollout](
+			httpClient,
+			baseURL+ControlApproveProcedure,
+			connect.WithSchema(controlMethods.ByName("Approve")),
+			connect.WithClientOptions(opts...),
+		),
 		getCommit: connect.NewClient[api.GetCommitRequest, api.GetCommitResponse](
 			httpClient,
 			baseURL+ControlGetCommitProcedure,
@@ -458,6 +468,7 @@ type controlClient struct {
 	rollback         *connect.Client[api.RollbackRequest, api.Rollout]
 	liftBar          *connect.Client[api.LiftBarRequest, api.Done]
 	steer            *connect.Client[api.SteerRequest, api.Rollout]
+	approve          *connect.Client[api.ApproveRequest, api.Rollout]
 	getCommit        *connect.Client[api.GetCommitRequest, api.GetCommitResponse]
 	listCommits      *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
 	rebuild          *connect.Client[api.RebuildRequest, api.Done]
@@ -626,6 +637,15 @@ func (c *controlClient) LiftBar(ctx context.Context, req *api.LiftBarRequest) (*
 // Steer calls fleetwave.v1.Control.Steer.
 func (c *controlClient) Steer(ctx context.Context, req *api.SteerRequest) (*api.Rollout, error) {
 	response, err := c.steer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Approve calls fleetwave.v1.Control.Approve.
+func (c *controlClient) Approve(ctx context.Context, req *api.ApproveRequest) (*api.Rollout, error) {
+	response, err := c.approve.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -822,6 +842,8 @@ type ControlHandler interface {
 	// Lifts the bar on a build that an admin says was not at fault. The build runs again only through a new rollout.
 	LiftBar(context.Context, *api.LiftBarRequest) (*api.Done, error)
 	Steer(context.Context, *api.SteerRequest) (*api.Rollout, error)
+	// Approves a release that is waiting at a stage's gate. It answers with the release's success in the stage before.
+	Approve(context.Context, *api.ApproveRequest) (*api.Rollout, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
 	ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error)
 	// Builds a commit again whose build failed, or was rejected by a health verdict.
@@ -962,6 +984,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		ControlSteerProcedure,
 		svc.Steer,
 		connect.WithSchema(controlMethods.ByName("Steer")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlApproveHandler := connect.NewUnaryHandlerSimple(
+		ControlApproveProcedure,
+		svc.Approve,
+		connect.WithSchema(controlMethods.ByName("Approve")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlGetCommitHandler := connect.NewUnaryHandlerSimple(
@@ -1114,6 +1142,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlLiftBarHandler.ServeHTTP(w, r)
 		case ControlSteerProcedure:
 			controlSteerHandler.ServeHTTP(w, r)
+		case ControlApproveProcedure:
+			controlApproveHandler.ServeHTTP(w, r)
 		case ControlGetCommitProcedure:
 			controlGetCommitHandler.ServeHTTP(w, r)
 		case ControlListCommitsProcedure:
@@ -1227,6 +1257,10 @@ func (UnimplementedControlHandler) LiftBar(context.Context, *api.LiftBarRequest)
 
 func (UnimplementedControlHandler) Steer(context.Context, *api.SteerRequest) (*api.Rollout, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Steer is not implemented"))
+}
+
+func (UnimplementedControlHandler) Approve(context.Context, *api.ApproveRequest) (*api.Rollout, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Approve is not implemented"))
 }
 
 func (UnimplementedControlHandler) GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error) {

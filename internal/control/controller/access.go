@@ -58,6 +58,7 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlRollbackProcedure:      deployers,
 	apiconnect.ControlRebuildProcedure:       deployers,
 	apiconnect.ControlSteerProcedure:         deployers,
+	apiconnect.ControlApproveProcedure:       deployers,
 	apiconnect.ControlFreezeProcedure:        deployers,
 	apiconnect.ControlThawProcedure:          deployers,
 

@@ -135,6 +135,11 @@ func (c control) Steer(ctx context.Context, req *api.SteerRequest) (*api.Rollout
 	return orderThenRead(ctx, cmd, readRollout)
 }
 
+func (control) Approve(ctx context.Context, req *api.ApproveRequest) (*api.Rollout, error) {
+	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Approve{Approve: req}}
+	return orderThenRead(ctx, cmd, readRollout)
+}
+
 func (control) ChangeNode(ctx context.Context, req *api.ChangeNodeRequest) (*api.Node, error) {
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_ChangeNode{ChangeNode: req}}
 	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.Node, uint64, error) {
