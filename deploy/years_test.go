@@ -33,9 +33,11 @@ func addressOf(service string, host *api.Node) string {
 // prepare returns the command that ships a program which answers with the name of its version.
 func prepare(t *testing.T, fleet devtest.Fleet, service, version, bake string) []string {
 	file := filepath.Join(t.TempDir(), "service.yaml")
-	write(t, file, fmt.Sprintf("name: %s\nrun: {command: [%s], listen: ':%s', health: {http: /health}}\n"+
+	// The program is this test's binary, which no other user can reach.
+	me := strings.TrimSpace(devtest.Run(t, "id", "-un"))
+	write(t, file, fmt.Sprintf("name: %s\nrun: {user: %s, command: [%s], listen: ':%s', health: {http: /health}}\n"+
 		"rollout: {waves: [1, 100], bake: %s, deadline: 90s}\n",
-		service, strings.Join(supervisortest.Command(version), ", "), ports[service], bake))
+		service, me, strings.Join(supervisortest.Command(version), ", "), ports[service], bake))
 	fleet.Do(t, "apply", file)
 	return []string{"ship", file, "--service", service}
 }

@@ -165,9 +165,6 @@ func (s spec) execRunc() error {
 	}
 	c := s.Container.Container
 	c.Shared = slices.Compact(slices.Sorted(slices.Values(s.Shared))) // A folder is mounted before what is in it.
-	if s.SecretsDir != "" {
-		c.Shared = append(c.Shared, s.SecretsDir)
-	}
 	self, files := fmt.Sprint("/proc/self/fd/", selfFD), selfFD-2
 	if s.Container.Joins {
 		return c.Join(namespaceFD, oci.Command{Args: []string{self, "supervisor", "launch"}, Files: files})
