@@ -273,17 +273,19 @@ func (t *tree) unallocatedBytes() (need int64) {
 	return need
 }
 
-// mappedChunkMatches checks chunk i against its checksum through a memory mapping, which is cheaper than a read. False is
-// not conclusive: it is also the answer for a chunk that spans several files. buf must have the chunk's length.
-func (t *tree) mappedChunkMatches(i int, sum artifact.Checksum, buf []byte) (matches bool) {
-	for extent, part := range t.manifest.Extents(buf, t.manifest.ChunkOffset(i)) {
-		if len(part) == len(buf) {
-			_ = t.disk.view(t.path(extent.File), extent.Offset, len(part), func(b []byte) {
-				matches = artifact.Sum(b) == sum
-			})
-		}
+// viewChunks passes the chunks from first up to end to look, through one memory mapping, which is cheaper than reading
+// them. It does nothing unless they all lie in one file, and stops early if that cannot be read.
+func (t *tree) viewChunks(first, end int, look func(i int, plain []byte)) {
+	m := t.manifest
+	start, n := m.ChunkStart(first), m.ChunkOffset(end)-m.ChunkOffset(first)
+	if start.Offset+n > m.Files[start.File].Size {
+		return
 	}
-	return matches
+	_ = t.disk.view(t.path(start.File), start.Offset, int(n), func(mapped []byte) {
+		for i := first; i < end; i++ {
+			look(i, mapped[m.ChunkOffset(i)-m.ChunkOffset(first):][:m.ChunkLen(i)])
+		}
+	})
 }
 
 // A fileVersion changes whenever a file is written, replaced or has its mode changed. It uses ctime because, unlike

@@ -1,10 +1,13 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
 // Verify reads the whole build from disk, and returns nil only if it is whole and every byte, mode and link matches the
@@ -31,14 +34,13 @@ func (c *Copy) verify(ctx context.Context) error {
 		c.tree.writeProtect()
 	}
 	before := c.tree.versions()
-	err := c.manifest.EachChunk(c.cache.workers, func(i int, buf []byte) error {
-		if sum, held := c.checksum(i); held && c.tree.mappedChunkMatches(i, sum, buf) {
-			return ctx.Err()
+	// Unmapping interrupts every core that the process runs on, so each worker takes a run of chunks at a time.
+	run := max(1, min(maxMappedBytes, int(c.manifest.Size()>>8))/c.manifest.ChunkBytes())
+	err := c.manifest.EachChunk(c.cache.workers, func(first int, buf []byte) error {
+		if first%run != 0 {
+			return nil
 		}
-		if _, err := c.ReadChunk(i, buf); err != nil && !errors.Is(err, ErrMissing) {
-			return err
-		}
-		return ctx.Err()
+		return cmp.Or(c.verifyChunks(first, min(first+run, c.manifest.NumChunks()), buf), ctx.Err())
 	})
 	if err != nil {
 		return err
@@ -50,6 +52,27 @@ func (c *Copy) verify(ctx context.Context) error {
 		return fmt.Errorf("%d of its %d bytes are %w", c.missingBytes(), c.manifest.Size(), ErrMissing)
 	}
 	c.verified.Store(&before)
+	return nil
+}
+
+// maxMappedBytes bounds one mapping, which counts as the process's memory while it lasts.
+const maxMappedBytes = 8 << 20
+
+// verifyChunks drops the damaged chunks from first up to end.
+func (c *Copy) verifyChunks(first, end int, buf []byte) error {
+	sound := make([]bool, end-first)
+	c.tree.viewChunks(first, end, func(i int, plain []byte) {
+		sum, held := c.checksum(i)
+		sound[i-first] = held && artifact.Sum(plain) == sum
+	})
+	for i := first; i < end; i++ {
+		if sound[i-first] {
+			continue
+		}
+		if _, err := c.ReadChunk(i, buf); err != nil && !errors.Is(err, ErrMissing) {
+			return err
+		}
+	}
 	return nil
 }
 

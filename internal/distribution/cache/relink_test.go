@@ -1,0 +1,100 @@
+package cache
+
+import (
+	"flag"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+)
+
+var relinkMB = flag.Int64("relink-mb", 200, "the size of the build in BenchmarkRelink")
+
+// BenchmarkRelink times each pass over a relinked build on its own, beside cp. In a fleet encoding, patching and syncing
+// overlap. Run it with -benchtime 1x. It needs room for three copies under TMPDIR.
+func BenchmarkRelink(b *testing.B) {
+	dir := b.TempDir()
+	write := func(name string, relinked bool) string {
+		path := filepath.Join(dir, name, "server")
+		check(b, os.MkdirAll(filepath.Dir(path), 0o755))
+		f, err := os.Create(path)
+		check(b, err)
+		defer f.Close()
+		const blockBytes = 1e6
+		block, noise := make([]byte, blockBytes), rand.New(rand.NewPCG(1, 2))
+		content := rand.NewChaCha8([32]byte{})
+		for range *relinkMB {
+			content.Read(block)
+			for at := 0; relinked && at+256 <= blockBytes; at += 256 {
+				block[at+4*noise.IntN(64)] += 8
+			}
+			if relinked {
+				copy(block, random(byte(noise.Uint32()), blockBytes/200))
+			}
+			_, err := f.Write(block)
+			check(b, err)
+		}
+		check(b, f.Sync())
+		return path
+	}
+	timed := func(pass string, do func()) {
+		began := time.Now()
+		do()
+		b.ReportMetric(time.Since(began).Seconds(), pass+"-s")
+	}
+	cut := func(path string) *artifact.Source {
+		s, err := artifact.Cut(path)
+		check(b, err)
+		return s
+	}
+
+	// The host's base is the builder's file, to save room.
+	old := cut(write("old", false))
+	tree := filepath.Join(dir, "builds", old.Manifest.ID(), treeName)
+	check(b, os.MkdirAll(tree, 0o755))
+	check(b, os.Link(filepath.Join(dir, "old", "server"), filepath.Join(tree, "server")))
+	host := open(b, filepath.Join(dir, "builds"), Options{})
+	mustFetch(b, host, old)
+	path := write("next", true)
+
+	var next *artifact.Source
+	timed("hash", func() { next = cut(path) })
+	timed("index", func() { old.Index() })
+	m := next.Manifest
+	pieces := make([][]byte, m.NumChunks())
+	var sent atomic.Int64
+	timed("encode", func() {
+		check(b, m.EachChunk(16, func(i int, buf []byte) error {
+			plain, err := next.ReadChunk(i, buf)
+			if pieces[i] = old.Index().Delta(plain, m.ChunkOffset(i), nil); pieces[i] == nil {
+				pieces[i] = slices.Clone(plain)
+			}
+			sent.Add(int64(len(pieces[i])))
+			return err
+		}))
+	})
+	b.ReportMetric(float64(sent.Load())/1e6, "upload-MB")
+
+	c, err := host.Begin(m, signature, old.Manifest.ID())
+	check(b, err)
+	timed("patch", func() {
+		check(b, m.EachChunk(host.workers, func(i int, _ []byte) error {
+			if i == 0 {
+				return nil
+			}
+			return c.PutPiece(i, pieces[i])
+		}))
+	})
+	timed("sync", func() { check(b, c.PutPiece(0, pieces[0])) })
+	timed("verify", func() { check(b, c.Verify(b.Context())) })
+
+	check(b, host.Keep(nil))
+	timed("cp", func() { check(b, exec.Command("cp", "--reflink=never", path, path+".copy").Run()) })
+	timed("cp-sync", func() { check(b, host.disk.sync(path+".copy")) })
+}
