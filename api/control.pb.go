@@ -96,6 +96,10 @@ const (
 	ChangeNodeRequest_ACTION_RETIRE ChangeNodeRequest_Action = 3
 	// Revokes the key only. A host still counts, and may enrol again.
 	ChangeNodeRequest_ACTION_REVOKE ChangeNodeRequest_Action = 4
+	// Changes a host's labels. The host then renews its certificate by itself.
+	ChangeNodeRequest_ACTION_LABEL ChangeNodeRequest_Action = 5
+	// Lets a host retire itself.
+	ChangeNodeRequest_ACTION_ALLOW_LEAVE ChangeNodeRequest_Action = 6
 )
 
 // Enum value maps for ChangeNodeRequest_Action.
@@ -106,6 +110,8 @@ var (
 		2: "ACTION_INCLUDE",
 		3: "ACTION_RETIRE",
 		4: "ACTION_REVOKE",
+		5: "ACTION_LABEL",
+		6: "ACTION_ALLOW_LEAVE",
 	}
 	ChangeNodeRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -113,6 +119,8 @@ var (
 		"ACTION_INCLUDE":     2,
 		"ACTION_RETIRE":      3,
 		"ACTION_REVOKE":      4,
+		"ACTION_LABEL":       5,
+		"ACTION_ALLOW_LEAVE": 6,
 	}
 )
 
@@ -2897,11 +2905,14 @@ func (x *HostService) GetOverdueFrom() string {
 }
 
 type ChangeNodeRequest struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Key           string                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Name          string                   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Action        ChangeNodeRequest_Action `protobuf:"varint,3,opt,name=action,proto3,enum=fleetwave.v1.ChangeNodeRequest_Action" json:"action,omitempty"`
-	Reason        string                   `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState   `protogen:"open.v1"`
+	Key    string                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Name   string                   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Action ChangeNodeRequest_Action `protobuf:"varint,3,opt,name=action,proto3,enum=fleetwave.v1.ChangeNodeRequest_Action" json:"action,omitempty"`
+	Reason string                   `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// For ACTION_LABEL.
+	SetLabels     map[string]string `protobuf:"bytes,160,rep,name=set_labels,json=setLabels,proto3" json:"set_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RemoveLabels  []string          `protobuf:"bytes,161,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2964,6 +2975,20 @@ func (x *ChangeNodeRequest) GetReason() string {
 	return ""
 }
 
+func (x *ChangeNodeRequest) GetSetLabels() map[string]string {
+	if x != nil {
+		return x.SetLabels
+	}
+	return nil
+}
+
+func (x *ChangeNodeRequest) GetRemoveLabels() []string {
+	if x != nil {
+		return x.RemoveLabels
+	}
+	return nil
+}
+
 type RevokeTokensRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3018,7 +3043,9 @@ type CreateTokenRequest struct {
 	// If set, a node must match this selector, and may have no label that it does not name.
 	Labels *Selector `protobuf:"bytes,90,opt,name=labels,proto3" json:"labels,omitempty"`
 	// If set, the role view or deploy is for these services only.
-	Services      []string `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
+	Services []string `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
+	// The hosts that it enrols may retire themselves.
+	MayLeave      bool `protobuf:"varint,160,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3093,6 +3120,13 @@ func (x *CreateTokenRequest) GetServices() []string {
 		return x.Services
 	}
 	return nil
+}
+
+func (x *CreateTokenRequest) GetMayLeave() bool {
+	if x != nil {
+		return x.MayLeave
+	}
+	return false
 }
 
 type CreateTokenResponse struct {
@@ -5023,6 +5057,42 @@ func (x *Credentials) GetMemberList() *Signed {
 	return nil
 }
 
+type LeaveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaveRequest) Reset() {
+	*x = LeaveRequest{}
+	mi := &file_control_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaveRequest) ProtoMessage() {}
+
+func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
+func (*LeaveRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{71}
+}
+
 type GetRosterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -5031,7 +5101,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5043,7 +5113,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5056,7 +5126,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 type ObserveCommitsRequest struct {
@@ -5074,7 +5144,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5086,7 +5156,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5099,7 +5169,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -5147,7 +5217,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5159,7 +5229,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5172,7 +5242,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -5197,7 +5267,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5209,7 +5279,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5222,7 +5292,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -5265,7 +5335,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5277,7 +5347,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5290,7 +5360,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Change) GetCommit() string {
@@ -5315,7 +5385,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5327,7 +5397,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5340,7 +5410,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 // A culprit to revert. It is empty if there is none.
@@ -5356,7 +5426,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5368,7 +5438,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5381,7 +5451,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -5425,7 +5495,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5437,7 +5507,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5450,7 +5520,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -5495,7 +5565,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5507,7 +5577,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5520,7 +5590,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -5563,7 +5633,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5575,7 +5645,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5588,7 +5658,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -5624,7 +5694,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5636,7 +5706,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5649,7 +5719,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -5921,27 +5991,36 @@ const file_control_proto_rawDesc = "" +
 	"heldBuilds\x12\x18\n" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1a\n" +
 	"\bfailures\x18\a \x01(\rR\bfailures\x12!\n" +
-	"\foverdue_from\x18\x14 \x01(\tR\voverdueFrom\"\x81\x02\n" +
+	"\foverdue_from\x18\x14 \x01(\tR\voverdueFrom\"\xe0\x03\n" +
 	"\x11ChangeNodeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
 	"\x06action\x18\x03 \x01(\x0e2&.fleetwave.v1.ChangeNodeRequest.ActionR\x06action\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"n\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12N\n" +
+	"\n" +
+	"set_labels\x18\xa0\x01 \x03(\v2..fleetwave.v1.ChangeNodeRequest.SetLabelsEntryR\tsetLabels\x12$\n" +
+	"\rremove_labels\x18\xa1\x01 \x03(\tR\fremoveLabels\x1a<\n" +
+	"\x0eSetLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x98\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eACTION_EXCLUDE\x10\x01\x12\x12\n" +
 	"\x0eACTION_INCLUDE\x10\x02\x12\x11\n" +
 	"\rACTION_RETIRE\x10\x03\x12\x11\n" +
-	"\rACTION_REVOKE\x10\x04\"'\n" +
+	"\rACTION_REVOKE\x10\x04\x12\x10\n" +
+	"\fACTION_LABEL\x10\x05\x12\x16\n" +
+	"\x12ACTION_ALLOW_LEAVE\x10\x06\"'\n" +
 	"\x13RevokeTokensRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\xc5\x01\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\xe3\x01\n" +
 	"\x12CreateTokenRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12.\n" +
 	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\x12\x1a\n" +
-	"\bservices\x18\x05 \x03(\tR\bservices\"S\n" +
+	"\bservices\x18\x05 \x03(\tR\bservices\x12\x1c\n" +
+	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\"S\n" +
 	"\x13CreateTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"R\n" +
@@ -6103,7 +6182,8 @@ const file_control_proto_rawDesc = "" +
 	"\vCredentials\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1b\n" +
 	"\tproof_key\x18\x02 \x01(\fR\bproofKey\x121\n" +
-	"\vmember_list\x18\x03 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\"\x12\n" +
+	"\vmember_list\x18\x03 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\"\x0e\n" +
+	"\fLeaveRequest\"\x12\n" +
 	"\x10GetRosterRequest\"\xa9\x01\n" +
 	"\x15ObserveCommitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
@@ -6198,7 +6278,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06Record\x12\x1b.fleetwave.v1.RecordRequest\x1a\x12.fleetwave.v1.Done2\x9c\x01\n" +
 	"\x06Status\x12F\n" +
 	"\tGetStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse\x12J\n" +
-	"\vWatchStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse0\x012\xc2\x03\n" +
+	"\vWatchStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse0\x012\xfb\x03\n" +
 	"\n" +
 	"Membership\x12>\n" +
 	"\x05Enrol\x12\x1a.fleetwave.v1.EnrolRequest\x1a\x19.fleetwave.v1.Credentials\x12X\n" +
@@ -6206,7 +6286,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06SignIn\x12\x1b.fleetwave.v1.SignInRequest\x1a\x19.fleetwave.v1.Credentials\x12>\n" +
 	"\x05Renew\x12\x1a.fleetwave.v1.RenewRequest\x1a\x19.fleetwave.v1.Credentials\x12A\n" +
 	"\tGetRoster\x12\x1e.fleetwave.v1.GetRosterRequest\x1a\x14.fleetwave.v1.Signed\x12U\n" +
-	"\fFetchSecrets\x12!.fleetwave.v1.FetchSecretsRequest\x1a\".fleetwave.v1.FetchSecretsResponse2\xd5\x03\n" +
+	"\fFetchSecrets\x12!.fleetwave.v1.FetchSecretsRequest\x1a\".fleetwave.v1.FetchSecretsResponse\x127\n" +
+	"\x05Leave\x12\x1a.fleetwave.v1.LeaveRequest\x1a\x12.fleetwave.v1.Done2\xd5\x03\n" +
 	"\bBuilding\x12I\n" +
 	"\x0eObserveCommits\x12#.fleetwave.v1.ObserveCommitsRequest\x1a\x12.fleetwave.v1.Done\x12R\n" +
 	"\vClaimCommit\x12 .fleetwave.v1.ClaimCommitRequest\x1a!.fleetwave.v1.ClaimCommitResponse\x12R\n" +
@@ -6228,7 +6309,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -6304,211 +6385,216 @@ var file_control_proto_goTypes = []any{
 	(*EnrolRequest)(nil),                // 71: fleetwave.v1.EnrolRequest
 	(*RenewRequest)(nil),                // 72: fleetwave.v1.RenewRequest
 	(*Credentials)(nil),                 // 73: fleetwave.v1.Credentials
-	(*GetRosterRequest)(nil),            // 74: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 75: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 76: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 77: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 78: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 79: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 80: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 81: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 82: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 83: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 84: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 85: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 86: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	(*Service)(nil),                     // 87: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 88: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 89: fleetwave.v1.Selector
-	(*Release)(nil),                     // 90: fleetwave.v1.Release
-	(*Stage)(nil),                       // 91: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 92: fleetwave.v1.Signed
-	(*Node)(nil),                        // 93: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 94: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 95: fleetwave.v1.Commit
-	(Role)(0),                           // 96: fleetwave.v1.Role
-	(*Limits)(nil),                      // 97: fleetwave.v1.Limits
-	(*CanaryRun)(nil),                   // 98: fleetwave.v1.CanaryRun
-	(*SetAccessRequest)(nil),            // 99: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 100: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 101: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 102: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 103: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 104: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 105: fleetwave.v1.ListProvidersResponse
+	(*LeaveRequest)(nil),                // 74: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 75: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 76: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 77: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 78: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 79: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 80: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 81: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 82: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 83: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 84: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 85: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 86: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 87: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 88: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	(*Service)(nil),                     // 89: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 90: fleetwave.v1.Stamp
+	(*Selector)(nil),                    // 91: fleetwave.v1.Selector
+	(*Release)(nil),                     // 92: fleetwave.v1.Release
+	(*Stage)(nil),                       // 93: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 94: fleetwave.v1.Signed
+	(*Node)(nil),                        // 95: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 96: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 97: fleetwave.v1.Commit
+	(Role)(0),                           // 98: fleetwave.v1.Role
+	(*Limits)(nil),                      // 99: fleetwave.v1.Limits
+	(*CanaryRun)(nil),                   // 100: fleetwave.v1.CanaryRun
+	(*SetAccessRequest)(nil),            // 101: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 102: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 103: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 104: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 105: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 106: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 107: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	87,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	89,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	18,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	18,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	88,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	90,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	85,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	87,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	86,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	89,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	17,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	18,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	63,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
-	89,  // 10: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	90,  // 11: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	90,  // 12: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	90,  // 13: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	91,  // 14: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	91,  // 10: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	92,  // 11: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	92,  // 12: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	92,  // 13: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	93,  // 14: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	16,  // 15: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	92,  // 16: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	93,  // 17: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	94,  // 18: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	94,  // 16: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	95,  // 17: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	96,  // 18: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 19: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	95,  // 20: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	97,  // 20: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	34,  // 21: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
 	35,  // 22: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	95,  // 23: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	89,  // 24: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	97,  // 23: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	91,  // 24: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	41,  // 25: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	93,  // 26: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	95,  // 26: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	42,  // 27: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 28: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	96,  // 29: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	89,  // 30: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	97,  // 31: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	50,  // 32: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	88,  // 33: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	93,  // 34: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	2,   // 35: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	93,  // 36: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	62,  // 37: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	88,  // 38: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	94,  // 39: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	67,  // 40: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	68,  // 41: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	70,  // 42: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	18,  // 43: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	66,  // 44: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	65,  // 45: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	95,  // 46: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	63,  // 47: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	64,  // 48: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	88,  // 49: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	98,  // 50: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	67,  // 51: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	70,  // 52: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	69,  // 53: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	67,  // 54: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	93,  // 55: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	92,  // 56: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	95,  // 57: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	86,  // 58: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	87,  // 59: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	95,  // 60: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	78,  // 61: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	87,  // 62: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	78,  // 63: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	4,   // 64: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 65: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 66: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	19,  // 67: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 68: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 69: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 70: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 71: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 72: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	21,  // 73: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	24,  // 74: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	25,  // 75: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	26,  // 76: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	27,  // 77: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	29,  // 78: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	31,  // 79: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	32,  // 80: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	30,  // 81: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	33,  // 82: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	37,  // 83: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	36,  // 84: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	39,  // 85: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	43,  // 86: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	45,  // 87: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	44,  // 88: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	99,  // 89: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	100, // 90: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	47,  // 91: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	48,  // 92: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	54,  // 93: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	56,  // 94: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	55,  // 95: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	55,  // 96: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	51,  // 97: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	53,  // 98: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	57,  // 99: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	59,  // 100: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	60,  // 101: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	60,  // 102: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	71,  // 103: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	101, // 104: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	102, // 105: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	72,  // 106: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	74,  // 107: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 108: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	75,  // 109: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	76,  // 110: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	82,  // 111: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	84,  // 112: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	79,  // 113: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	81,  // 114: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 115: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 116: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 117: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	20,  // 118: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 119: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 120: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 121: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 122: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 123: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	22,  // 124: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	103, // 125: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	94,  // 126: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	94,  // 127: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	28,  // 128: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	94,  // 129: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 130: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	94,  // 131: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	94,  // 132: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	34,  // 133: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	38,  // 134: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,   // 135: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	40,  // 136: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	93,  // 137: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	46,  // 138: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 139: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 140: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	104, // 141: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 142: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	49,  // 143: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 144: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	57,  // 145: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 146: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 147: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	52,  // 148: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 149: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	58,  // 150: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 151: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	61,  // 152: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	61,  // 153: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	73,  // 154: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	105, // 155: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	73,  // 156: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	73,  // 157: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	92,  // 158: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 159: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 160: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	77,  // 161: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	83,  // 162: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 163: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	80,  // 164: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 165: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	115, // [115:166] is the sub-list for method output_type
-	64,  // [64:115] is the sub-list for method input_type
-	64,  // [64:64] is the sub-list for extension type_name
-	64,  // [64:64] is the sub-list for extension extendee
-	0,   // [0:64] is the sub-list for field type_name
+	87,  // 29: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	98,  // 30: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	91,  // 31: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	99,  // 32: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	50,  // 33: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	90,  // 34: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	95,  // 35: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	2,   // 36: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	95,  // 37: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	62,  // 38: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	90,  // 39: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	96,  // 40: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	67,  // 41: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	68,  // 42: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	70,  // 43: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	18,  // 44: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	66,  // 45: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	65,  // 46: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	97,  // 47: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	63,  // 48: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	64,  // 49: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	90,  // 50: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	100, // 51: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	67,  // 52: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	70,  // 53: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	69,  // 54: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	67,  // 55: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	95,  // 56: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	94,  // 57: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	97,  // 58: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	88,  // 59: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	89,  // 60: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	97,  // 61: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	79,  // 62: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	89,  // 63: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	79,  // 64: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	4,   // 65: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 66: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 67: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	19,  // 68: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 69: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 70: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 71: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 72: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 73: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	21,  // 74: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	24,  // 75: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	25,  // 76: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	26,  // 77: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	27,  // 78: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	29,  // 79: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	31,  // 80: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	32,  // 81: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	30,  // 82: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	33,  // 83: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	37,  // 84: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	36,  // 85: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	39,  // 86: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	43,  // 87: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	45,  // 88: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	44,  // 89: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	101, // 90: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	102, // 91: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	47,  // 92: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	48,  // 93: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	54,  // 94: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	56,  // 95: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	55,  // 96: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	55,  // 97: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	51,  // 98: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	53,  // 99: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	57,  // 100: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	59,  // 101: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	60,  // 102: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	60,  // 103: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	71,  // 104: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	103, // 105: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	104, // 106: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	72,  // 107: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	75,  // 108: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 109: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	74,  // 110: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	76,  // 111: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	77,  // 112: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	83,  // 113: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	85,  // 114: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	80,  // 115: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	82,  // 116: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 117: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 118: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 119: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	20,  // 120: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 121: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 122: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 123: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 124: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 125: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	22,  // 126: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	105, // 127: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	96,  // 128: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	96,  // 129: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	28,  // 130: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	96,  // 131: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 132: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	96,  // 133: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	96,  // 134: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	34,  // 135: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	38,  // 136: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,   // 137: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	40,  // 138: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	95,  // 139: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	46,  // 140: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 141: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 142: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	106, // 143: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 144: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	49,  // 145: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 146: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	57,  // 147: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 148: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 149: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	52,  // 150: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 151: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	58,  // 152: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 153: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	61,  // 154: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	61,  // 155: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	73,  // 156: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	107, // 157: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	73,  // 158: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	73,  // 159: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	94,  // 160: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 161: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 162: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 163: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	78,  // 164: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	84,  // 165: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 166: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	81,  // 167: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 168: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	117, // [117:169] is the sub-list for method output_type
+	65,  // [65:117] is the sub-list for method input_type
+	65,  // [65:65] is the sub-list for extension type_name
+	65,  // [65:65] is the sub-list for extension extendee
+	0,   // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -6524,7 +6610,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   84,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -462,7 +462,7 @@ func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CanaryRun_Result.Descriptor instead.
 func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -601,6 +601,9 @@ type Node struct {
 	Retired         bool   `protobuf:"varint,11,opt,name=retired,proto3" json:"retired,omitempty"`
 	// Set when the node was read from a certificate: the generation of the fleet's keys that issued it.
 	Generation uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	// An operator has allowed this host to retire itself, and it has done so.
+	MayLeave bool `protobuf:"varint,160,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
+	Left     bool `protobuf:"varint,161,opt,name=left,proto3" json:"left,omitempty"`
 	// Set for an operator whose role is limited to some services. The field role is then the highest that it has for any.
 	Scope *Scope `protobuf:"bytes,21,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Set for an operator who signed in through an identity provider. The replicated state has no record of such a node.
@@ -721,6 +724,20 @@ func (x *Node) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Node) GetMayLeave() bool {
+	if x != nil {
+		return x.MayLeave
+	}
+	return false
+}
+
+func (x *Node) GetLeft() bool {
+	if x != nil {
+		return x.Left
+	}
+	return false
 }
 
 func (x *Node) GetScope() *Scope {
@@ -1606,7 +1623,13 @@ type Run struct {
 	Limits        *Resources  `protobuf:"bytes,41,opt,name=limits,proto3" json:"limits,omitempty"`
 	Runtime       Run_Runtime `protobuf:"varint,42,opt,name=runtime,proto3,enum=fleetwave.v1.Run_Runtime" json:"runtime,omitempty"`
 	// Paths of the host that a container sees, at the same place.
-	Mounts        []string `protobuf:"bytes,43,rep,name=mounts,proto3" json:"mounts,omitempty"`
+	Mounts []string `protobuf:"bytes,43,rep,name=mounts,proto3" json:"mounts,omitempty"`
+	// A folder that outlives builds: an absolute path, or the name of one that the agent keeps for the service.
+	Data string `protobuf:"bytes,160,opt,name=data,proto3" json:"data,omitempty"`
+	// Fixes $PORT. If it is zero, each program gets a free port.
+	Port uint32 `protobuf:"varint,161,opt,name=port,proto3" json:"port,omitempty"`
+	// Further ports, by name. The program finds each in $PORT_NAME.
+	Ports         map[string]*Port `protobuf:"bytes,162,rep,name=ports,proto3" json:"ports,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1746,6 +1769,91 @@ func (x *Run) GetMounts() []string {
 	return nil
 }
 
+func (x *Run) GetData() string {
+	if x != nil {
+		return x.Data
+	}
+	return ""
+}
+
+func (x *Run) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *Run) GetPorts() map[string]*Port {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
+// A port that a program listens on besides $PORT.
+type Port struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where clients connect. If it is empty, Fleetwave holds no socket for this port.
+	Listen string `protobuf:"bytes,1,opt,name=listen,proto3" json:"listen,omitempty"`
+	// The port on which the program listens. If it is zero, each program gets a free one.
+	Port uint32 `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
+	// The front passes on single requests, and not whole connections.
+	Http          bool `protobuf:"varint,3,opt,name=http,proto3" json:"http,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Port) Reset() {
+	*x = Port{}
+	mi := &file_fleet_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Port) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Port) ProtoMessage() {}
+
+func (x *Port) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Port.ProtoReflect.Descriptor instead.
+func (*Port) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Port) GetListen() string {
+	if x != nil {
+		return x.Listen
+	}
+	return ""
+}
+
+func (x *Port) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *Port) GetHttp() bool {
+	if x != nil {
+		return x.Http
+	}
+	return false
+}
+
 // What one program may use, with all of its processes. Zero means no limit.
 type Resources struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1760,7 +1868,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1880,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1893,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15}
+	return file_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Resources) GetMemoryBytes() int64 {
@@ -1821,7 +1929,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1941,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1954,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16}
+	return file_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Override) GetHosts() *Selector {
@@ -1885,7 +1993,7 @@ type SecretRef struct {
 
 func (x *SecretRef) Reset() {
 	*x = SecretRef{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2005,7 @@ func (x *SecretRef) String() string {
 func (*SecretRef) ProtoMessage() {}
 
 func (x *SecretRef) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2018,7 @@ func (x *SecretRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretRef.ProtoReflect.Descriptor instead.
 func (*SecretRef) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SecretRef) GetName() string {
@@ -1957,7 +2065,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2077,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2090,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Health) GetHttpPath() string {
@@ -2037,7 +2145,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2157,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2170,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Selector) GetLabels() map[string]*Values {
@@ -2081,7 +2189,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2201,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2214,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Values) GetAnyOf() []string {
@@ -2130,14 +2238,19 @@ type Policy struct {
 	// Absent for a service that has no canaries.
 	Canary *Canaries `protobuf:"bytes,100,opt,name=canary,proto3" json:"canary,omitempty"`
 	// The least time from the start of one rollout to the start of the train's next.
-	EveryMs       int64 `protobuf:"varint,101,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
+	EveryMs int64 `protobuf:"varint,101,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
+	// The most hosts that may be switching at once, in all and in one rack. Absent for no bound.
+	MaxUnavailable        *Amount `protobuf:"bytes,160,opt,name=max_unavailable,json=maxUnavailable,proto3" json:"max_unavailable,omitempty"`
+	MaxUnavailablePerRack *Amount `protobuf:"bytes,161,opt,name=max_unavailable_per_rack,json=maxUnavailablePerRack,proto3" json:"max_unavailable_per_rack,omitempty"`
+	// Absent if silent hosts count however long they have been gone.
+	IgnoreSilent  *IgnoreSilent `protobuf:"bytes,162,opt,name=ignore_silent,json=ignoreSilent,proto3" json:"ignore_silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2262,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2275,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Policy) GetWavesPercent() []float64 {
@@ -2221,6 +2334,133 @@ func (x *Policy) GetEveryMs() int64 {
 	return 0
 }
 
+func (x *Policy) GetMaxUnavailable() *Amount {
+	if x != nil {
+		return x.MaxUnavailable
+	}
+	return nil
+}
+
+func (x *Policy) GetMaxUnavailablePerRack() *Amount {
+	if x != nil {
+		return x.MaxUnavailablePerRack
+	}
+	return nil
+}
+
+func (x *Policy) GetIgnoreSilent() *IgnoreSilent {
+	if x != nil {
+		return x.IgnoreSilent
+	}
+	return nil
+}
+
+// A number of hosts, given either as such or as a share of some whole.
+type Amount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         uint32                 `protobuf:"varint,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Percent       float64                `protobuf:"fixed64,2,opt,name=percent,proto3" json:"percent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amount) Reset() {
+	*x = Amount{}
+	mi := &file_fleet_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amount) ProtoMessage() {}
+
+func (x *Amount) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amount.ProtoReflect.Descriptor instead.
+func (*Amount) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Amount) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *Amount) GetPercent() float64 {
+	if x != nil {
+		return x.Percent
+	}
+	return 0
+}
+
+// The rule by which hosts that have long been silent are taken out of a service's count.
+type IgnoreSilent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterMs       int64                  `protobuf:"varint,1,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	Max           *Amount                `protobuf:"bytes,2,opt,name=max,proto3" json:"max,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IgnoreSilent) Reset() {
+	*x = IgnoreSilent{}
+	mi := &file_fleet_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IgnoreSilent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IgnoreSilent) ProtoMessage() {}
+
+func (x *IgnoreSilent) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IgnoreSilent.ProtoReflect.Descriptor instead.
+func (*IgnoreSilent) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *IgnoreSilent) GetAfterMs() int64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+func (x *IgnoreSilent) GetMax() *Amount {
+	if x != nil {
+		return x.Max
+	}
+	return nil
+}
+
 // The members of a service that try each commit's build before the train may take it. They are out of the count.
 type Canaries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2233,7 +2473,7 @@ type Canaries struct {
 
 func (x *Canaries) Reset() {
 	*x = Canaries{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2485,7 @@ func (x *Canaries) String() string {
 func (*Canaries) ProtoMessage() {}
 
 func (x *Canaries) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2498,7 @@ func (x *Canaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canaries.ProtoReflect.Descriptor instead.
 func (*Canaries) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Canaries) GetHosts() *Selector {
@@ -2307,7 +2547,7 @@ type CanaryRun struct {
 
 func (x *CanaryRun) Reset() {
 	*x = CanaryRun{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2559,7 @@ func (x *CanaryRun) String() string {
 func (*CanaryRun) ProtoMessage() {}
 
 func (x *CanaryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2572,7 @@ func (x *CanaryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRun.ProtoReflect.Descriptor instead.
 func (*CanaryRun) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CanaryRun) GetId() string {
@@ -2445,7 +2685,7 @@ type TrafficPolicy struct {
 
 func (x *TrafficPolicy) Reset() {
 	*x = TrafficPolicy{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2697,7 @@ func (x *TrafficPolicy) String() string {
 func (*TrafficPolicy) ProtoMessage() {}
 
 func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2710,7 @@ func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficPolicy.ProtoReflect.Descriptor instead.
 func (*TrafficPolicy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TrafficPolicy) GetObserveOnly() bool {
@@ -2499,7 +2739,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2751,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2764,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{25}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RequestCounts) GetFailed() uint64 {
@@ -2563,7 +2803,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2815,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2828,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Comparison) GetName() string {
@@ -2672,7 +2912,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2924,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2937,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27}
+	return file_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Build) GetId() string {
@@ -2777,7 +3017,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +3029,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +3042,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Release) GetId() string {
@@ -2880,7 +3120,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3132,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3145,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29}
+	return file_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Stage) GetBuild() string {
@@ -2979,7 +3219,7 @@ type Goal struct {
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3231,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3244,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{30}
+	return file_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Goal) GetService() string {
@@ -3116,6 +3356,10 @@ type Assignment struct {
 	// A release that did nothing wrong here, although it is not a good one. A host that still serves it may go straight to
 	// the assigned release, without first returning to the fallback.
 	Follows string `protobuf:"bytes,100,opt,name=follows,proto3" json:"follows,omitempty"`
+	// Releases that have been rolled back. A host on which one of them is serving without a fault leaves it running, until
+	// its assignment changes or leave_within_ms has passed. It never starts one of them.
+	Leaving       []string `protobuf:"bytes,160,rep,name=leaving,proto3" json:"leaving,omitempty"`
+	LeaveWithinMs int64    `protobuf:"varint,161,opt,name=leave_within_ms,json=leaveWithinMs,proto3" json:"leave_within_ms,omitempty"`
 	// If set, this replaces the goal's stable and fallback for these hosts, because their stage is ahead of the last one.
 	Good          *GoodReleases `protobuf:"bytes,170,opt,name=good,proto3" json:"good,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3124,7 +3368,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3380,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3393,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{31}
+	return file_fleet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -3201,6 +3445,20 @@ func (x *Assignment) GetFollows() string {
 	return ""
 }
 
+func (x *Assignment) GetLeaving() []string {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
+func (x *Assignment) GetLeaveWithinMs() int64 {
+	if x != nil {
+		return x.LeaveWithinMs
+	}
+	return 0
+}
+
 func (x *Assignment) GetGood() *GoodReleases {
 	if x != nil {
 		return x.Good
@@ -3219,7 +3477,7 @@ type GoodReleases struct {
 
 func (x *GoodReleases) Reset() {
 	*x = GoodReleases{}
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3489,7 @@ func (x *GoodReleases) String() string {
 func (*GoodReleases) ProtoMessage() {}
 
 func (x *GoodReleases) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3502,7 @@ func (x *GoodReleases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoodReleases.ProtoReflect.Descriptor instead.
 func (*GoodReleases) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{32}
+	return file_fleet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GoodReleases) GetStable() *Release {
@@ -3272,7 +3530,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3542,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3555,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{33}
+	return file_fleet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -3347,6 +3605,8 @@ type Rollout struct {
 	SettingsOnly bool `protobuf:"varint,90,opt,name=settings_only,json=settingsOnly,proto3" json:"settings_only,omitempty"`
 	// Until the rollout ends: the members that are out of the count because they are canaries.
 	CanaryHosts []byte `protobuf:"bytes,100,opt,name=canary_hosts,json=canaryHosts,proto3" json:"canary_hosts,omitempty"`
+	// Until the rollout ends: the hosts that are out of the count by the rule ignore_silent.
+	IgnoredHosts []byte `protobuf:"bytes,160,opt,name=ignored_hosts,json=ignoredHosts,proto3" json:"ignored_hosts,omitempty"`
 	// For a service with stages: the stage whose hosts the rollout is for, and its position from 0.
 	Stage      string `protobuf:"bytes,170,opt,name=stage,proto3" json:"stage,omitempty"`
 	StageIndex uint32 `protobuf:"varint,171,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
@@ -3358,7 +3618,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3630,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3643,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{34}
+	return file_fleet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Rollout) GetId() string {
@@ -3533,6 +3793,13 @@ func (x *Rollout) GetCanaryHosts() []byte {
 	return nil
 }
 
+func (x *Rollout) GetIgnoredHosts() []byte {
+	if x != nil {
+		return x.IgnoredHosts
+	}
+	return nil
+}
+
 func (x *Rollout) GetStage() string {
 	if x != nil {
 		return x.Stage
@@ -3574,7 +3841,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3853,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3866,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{35}
+	return file_fleet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -3657,14 +3924,16 @@ type Ending struct {
 	// A success lists every counted host that did not prove its health.
 	Missing []*MissingHost `protobuf:"bytes,7,rep,name=missing,proto3" json:"missing,omitempty"`
 	// A success also names the members that were out of the count because they are canaries.
-	Canaries      []string `protobuf:"bytes,100,rep,name=canaries,proto3" json:"canaries,omitempty"`
+	Canaries []string `protobuf:"bytes,100,rep,name=canaries,proto3" json:"canaries,omitempty"`
+	// A success also names the hosts that were out of the count by the rule ignore_silent.
+	Ignored       []string `protobuf:"bytes,160,rep,name=ignored,proto3" json:"ignored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +3945,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3958,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{36}
+	return file_fleet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -3748,6 +4017,13 @@ func (x *Ending) GetCanaries() []string {
 	return nil
 }
 
+func (x *Ending) GetIgnored() []string {
+	if x != nil {
+		return x.Ignored
+	}
+	return nil
+}
+
 // The body of a webhook.
 type Notification struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3767,7 +4043,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +4055,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +4068,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{37}
+	return file_fleet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Notification) GetType() string {
@@ -3847,7 +4123,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3859,7 +4135,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3872,7 +4148,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{38}
+	return file_fleet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MissingHost) GetName() string {
@@ -3901,7 +4177,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +4189,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +4202,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{39}
+	return file_fleet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -3975,7 +4251,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4263,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4276,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{40}
+	return file_fleet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -4097,7 +4373,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4385,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +4398,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{41}
+	return file_fleet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Commit) GetId() string {
@@ -4340,7 +4616,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05Stamp\x12\x19\n" +
 	"\bfleet_ms\x18\x01 \x01(\x03R\afleetMs\x12 \n" +
 	"\fwall_unix_ms\x18\x02 \x01(\x03R\n" +
-	"wallUnixMs\"\x8d\x04\n" +
+	"wallUnixMs\"\xc0\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x16\n" +
@@ -4357,7 +4633,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\aretired\x18\v \x01(\bR\aretired\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\rR\n" +
-	"generation\x12)\n" +
+	"generation\x12\x1c\n" +
+	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\x12\x13\n" +
+	"\x04left\x18\xa1\x01 \x01(\bR\x04left\x12)\n" +
 	"\x05scope\x18\x15 \x01(\v2\x13.fleetwave.v1.ScopeR\x05scope\x12/\n" +
 	"\asession\x18\x16 \x01(\v2\x15.fleetwave.v1.SessionR\asession\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
@@ -4441,7 +4719,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05paths\x18\x17 \x03(\tR\x05paths\"7\n" +
 	"\tOnCulprit\x12\x13\n" +
 	"\x0fON_CULPRIT_WAIT\x10\x00\x12\x15\n" +
-	"\x11ON_CULPRIT_REVERT\x10\x01\"\xd0\a\n" +
+	"\x11ON_CULPRIT_REVERT\x10\x01\"\xfd\b\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x128\n" +
@@ -4459,13 +4737,20 @@ const file_fleet_proto_rawDesc = "" +
 	" \x01(\rR\rproxyProtocol\x12/\n" +
 	"\x06limits\x18) \x01(\v2\x17.fleetwave.v1.ResourcesR\x06limits\x123\n" +
 	"\aruntime\x18* \x01(\x0e2\x19.fleetwave.v1.Run.RuntimeR\aruntime\x12\x16\n" +
-	"\x06mounts\x18+ \x03(\tR\x06mounts\x1a6\n" +
+	"\x06mounts\x18+ \x03(\tR\x06mounts\x12\x13\n" +
+	"\x04data\x18\xa0\x01 \x01(\tR\x04data\x12\x13\n" +
+	"\x04port\x18\xa1\x01 \x01(\rR\x04port\x123\n" +
+	"\x05ports\x18\xa2\x01 \x03(\v2\x1c.fleetwave.v1.Run.PortsEntryR\x05ports\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aS\n" +
 	"\fSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.fleetwave.v1.SecretRefR\x05value:\x028\x01\"r\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.fleetwave.v1.SecretRefR\x05value:\x028\x01\x1aL\n" +
+	"\n" +
+	"PortsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.fleetwave.v1.PortR\x05value:\x028\x01\"r\n" +
 	"\x05Front\x12\x15\n" +
 	"\x11FRONT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tFRONT_TCP\x10\x01\x12\x0e\n" +
@@ -4480,7 +4765,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\x12REPLACE_STOP_FIRST\x10\x01\"5\n" +
 	"\aRuntime\x12\x13\n" +
 	"\x0fRUNTIME_PROCESS\x10\x00\x12\x15\n" +
-	"\x11RUNTIME_CONTAINER\x10\x01\"k\n" +
+	"\x11RUNTIME_CONTAINER\x10\x01\"F\n" +
+	"\x04Port\x12\x16\n" +
+	"\x06listen\x18\x01 \x01(\tR\x06listen\x12\x12\n" +
+	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
+	"\x04http\x18\x03 \x01(\bR\x04http\"k\n" +
 	"\tResources\x12!\n" +
 	"\fmemory_bytes\x18\x01 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
@@ -4516,7 +4805,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.fleetwave.v1.ValuesR\x05value:\x028\x01\"\x1f\n" +
 	"\x06Values\x12\x15\n" +
-	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xd7\x02\n" +
+	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xa9\x04\n" +
 	"\x06Policy\x12#\n" +
 	"\rwaves_percent\x18\x01 \x03(\x01R\fwavesPercent\x12\x17\n" +
 	"\abake_ms\x18\x02 \x01(\x03R\x06bakeMs\x12\x1f\n" +
@@ -4526,7 +4815,16 @@ const file_fleet_proto_rawDesc = "" +
 	"\vcomparisons\x18\x05 \x03(\v2\x18.fleetwave.v1.ComparisonR\vcomparisons\x125\n" +
 	"\atraffic\x18F \x01(\v2\x1b.fleetwave.v1.TrafficPolicyR\atraffic\x12.\n" +
 	"\x06canary\x18d \x01(\v2\x16.fleetwave.v1.CanariesR\x06canary\x12\x19\n" +
-	"\bevery_ms\x18e \x01(\x03R\aeveryMs\"W\n" +
+	"\bevery_ms\x18e \x01(\x03R\aeveryMs\x12>\n" +
+	"\x0fmax_unavailable\x18\xa0\x01 \x01(\v2\x14.fleetwave.v1.AmountR\x0emaxUnavailable\x12N\n" +
+	"\x18max_unavailable_per_rack\x18\xa1\x01 \x01(\v2\x14.fleetwave.v1.AmountR\x15maxUnavailablePerRack\x12@\n" +
+	"\rignore_silent\x18\xa2\x01 \x01(\v2\x1a.fleetwave.v1.IgnoreSilentR\fignoreSilent\"8\n" +
+	"\x06Amount\x12\x14\n" +
+	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
+	"\apercent\x18\x02 \x01(\x01R\apercent\"Q\n" +
+	"\fIgnoreSilent\x12\x19\n" +
+	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12&\n" +
+	"\x03max\x18\x02 \x01(\v2\x14.fleetwave.v1.AmountR\x03max\"W\n" +
 	"\bCanaries\x12,\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
 	"\n" +
@@ -4625,7 +4923,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\breissued\x18d \x01(\x04R\breissued\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf3\x02\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x1b\n" +
@@ -4634,14 +4932,16 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfallback\x18\x04 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\x12)\n" +
 	"\x05stage\x18\x05 \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x14\n" +
 	"\x05group\x18\x06 \x01(\tR\x05group\x12\x18\n" +
-	"\afollows\x18d \x01(\tR\afollows\x12/\n" +
+	"\afollows\x18d \x01(\tR\afollows\x12\x19\n" +
+	"\aleaving\x18\xa0\x01 \x03(\tR\aleaving\x12'\n" +
+	"\x0fleave_within_ms\x18\xa1\x01 \x01(\x03R\rleaveWithinMs\x12/\n" +
 	"\x04good\x18\xaa\x01 \x01(\v2\x1a.fleetwave.v1.GoodReleasesR\x04good\"p\n" +
 	"\fGoodReleases\x12-\n" +
 	"\x06stable\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\x06stable\x121\n" +
 	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\xf7\x06\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\x9d\a\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -4668,7 +4968,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x11settings_revision\x182 \x01(\rR\x10settingsRevision\x12+\n" +
 	"\x11settings_withheld\x183 \x01(\bR\x10settingsWithheld\x12#\n" +
 	"\rsettings_only\x18Z \x01(\bR\fsettingsOnly\x12!\n" +
-	"\fcanary_hosts\x18d \x01(\fR\vcanaryHosts\x12\x15\n" +
+	"\fcanary_hosts\x18d \x01(\fR\vcanaryHosts\x12$\n" +
+	"\rignored_hosts\x18\xa0\x01 \x01(\fR\fignoredHosts\x12\x15\n" +
 	"\x05stage\x18\xaa\x01 \x01(\tR\x05stage\x12 \n" +
 	"\vstage_index\x18\xab\x01 \x01(\rR\n" +
 	"stageIndex\x12 \n" +
@@ -4681,7 +4982,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\vpromoted_by\x18\x04 \x01(\tR\n" +
 	"promotedBy\x12\x1a\n" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12'\n" +
-	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\"\xcc\x02\n" +
+	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\"\xe7\x02\n" +
 	"\x06Ending\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.fleetwave.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -4690,7 +4991,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05ended\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\x05ended\x12#\n" +
 	"\rhealthy_count\x18\x06 \x01(\rR\fhealthyCount\x123\n" +
 	"\amissing\x18\a \x03(\v2\x19.fleetwave.v1.MissingHostR\amissing\x12\x1a\n" +
-	"\bcanaries\x18d \x03(\tR\bcanaries\"\x83\x02\n" +
+	"\bcanaries\x18d \x03(\tR\bcanaries\x12\x19\n" +
+	"\aignored\x18\xa0\x01 \x03(\tR\aignored\"\x83\x02\n" +
 	"\fNotification\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12/\n" +
 	"\arollout\x18\x02 \x01(\v2\x15.fleetwave.v1.RolloutR\arollout\x12/\n" +
@@ -4788,7 +5090,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -4813,49 +5115,53 @@ var file_fleet_proto_goTypes = []any{
 	(*Window)(nil),        // 20: fleetwave.v1.Window
 	(*Source)(nil),        // 21: fleetwave.v1.Source
 	(*Run)(nil),           // 22: fleetwave.v1.Run
-	(*Resources)(nil),     // 23: fleetwave.v1.Resources
-	(*Override)(nil),      // 24: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 25: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 26: fleetwave.v1.Health
-	(*Selector)(nil),      // 27: fleetwave.v1.Selector
-	(*Values)(nil),        // 28: fleetwave.v1.Values
-	(*Policy)(nil),        // 29: fleetwave.v1.Policy
-	(*Canaries)(nil),      // 30: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 31: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 32: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 33: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 34: fleetwave.v1.Comparison
-	(*Build)(nil),         // 35: fleetwave.v1.Build
-	(*Release)(nil),       // 36: fleetwave.v1.Release
-	(*Stage)(nil),         // 37: fleetwave.v1.Stage
-	(*Goal)(nil),          // 38: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 39: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),  // 40: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),   // 41: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 42: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 43: fleetwave.v1.Wave
-	(*Ending)(nil),        // 44: fleetwave.v1.Ending
-	(*Notification)(nil),  // 45: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 46: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 47: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 48: fleetwave.v1.Revert
-	(*Commit)(nil),        // 49: fleetwave.v1.Commit
-	nil,                   // 50: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 51: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 52: fleetwave.v1.Run.EnvEntry
-	nil,                   // 53: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 54: fleetwave.v1.Override.EnvEntry
-	nil,                   // 55: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 56: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 57: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Port)(nil),          // 23: fleetwave.v1.Port
+	(*Resources)(nil),     // 24: fleetwave.v1.Resources
+	(*Override)(nil),      // 25: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 26: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 27: fleetwave.v1.Health
+	(*Selector)(nil),      // 28: fleetwave.v1.Selector
+	(*Values)(nil),        // 29: fleetwave.v1.Values
+	(*Policy)(nil),        // 30: fleetwave.v1.Policy
+	(*Amount)(nil),        // 31: fleetwave.v1.Amount
+	(*IgnoreSilent)(nil),  // 32: fleetwave.v1.IgnoreSilent
+	(*Canaries)(nil),      // 33: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 34: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 35: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 36: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 37: fleetwave.v1.Comparison
+	(*Build)(nil),         // 38: fleetwave.v1.Build
+	(*Release)(nil),       // 39: fleetwave.v1.Release
+	(*Stage)(nil),         // 40: fleetwave.v1.Stage
+	(*Goal)(nil),          // 41: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 42: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),  // 43: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),   // 44: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 45: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 46: fleetwave.v1.Wave
+	(*Ending)(nil),        // 47: fleetwave.v1.Ending
+	(*Notification)(nil),  // 48: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 49: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 50: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 51: fleetwave.v1.Revert
+	(*Commit)(nil),        // 52: fleetwave.v1.Commit
+	nil,                   // 53: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 54: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 55: fleetwave.v1.Run.EnvEntry
+	nil,                   // 56: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 57: fleetwave.v1.Run.PortsEntry
+	nil,                   // 58: fleetwave.v1.Override.EnvEntry
+	nil,                   // 59: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 60: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 61: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	50, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	53, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	11, // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
 	12, // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
 	0,  // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	51, // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	54, // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
 	10, // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
 	16, // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
 	14, // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
@@ -4864,85 +5170,91 @@ var file_fleet_proto_depIdxs = []int32{
 	17, // 11: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
 	21, // 12: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
 	22, // 13: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	27, // 14: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	29, // 15: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	28, // 14: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	30, // 15: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
 	19, // 16: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	27, // 17: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	28, // 17: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
 	20, // 18: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
 	3,  // 19: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	52, // 20: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	53, // 21: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	24, // 22: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	55, // 20: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	56, // 21: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	25, // 22: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
 	4,  // 23: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	26, // 24: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	27, // 24: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	5,  // 25: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	23, // 26: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	24, // 26: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
 	6,  // 27: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	27, // 28: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	54, // 29: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	55, // 30: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	56, // 31: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	34, // 32: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	32, // 33: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	30, // 34: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	27, // 35: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	9,  // 36: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	9,  // 37: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	9,  // 38: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	7,  // 39: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	9,  // 40: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	9,  // 41: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	22, // 42: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	27, // 43: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	39, // 44: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	36, // 45: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	36, // 46: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	57, // 47: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	37, // 48: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	22, // 49: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	32, // 50: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	36, // 51: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	36, // 52: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	37, // 53: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	40, // 54: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	36, // 55: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	36, // 56: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	36, // 57: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	36, // 58: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	29, // 59: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	9,  // 60: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	43, // 61: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	44, // 62: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	47, // 63: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	9,  // 64: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	9,  // 65: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 66: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 67: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	9,  // 68: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	9,  // 69: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	46, // 70: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	42, // 71: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	31, // 72: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	49, // 73: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	49, // 74: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	9,  // 75: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	9,  // 76: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	9,  // 77: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	9,  // 78: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	9,  // 79: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	9,  // 80: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	48, // 81: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	9,  // 82: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	31, // 83: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	0,  // 84: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	25, // 85: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	25, // 86: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	28, // 87: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	57, // 28: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	28, // 29: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	58, // 30: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	59, // 31: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	60, // 32: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	37, // 33: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	35, // 34: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	33, // 35: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	31, // 36: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	31, // 37: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	32, // 38: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	31, // 39: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	28, // 40: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	9,  // 41: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	9,  // 42: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	9,  // 43: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	7,  // 44: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	9,  // 45: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	9,  // 46: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	22, // 47: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	28, // 48: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	42, // 49: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	39, // 50: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	39, // 51: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	61, // 52: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	40, // 53: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	22, // 54: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	35, // 55: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	39, // 56: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	39, // 57: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	40, // 58: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	43, // 59: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	39, // 60: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	39, // 61: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	39, // 62: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	39, // 63: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	30, // 64: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	9,  // 65: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	46, // 66: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	47, // 67: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	50, // 68: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	9,  // 69: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	9,  // 70: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,  // 71: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,  // 72: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	9,  // 73: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	9,  // 74: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	49, // 75: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	45, // 76: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	34, // 77: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	52, // 78: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	52, // 79: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	9,  // 80: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	9,  // 81: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	9,  // 82: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	9,  // 83: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	9,  // 84: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	9,  // 85: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	51, // 86: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	9,  // 87: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	34, // 88: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	0,  // 89: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	26, // 90: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	23, // 91: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	26, // 92: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	29, // 93: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -4950,14 +5262,14 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
-	file_fleet_proto_msgTypes[26].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   50,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -524,7 +524,10 @@ type StartProgram struct {
 	// without run.user then runs as a user of its own.
 	UsersDir string `protobuf:"bytes,40,opt,name=users_dir,json=usersDir,proto3" json:"users_dir,omitempty"`
 	// The variables that come from secrets. The supervisor keeps their values out of the program's log and status.
-	Secrets       []*SecretVariable `protobuf:"bytes,90,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	Secrets []*SecretVariable `protobuf:"bytes,90,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	// The path of run.data on this host, and the address for clients of each named port that has one.
+	DataDir       string            `protobuf:"bytes,160,opt,name=data_dir,json=dataDir,proto3" json:"data_dir,omitempty"`
+	PortListens   map[string]string `protobuf:"bytes,161,rep,name=port_listens,json=portListens,proto3" json:"port_listens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +621,20 @@ func (x *StartProgram) GetUsersDir() string {
 func (x *StartProgram) GetSecrets() []*SecretVariable {
 	if x != nil {
 		return x.Secrets
+	}
+	return nil
+}
+
+func (x *StartProgram) GetDataDir() string {
+	if x != nil {
+		return x.DataDir
+	}
+	return ""
+}
+
+func (x *StartProgram) GetPortListens() map[string]string {
+	if x != nil {
+		return x.PortListens
 	}
 	return nil
 }
@@ -1258,7 +1275,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05order\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\x86\x03\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xb3\x04\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -1268,8 +1285,13 @@ const file_host_proto_rawDesc = "" +
 	"\x06listen\x18\x06 \x01(\tR\x06listen\x125\n" +
 	"\x03env\x18\a \x03(\v2#.fleetwave.v1.StartProgram.EnvEntryR\x03env\x12\x1b\n" +
 	"\tusers_dir\x18( \x01(\tR\busersDir\x126\n" +
-	"\asecrets\x18Z \x03(\v2\x1c.fleetwave.v1.SecretVariableR\asecrets\x1a6\n" +
+	"\asecrets\x18Z \x03(\v2\x1c.fleetwave.v1.SecretVariableR\asecrets\x12\x1a\n" +
+	"\bdata_dir\x18\xa0\x01 \x01(\tR\adataDir\x12O\n" +
+	"\fport_listens\x18\xa1\x01 \x03(\v2+.fleetwave.v1.StartProgram.PortListensEntryR\vportListens\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
+	"\x10PortListensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"S\n" +
 	"\x0eSecretVariable\x12\x12\n" +
@@ -1359,7 +1381,7 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
@@ -1378,36 +1400,38 @@ var file_host_proto_goTypes = []any{
 	(*HostMemory)(nil),         // 14: fleetwave.v1.HostMemory
 	(*Record)(nil),             // 15: fleetwave.v1.Record
 	nil,                        // 16: fleetwave.v1.StartProgram.EnvEntry
-	(*Release)(nil),            // 17: fleetwave.v1.Release
-	(*RequestCounts)(nil),      // 18: fleetwave.v1.RequestCounts
-	(*Signed)(nil),             // 19: fleetwave.v1.Signed
+	nil,                        // 17: fleetwave.v1.StartProgram.PortListensEntry
+	(*Release)(nil),            // 18: fleetwave.v1.Release
+	(*RequestCounts)(nil),      // 19: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 20: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
 	8,  // 0: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
 	10, // 1: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
 	7,  // 2: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
-	17, // 3: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	18, // 3: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
 	16, // 4: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
 	9,  // 5: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
-	13, // 6: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
-	12, // 7: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
-	18, // 8: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	18, // 9: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
-	17, // 10: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
-	0,  // 11: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
-	1,  // 12: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	19, // 13: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	17, // 14: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	15, // 15: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	4,  // 16: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	2,  // 17: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	5,  // 18: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	3,  // 19: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	18, // [18:20] is the sub-list for method output_type
-	16, // [16:18] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 6: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
+	13, // 7: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
+	12, // 8: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
+	19, // 9: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	19, // 10: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	18, // 11: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	0,  // 12: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
+	1,  // 13: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
+	20, // 14: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	18, // 15: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	15, // 16: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	4,  // 17: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	2,  // 18: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	5,  // 19: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	3,  // 20: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	19, // [19:21] is the sub-list for method output_type
+	17, // [17:19] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -1428,7 +1452,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -267,7 +267,9 @@ type RelayToHost struct {
 	Leaderless bool `protobuf:"varint,6,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
 	// How many hosts are connected to the relay. The more there are, the more jitter each adds before it moves to
 	// another.
-	FanIn         uint32 `protobuf:"varint,7,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"`
+	FanIn uint32 `protobuf:"varint,7,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"`
+	// The host's labels have changed since its certificate was issued. It gets no permit until it has renewed that.
+	Renew         bool `protobuf:"varint,160,opt,name=renew,proto3" json:"renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,13 @@ func (x *RelayToHost) GetFanIn() uint32 {
 		return x.FanIn
 	}
 	return 0
+}
+
+func (x *RelayToHost) GetRenew() bool {
+	if x != nil {
+		return x.Renew
+	}
+	return false
 }
 
 // A host's complete state. Each report replaces the one before, and expires unless it is repeated.
@@ -1922,7 +1931,7 @@ const file_link_proto_rawDesc = "" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
 	"\arollout\x18\x03 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x12/\n" +
-	"\x04past\x18\x05 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x04past\"\xd1\x02\n" +
+	"\x04past\x18\x05 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x04past\"\xe8\x02\n" +
 	"\vRelayToHost\x125\n" +
 	"\vmember_list\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12*\n" +
@@ -1933,7 +1942,8 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x06 \x01(\bR\n" +
 	"leaderless\x12\x15\n" +
-	"\x06fan_in\x18\a \x01(\rR\x05fanIn\"Y\n" +
+	"\x06fan_in\x18\a \x01(\rR\x05fanIn\x12\x15\n" +
+	"\x05renew\x18\xa0\x01 \x01(\bR\x05renew\"Y\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x127\n" +
 	"\bservices\x18\x02 \x03(\v2\x1b.fleetwave.v1.ServiceReportR\bservices\"\xad\x01\n" +

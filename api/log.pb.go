@@ -88,6 +88,9 @@ type Command struct {
 	//	*Command_OpenCanaryRun
 	//	*Command_EndCanaryRun
 	//	*Command_CanariesStarted
+	//	*Command_LetSwitch
+	//	*Command_IgnoreHosts
+	//	*Command_Leave
 	//	*Command_Approve
 	//	*Command_EnterStage
 	//	*Command_RegroupStages
@@ -574,6 +577,33 @@ func (x *Command) GetCanariesStarted() *CanariesStarted {
 	return nil
 }
 
+func (x *Command) GetLetSwitch() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_LetSwitch); ok {
+			return x.LetSwitch
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetIgnoreHosts() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_IgnoreHosts); ok {
+			return x.IgnoreHosts
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLeave() *Node {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Leave); ok {
+			return x.Leave
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetApprove() *ApproveRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Approve); ok {
@@ -778,6 +808,21 @@ type Command_CanariesStarted struct {
 	CanariesStarted *CanariesStarted `protobuf:"bytes,104,opt,name=canaries_started,json=canariesStarted,proto3,oneof"`
 }
 
+type Command_LetSwitch struct {
+	// The hosts that need no longer wait for their turn to switch.
+	LetSwitch []byte `protobuf:"bytes,160,opt,name=let_switch,json=letSwitch,proto3,oneof"`
+}
+
+type Command_IgnoreHosts struct {
+	// All the hosts that the rule ignore_silent now takes out of the count.
+	IgnoreHosts []byte `protobuf:"bytes,161,opt,name=ignore_hosts,json=ignoreHosts,proto3,oneof"`
+}
+
+type Command_Leave struct {
+	// A host retires itself. This is its name and its key.
+	Leave *Node `protobuf:"bytes,162,opt,name=leave,proto3,oneof"`
+}
+
 type Command_Approve struct {
 	Approve *ApproveRequest `protobuf:"bytes,170,opt,name=approve,proto3,oneof"`
 }
@@ -874,6 +919,12 @@ func (*Command_OpenCanaryRun) isCommand_Kind() {}
 func (*Command_EndCanaryRun) isCommand_Kind() {}
 
 func (*Command_CanariesStarted) isCommand_Kind() {}
+
+func (*Command_LetSwitch) isCommand_Kind() {}
+
+func (*Command_IgnoreHosts) isCommand_Kind() {}
+
+func (*Command_Leave) isCommand_Kind() {}
 
 func (*Command_Approve) isCommand_Kind() {}
 
@@ -1061,6 +1112,7 @@ type Token struct {
 	UsedBy        []byte    `protobuf:"bytes,6,opt,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"`
 	Labels        *Selector `protobuf:"bytes,90,opt,name=labels,proto3" json:"labels,omitempty"`
 	Services      []string  `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
+	MayLeave      bool      `protobuf:"varint,160,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1201,13 @@ func (x *Token) GetServices() []string {
 		return x.Services
 	}
 	return nil
+}
+
+func (x *Token) GetMayLeave() bool {
+	if x != nil {
+		return x.MayLeave
+	}
+	return false
 }
 
 // The stores that hold a build now.
@@ -2095,6 +2154,10 @@ type ServiceRecord struct {
 	CanaryGroups []*CanaryGroup `protobuf:"bytes,100,rep,name=canary_groups,json=canaryGroups,proto3" json:"canary_groups,omitempty"`
 	// The most recent canary runs that have ended, oldest first.
 	CanaryRuns []*CanaryRun `protobuf:"bytes,101,rep,name=canary_runs,json=canaryRuns,proto3" json:"canary_runs,omitempty"`
+	// Set while a rollout or a rollback is bounded by max_unavailable.
+	Turns *Turns `protobuf:"bytes,160,opt,name=turns,proto3" json:"turns,omitempty"`
+	// The hosts that the rule ignore_silent has taken out of the count.
+	IgnoredHosts []byte `protobuf:"bytes,161,opt,name=ignored_hosts,json=ignoredHosts,proto3" json:"ignored_hosts,omitempty"`
 	// One for each of the service's stages. The fields above, from good to shipped_seq, are about the first.
 	Stages []*StageRecord `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The sequence of the newest release.
@@ -2315,6 +2378,20 @@ func (x *ServiceRecord) GetCanaryRuns() []*CanaryRun {
 	return nil
 }
 
+func (x *ServiceRecord) GetTurns() *Turns {
+	if x != nil {
+		return x.Turns
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetIgnoredHosts() []byte {
+	if x != nil {
+		return x.IgnoredHosts
+	}
+	return nil
+}
+
 func (x *ServiceRecord) GetStages() []*StageRecord {
 	if x != nil {
 		return x.Stages
@@ -2505,6 +2582,85 @@ func (x *EnterStage) GetSequence() uint64 {
 	return 0
 }
 
+// The hosts that take turns to switch.
+type Turns struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hosts that stay as they are for now, and those that have been given their turn.
+	Waiting  []byte `protobuf:"bytes,1,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Admitted []byte `protobuf:"bytes,2,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	// In a rollback: the releases that the hosts are leaving, and the fleet times at which the turns began and must be over.
+	Leaving       []string `protobuf:"bytes,3,rep,name=leaving,proto3" json:"leaving,omitempty"`
+	BeganFleetMs  int64    `protobuf:"varint,4,opt,name=began_fleet_ms,json=beganFleetMs,proto3" json:"began_fleet_ms,omitempty"`
+	EndsFleetMs   int64    `protobuf:"varint,5,opt,name=ends_fleet_ms,json=endsFleetMs,proto3" json:"ends_fleet_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Turns) Reset() {
+	*x = Turns{}
+	mi := &file_log_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Turns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Turns) ProtoMessage() {}
+
+func (x *Turns) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Turns.ProtoReflect.Descriptor instead.
+func (*Turns) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Turns) GetWaiting() []byte {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *Turns) GetAdmitted() []byte {
+	if x != nil {
+		return x.Admitted
+	}
+	return nil
+}
+
+func (x *Turns) GetLeaving() []string {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
+func (x *Turns) GetBeganFleetMs() int64 {
+	if x != nil {
+		return x.BeganFleetMs
+	}
+	return 0
+}
+
+func (x *Turns) GetEndsFleetMs() int64 {
+	if x != nil {
+		return x.EndsFleetMs
+	}
+	return 0
+}
+
 // A release that has been taken away from hosts, by a rollback or a withdrawal.
 type Recall struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2522,7 +2678,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2690,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2703,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recall) GetRollout() string {
@@ -2600,7 +2756,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2768,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2781,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Notice) GetId() string {
@@ -2695,7 +2851,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2863,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2876,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Bar) GetBuild() string {
@@ -2799,7 +2955,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2967,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2980,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -2866,7 +3022,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xae\x17\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xa3\x18\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -2928,7 +3084,11 @@ const file_log_proto_rawDesc = "" +
 	"\x10start_canary_run\x18e \x01(\v2\x1c.fleetwave.v1.StartCanaryRunH\x00R\x0estartCanaryRun\x12(\n" +
 	"\x0fopen_canary_run\x18f \x01(\tH\x00R\ropenCanaryRun\x12B\n" +
 	"\x0eend_canary_run\x18g \x01(\v2\x1a.fleetwave.v1.EndCanaryRunH\x00R\fendCanaryRun\x12J\n" +
-	"\x10canaries_started\x18h \x01(\v2\x1d.fleetwave.v1.CanariesStartedH\x00R\x0fcanariesStarted\x129\n" +
+	"\x10canaries_started\x18h \x01(\v2\x1d.fleetwave.v1.CanariesStartedH\x00R\x0fcanariesStarted\x12 \n" +
+	"\n" +
+	"let_switch\x18\xa0\x01 \x01(\fH\x00R\tletSwitch\x12$\n" +
+	"\fignore_hosts\x18\xa1\x01 \x01(\fH\x00R\vignoreHosts\x12+\n" +
+	"\x05leave\x18\xa2\x01 \x01(\v2\x12.fleetwave.v1.NodeH\x00R\x05leave\x129\n" +
 	"\aapprove\x18\xaa\x01 \x01(\v2\x1c.fleetwave.v1.ApproveRequestH\x00R\aapprove\x12<\n" +
 	"\venter_stage\x18\xab\x01 \x01(\v2\x18.fleetwave.v1.EnterStageH\x00R\n" +
 	"enterStage\x12<\n" +
@@ -2949,7 +3109,7 @@ const file_log_proto_rawDesc = "" +
 	"\tEnrolment\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12&\n" +
-	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\x82\x02\n" +
+	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\xa0\x02\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x12\n" +
@@ -2958,7 +3118,8 @@ const file_log_proto_rawDesc = "" +
 	"\acreated\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\acreated\x12\x17\n" +
 	"\aused_by\x18\x06 \x01(\fR\x06usedBy\x12.\n" +
 	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\x12\x1a\n" +
-	"\bservices\x18\a \x03(\tR\bservices\";\n" +
+	"\bservices\x18\a \x03(\tR\bservices\x12\x1c\n" +
+	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\";\n" +
 	"\vBuildStored\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores\"W\n" +
@@ -3030,7 +3191,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12.\n" +
 	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
 	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
-	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xad\t\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xff\t\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -3063,7 +3224,9 @@ const file_log_proto_rawDesc = "" +
 	"\arecalls\x18* \x03(\v2\x14.fleetwave.v1.RecallR\arecalls\x12>\n" +
 	"\rcanary_groups\x18d \x03(\v2\x19.fleetwave.v1.CanaryGroupR\fcanaryGroups\x128\n" +
 	"\vcanary_runs\x18e \x03(\v2\x17.fleetwave.v1.CanaryRunR\n" +
-	"canaryRuns\x122\n" +
+	"canaryRuns\x12*\n" +
+	"\x05turns\x18\xa0\x01 \x01(\v2\x13.fleetwave.v1.TurnsR\x05turns\x12$\n" +
+	"\rignored_hosts\x18\xa1\x01 \x01(\fR\fignoredHosts\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageRecordR\x06stages\x12$\n" +
 	"\rlast_sequence\x18\xab\x01 \x01(\x04R\flastSequence\"\x86\x01\n" +
 	"\vStageRecord\x12\x14\n" +
@@ -3078,7 +3241,13 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"EnterStage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x94\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa1\x01\n" +
+	"\x05Turns\x12\x18\n" +
+	"\awaiting\x18\x01 \x01(\fR\awaiting\x12\x1a\n" +
+	"\badmitted\x18\x02 \x01(\fR\badmitted\x12\x18\n" +
+	"\aleaving\x18\x03 \x03(\tR\aleaving\x12$\n" +
+	"\x0ebegan_fleet_ms\x18\x04 \x01(\x03R\fbeganFleetMs\x12\"\n" +
+	"\rends_fleet_ms\x18\x05 \x01(\x03R\vendsFleetMs\"\x94\x01\n" +
 	"\x06Recall\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -3126,7 +3295,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: fleetwave.v1.Command
 	(*BeginTerm)(nil),               // 1: fleetwave.v1.BeginTerm
@@ -3149,143 +3318,146 @@ var file_log_proto_goTypes = []any{
 	(*StageRecord)(nil),             // 18: fleetwave.v1.StageRecord
 	(*WaitingRelease)(nil),          // 19: fleetwave.v1.WaitingRelease
 	(*EnterStage)(nil),              // 20: fleetwave.v1.EnterStage
-	(*Recall)(nil),                  // 21: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 22: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 23: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 24: fleetwave.v1.OrderReceipt
-	nil,                             // 25: fleetwave.v1.Succeed.ReasonsEntry
-	(*Stamp)(nil),                   // 26: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 27: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 28: fleetwave.v1.Node
-	(*ChangeNodeRequest)(nil),       // 29: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 30: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 31: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 32: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 33: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 34: fleetwave.v1.Keys
-	(*Service)(nil),                 // 35: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 36: fleetwave.v1.ServiceOrder
-	(*Secret)(nil),                  // 37: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 38: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 39: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 40: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 41: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 42: fleetwave.v1.RebuildRequest
-	(*FinishRevertRequest)(nil),     // 43: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 44: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 45: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 46: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 47: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 48: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 49: fleetwave.v1.Done
-	(*MemberList)(nil),              // 50: fleetwave.v1.MemberList
-	(Role)(0),                       // 51: fleetwave.v1.Role
-	(*Selector)(nil),                // 52: fleetwave.v1.Selector
-	(Cause)(0),                      // 53: fleetwave.v1.Cause
-	(CanaryRun_Result)(0),           // 54: fleetwave.v1.CanaryRun.Result
-	(*CanaryRun)(nil),               // 55: fleetwave.v1.CanaryRun
-	(*Release)(nil),                 // 56: fleetwave.v1.Release
-	(*AuditRecord)(nil),             // 57: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 58: fleetwave.v1.Access
-	(*Goal)(nil),                    // 59: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 60: fleetwave.v1.Rollout
-	(*Build)(nil),                   // 61: fleetwave.v1.Build
-	(*Commit)(nil),                  // 62: fleetwave.v1.Commit
+	(*Turns)(nil),                   // 21: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 22: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 23: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 24: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 25: fleetwave.v1.OrderReceipt
+	nil,                             // 26: fleetwave.v1.Succeed.ReasonsEntry
+	(*Stamp)(nil),                   // 27: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 28: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 29: fleetwave.v1.Node
+	(*ChangeNodeRequest)(nil),       // 30: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 31: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 32: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 33: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 34: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 35: fleetwave.v1.Keys
+	(*Service)(nil),                 // 36: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 37: fleetwave.v1.ServiceOrder
+	(*Secret)(nil),                  // 38: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 39: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 40: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 41: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 42: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 43: fleetwave.v1.RebuildRequest
+	(*FinishRevertRequest)(nil),     // 44: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 45: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 46: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 47: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 48: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 49: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 50: fleetwave.v1.Done
+	(*MemberList)(nil),              // 51: fleetwave.v1.MemberList
+	(Role)(0),                       // 52: fleetwave.v1.Role
+	(*Selector)(nil),                // 53: fleetwave.v1.Selector
+	(Cause)(0),                      // 54: fleetwave.v1.Cause
+	(CanaryRun_Result)(0),           // 55: fleetwave.v1.CanaryRun.Result
+	(*CanaryRun)(nil),               // 56: fleetwave.v1.CanaryRun
+	(*Release)(nil),                 // 57: fleetwave.v1.Release
+	(*AuditRecord)(nil),             // 58: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 59: fleetwave.v1.Access
+	(*Goal)(nil),                    // 60: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 61: fleetwave.v1.Rollout
+	(*Build)(nil),                   // 62: fleetwave.v1.Build
+	(*Commit)(nil),                  // 63: fleetwave.v1.Commit
 }
 var file_log_proto_depIdxs = []int32{
-	26, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	26, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	27, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	28, // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	27, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	27, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	28, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	29, // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	1,  // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
 	2,  // 5: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	28, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	28, // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	29, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	29, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	29, // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	30, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	4,  // 9: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	30, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	31, // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	32, // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	33, // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	34, // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	35, // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	36, // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	36, // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	36, // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	37, // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	38, // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	39, // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	31, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	32, // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	33, // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	34, // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	35, // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	36, // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	37, // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	37, // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	37, // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	38, // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	39, // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	40, // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	5,  // 22: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	40, // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	41, // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	41, // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	42, // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	6,  // 25: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
 	6,  // 26: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	42, // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	43, // 28: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	44, // 29: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	43, // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	44, // 28: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	45, // 29: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	7,  // 30: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	8,  // 31: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	9,  // 32: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	10, // 33: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	45, // 34: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	46, // 35: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	47, // 36: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	46, // 34: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	47, // 35: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	48, // 36: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	11, // 37: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
 	12, // 38: fleetwave.v1.Command.start_canary_run:type_name -> fleetwave.v1.StartCanaryRun
 	13, // 39: fleetwave.v1.Command.end_canary_run:type_name -> fleetwave.v1.EndCanaryRun
 	14, // 40: fleetwave.v1.Command.canaries_started:type_name -> fleetwave.v1.CanariesStarted
-	48, // 41: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	20, // 42: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	49, // 43: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	28, // 44: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	50, // 45: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	3,  // 46: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	28, // 47: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	51, // 48: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	26, // 49: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	52, // 50: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	26, // 51: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	25, // 52: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	53, // 53: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	54, // 54: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	12, // 55: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
-	55, // 56: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
-	56, // 57: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
-	26, // 58: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	26, // 59: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	28, // 60: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	4,  // 61: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	50, // 62: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	17, // 63: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	24, // 64: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	57, // 65: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	37, // 66: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	58, // 67: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	35, // 68: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	59, // 69: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	60, // 70: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	56, // 71: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	61, // 72: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	23, // 73: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	62, // 74: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 75: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	22, // 76: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	26, // 77: fleetwave.v1.ServiceRecord.settings_requested:type_name -> fleetwave.v1.Stamp
-	21, // 78: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	15, // 79: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	55, // 80: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18, // 81: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	56, // 82: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	19, // 83: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	56, // 84: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	26, // 85: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	55, // 86: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	53, // 87: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	29, // 41: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	49, // 42: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	20, // 43: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	50, // 44: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	29, // 45: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	51, // 46: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	3,  // 47: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	29, // 48: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	52, // 49: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	27, // 50: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	53, // 51: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	27, // 52: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	26, // 53: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	54, // 54: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	55, // 55: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	12, // 56: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
+	56, // 57: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
+	57, // 58: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
+	27, // 59: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	27, // 60: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	29, // 61: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	4,  // 62: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	51, // 63: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	17, // 64: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	25, // 65: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	58, // 66: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	38, // 67: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	59, // 68: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	36, // 69: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	60, // 70: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	61, // 71: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	57, // 72: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
+	62, // 73: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	24, // 74: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	63, // 75: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	6,  // 76: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	23, // 77: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	27, // 78: fleetwave.v1.ServiceRecord.settings_requested:type_name -> fleetwave.v1.Stamp
+	22, // 79: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	15, // 80: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	56, // 81: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	21, // 82: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	18, // 83: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	57, // 84: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	19, // 85: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	57, // 86: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	27, // 87: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	56, // 88: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	54, // 89: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -3339,6 +3511,9 @@ func file_log_proto_init() {
 		(*Command_OpenCanaryRun)(nil),
 		(*Command_EndCanaryRun)(nil),
 		(*Command_CanariesStarted)(nil),
+		(*Command_LetSwitch)(nil),
+		(*Command_IgnoreHosts)(nil),
+		(*Command_Leave)(nil),
 		(*Command_Approve)(nil),
 		(*Command_EnterStage)(nil),
 		(*Command_RegroupStages)(nil),
@@ -3349,7 +3524,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,13 +3,11 @@ package examples
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -22,24 +20,15 @@ import (
 func TestRedisLosesNoAcknowledgedWriteThroughTenShipsAndARollback(t *testing.T) {
 	t.Parallel()
 	devtest.Need(t, "redis-server", "redis-cli")
-	data, build, file := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "service.yaml")
-	// Redis runs as a user of its own.
-	if err := errors.Join(os.Chmod(filepath.Dir(data), 0o755), os.Chmod(data, 0o777)); err != nil {
-		t.Fatal(err)
-	}
+	build := t.TempDir()
 	fleet := devtest.Start(t)
 	host := fleet.Of(api.Role_ROLE_HOST)[0]
 	ip, _, _ := net.SplitHostPort(host.Address)
 
-	example, err := os.ReadFile("redis/service.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	writeFile(t, file, strings.Replace(string(example), "/var/tmp/fleetwave-redis", data, 1))
 	if err := os.CopyFS(build, os.DirFS("redis/build")); err != nil {
 		t.Fatal(err)
 	}
-	fleet.Do(t, "apply", file)
+	fleet.Do(t, "apply", "redis/service.yaml")
 	fleet.Do(t, "ship", build, "--service", "redis")
 
 	counter := &counter{address: net.JoinHostPort(ip, "8784")}
@@ -60,13 +49,12 @@ func TestRedisLosesNoAcknowledgedWriteThroughTenShipsAndARollback(t *testing.T) 
 		fleet.Do(t, "ship", build, "--service", "redis")
 	}
 	fleet.Do(t, "rollback", "redis")
-	supervisortest.Eventually(t, "every replaced program has stopped", func() bool {
-		log, _ := os.ReadFile(filepath.Join(fleet.Dir, "data", host.Name, "services", "redis", "program.log"))
-		return strings.Count(string(log), " stopped\n") == ships+1
-	})
+	awaitStops(t, fleet, "redis", ships+1, fleet.Of(api.Role_ROLE_HOST)...)
 	counter.awaitWrites(t)
 	stopClients()
 	clients.Wait()
+
+	requireOneSwitchAtATime(t, fleet, "redis")
 
 	// Redis answers each INCR with the new value, so a value is given out twice only if a write was lost.
 	acknowledged := len(counter.values)

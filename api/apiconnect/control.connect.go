@@ -137,6 +137,8 @@ const (
 	MembershipGetRosterProcedure = "/fleetwave.v1.Membership/GetRoster"
 	// MembershipFetchSecretsProcedure is the fully-qualified name of the Membership's FetchSecrets RPC.
 	MembershipFetchSecretsProcedure = "/fleetwave.v1.Membership/FetchSecrets"
+	// MembershipLeaveProcedure is the fully-qualified name of the Membership's Leave RPC.
+	MembershipLeaveProcedure = "/fleetwave.v1.Membership/Leave"
 	// BuildingObserveCommitsProcedure is the fully-qualified name of the Building's ObserveCommits RPC.
 	BuildingObserveCommitsProcedure = "/fleetwave.v1.Building/ObserveCommits"
 	// BuildingClaimCommitProcedure is the fully-qualified name of the Building's ClaimCommit RPC.
@@ -1451,6 +1453,8 @@ type MembershipClient interface {
 	GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, error)
 	// For hosts: the secrets that a service's settings give to the caller. The controller that is asked answers.
 	FetchSecrets(context.Context, *api.FetchSecretsRequest) (*api.FetchSecretsResponse, error)
+	// For a host that is allowed to: retires the caller and revokes its key. Running rollouts still count it.
+	Leave(context.Context, *api.LeaveRequest) (*api.Done, error)
 }
 
 // NewMembershipClient constructs a client for the fleetwave.v1.Membership service. By default, it
@@ -1500,6 +1504,12 @@ func NewMembershipClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(membershipMethods.ByName("FetchSecrets")),
 			connect.WithClientOptions(opts...),
 		),
+		leave: connect.NewClient[api.LeaveRequest, api.Done](
+			httpClient,
+			baseURL+MembershipLeaveProcedure,
+			connect.WithSchema(membershipMethods.ByName("Leave")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -1511,6 +1521,7 @@ type membershipClient struct {
 	renew         *connect.Client[api.RenewRequest, api.Credentials]
 	getRoster     *connect.Client[api.GetRosterRequest, api.Signed]
 	fetchSecrets  *connect.Client[api.FetchSecretsRequest, api.FetchSecretsResponse]
+	leave         *connect.Client[api.LeaveRequest, api.Done]
 }
 
 // Enrol calls fleetwave.v1.Membership.Enrol.
@@ -1567,6 +1578,15 @@ func (c *membershipClient) FetchSecrets(ctx context.Context, req *api.FetchSecre
 	return nil, err
 }
 
+// Leave calls fleetwave.v1.Membership.Leave.
+func (c *membershipClient) Leave(ctx context.Context, req *api.LeaveRequest) (*api.Done, error) {
+	response, err := c.leave.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // MembershipHandler is an implementation of the fleetwave.v1.Membership service.
 type MembershipHandler interface {
 	Enrol(context.Context, *api.EnrolRequest) (*api.Credentials, error)
@@ -1577,6 +1597,8 @@ type MembershipHandler interface {
 	GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, error)
 	// For hosts: the secrets that a service's settings give to the caller. The controller that is asked answers.
 	FetchSecrets(context.Context, *api.FetchSecretsRequest) (*api.FetchSecretsResponse, error)
+	// For a host that is allowed to: retires the caller and revokes its key. Running rollouts still count it.
+	Leave(context.Context, *api.LeaveRequest) (*api.Done, error)
 }
 
 // NewMembershipHandler builds an HTTP handler from the service implementation. It returns the path
@@ -1622,6 +1644,12 @@ func NewMembershipHandler(svc MembershipHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(membershipMethods.ByName("FetchSecrets")),
 		connect.WithHandlerOptions(opts...),
 	)
+	membershipLeaveHandler := connect.NewUnaryHandlerSimple(
+		MembershipLeaveProcedure,
+		svc.Leave,
+		connect.WithSchema(membershipMethods.ByName("Leave")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fleetwave.v1.Membership/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MembershipEnrolProcedure:
@@ -1636,6 +1664,8 @@ func NewMembershipHandler(svc MembershipHandler, opts ...connect.HandlerOption) 
 			membershipGetRosterHandler.ServeHTTP(w, r)
 		case MembershipFetchSecretsProcedure:
 			membershipFetchSecretsHandler.ServeHTTP(w, r)
+		case MembershipLeaveProcedure:
+			membershipLeaveHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1667,6 +1697,10 @@ func (UnimplementedMembershipHandler) GetRoster(context.Context, *api.GetRosterR
 
 func (UnimplementedMembershipHandler) FetchSecrets(context.Context, *api.FetchSecretsRequest) (*api.FetchSecretsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Membership.FetchSecrets is not implemented"))
+}
+
+func (UnimplementedMembershipHandler) Leave(context.Context, *api.LeaveRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Membership.Leave is not implemented"))
 }
 
 // BuildingClient is a client for the fleetwave.v1.Building service.

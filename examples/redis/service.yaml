@@ -2,10 +2,13 @@
 name: redis
 
 run:
-  command: sh start.sh
-  env: {DATA: /var/tmp/fleetwave-redis}
+  command: [redis-server, redis.conf, --port, $PORT, --dir, $DATA]
+  data: db
   listen: ":8784"
   replace: stop-first     # two copies on one folder would each lose the other's writes
   drain: 4s               # open connections get half of this, while new clients wait; Redis gets the rest to exit
   health:
     command: redis-cli -e -p $PORT ping    # fails while Redis is still loading its data
+
+rollout:
+  max_unavailable: 1      # the other hosts serve while one switches

@@ -144,5 +144,6 @@ func SameButForAssignments(a, b *api.Goal) bool {
 func SameOrders(a, b *api.Assignment) bool {
 	sameStage := func(a, b *api.Stage) bool { return proto.Equal(a, b) }
 	return a == b || a.GetGroup() == b.GetGroup() && proto.Equal(a.GetRelease(), b.GetRelease()) &&
-		proto.Equal(a.GetFallback(), b.GetFallback()) && slices.EqualFunc(a.GetStage(), b.GetStage(), sameStage)
+		proto.Equal(a.GetFallback(), b.GetFallback()) && slices.EqualFunc(a.GetStage(), b.GetStage(), sameStage) &&
+		slices.Equal(a.GetLeaving(), b.GetLeaving())
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -29,7 +30,12 @@ const (
 
 	maxEvery           = 30 * 24 * time.Hour
 	maxCanaryGroupSize = 100
+
+	// minSilence is longer than a host takes to move to another relay.
+	minSilence = 10 * time.Second
 )
+
+var folderName = regexp.MustCompile(`^\w[\w.-]{0,127}$`)
 
 // defaultRevertsPerHour is about three times what a branch needs that gets 600 commits an hour, 1.5% of them bad.
 const defaultRevertsPerHour = 30
@@ -129,7 +135,7 @@ func CheckService(s *api.Service) error {
 			"run.mounts has %q, and must have absolute paths such as /srv/files", path)
 	}
 	if run.GetFront() == api.Run_FRONT_NONE {
-		need(run.GetListen() == "" && health.GetHttpPath() == "",
+		need(run.GetListen() == "" && (health.GetHttpPath() == "" || run.GetPort() != 0),
 			"run.front is none, so run.listen and run.health.http have no use")
 	} else {
 		_, _, err := net.SplitHostPort(run.GetListen())
@@ -151,7 +157,10 @@ func CheckService(s *api.Service) error {
 		"run.limits.cpu must be between %g and %d cores", minCPUMillis/1000.0, maxCPUMillis/1000)
 	need(processes == 0 || processes >= minProcesses && processes <= maxProcesses,
 		"run.limits.processes counts threads too, and must be between %d and %d", minProcesses, maxProcesses)
-	problems = append(problems, checkVariables(run))
+	data := run.GetData()
+	need(data == "" || folderName.MatchString(data) || filepath.IsAbs(data) && data == filepath.Clean(data) && data != "/",
+		"run.data is %q, and must be a folder's name such as db, or an absolute path such as /srv/db", data)
+	problems = append(problems, checkVariables(run), checkPorts(run))
 
 	p := s.GetPolicy()
 	last := 0.0
@@ -169,6 +178,15 @@ func CheckService(s *api.Service) error {
 	bakes := Millis(p.GetBakeMs()) * time.Duration(len(p.GetWavesPercent()))
 	need(bakes < TimeAllowed(p), "the bakes take %v, but a rollout is given up after %v: "+
 		"shorten rollout.bake or raise rollout.deadline", bakes, TimeAllowed(p))
+
+	for _, bound := range []*api.Amount{p.GetMaxUnavailable(), p.GetMaxUnavailablePerRack()} {
+		need(bound == nil || validAmount(bound, 100), "rollout.max_unavailable must be a number of hosts, or a share up to 100%%")
+	}
+	if rule := p.GetIgnoreSilent(); rule != nil {
+		need(rule.AfterMs >= minSilence.Milliseconds() && rule.AfterMs <= maxEvery.Milliseconds(),
+			"rollout.ignore_silent.after must be between %v and %v", minSilence, maxEvery)
+		need(validAmount(rule.Max, 50), "rollout.ignore_silent.max must be a number of hosts, or a share up to 50%%")
+	}
 
 	need(p.GetEveryMs() >= 0 && p.GetEveryMs() <= maxEvery.Milliseconds(), "rollout.every must be between 0 and %v", maxEvery)
 	need(p.GetEveryMs() == 0 || s.GetSource() != nil, "rollout.every spaces the rollouts of merged commits, so it needs a source")

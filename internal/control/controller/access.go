@@ -89,6 +89,7 @@ var mayCall = map[string][]api.Role{
 	apiconnect.MembershipGetRosterProcedure:     members,
 
 	apiconnect.MembershipFetchSecretsProcedure: {api.Role_ROLE_HOST},
+	apiconnect.MembershipLeaveProcedure:        {api.Role_ROLE_HOST},
 
 	apiconnect.BuildingObserveCommitsProcedure: builders,
 	apiconnect.BuildingClaimCommitProcedure:    builders,

@@ -174,3 +174,13 @@ func (t *term) credentials(authority *identity.Authority, n *api.Node) (*api.Cre
 func (membership) GetRoster(ctx context.Context, _ *api.GetRosterRequest) (*api.Signed, error) {
 	return termOf(ctx).Identity.SignedMemberList(), nil
 }
+
+// Leave retires the host that calls it. The request is checked first, so that a host cannot fill the log with refusals.
+func (membership) Leave(ctx context.Context, _ *api.LeaveRequest) (*api.Done, error) {
+	who := caller(ctx)
+	_, err := read(ctx, func(t *term) (*api.Done, uint64, error) { return nil, 0, t.state.CheckLeave(who) })
+	if err != nil {
+		return nil, err
+	}
+	return done(ctx, &api.Command{Kind: &api.Command_Leave{Leave: &api.Node{Name: who.Name, PublicKey: who.PublicKey}}})
+}

@@ -161,7 +161,8 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 
 	record := &api.Token{
 		Hash: tokenHash(token.Secret), Role: req.Role, Name: req.Name, Labels: req.Labels, Services: req.Services,
-		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
+		MayLeave: req.MayLeave,
+		TtlMs:    cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
 	}
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}
 	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.CreateTokenResponse, uint64, error) {

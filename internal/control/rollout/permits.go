@@ -16,8 +16,9 @@ import (
 type permits struct {
 	*term
 	// published is the goal that hosts have been sent, and grantable are the scopes in which it allows permits.
-	published *api.Goal
-	grantable []fleet.Scope
+	published   *api.Goal
+	grantable   []fleet.Scope
+	publishedAt time.Duration
 	// expiries is when the last permit that this leader granted in each scope will have expired.
 	expiries map[fleet.Scope]time.Duration
 	// suspended are the scopes that get no new permits, because a command that revokes them is waiting or in flight.
@@ -28,7 +29,7 @@ type permits struct {
 
 // publish notes that a goal is being sent to the hosts.
 func (p *permits) publish(goal *api.Goal) {
-	p.published = goal
+	p.published, p.publishedAt = goal, p.now()
 	p.grantable = fleet.Partition(goal).Scopes()
 	for scope := range p.expiries {
 		if !slices.Contains(p.grantable, scope) {

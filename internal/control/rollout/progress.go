@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"time"
@@ -21,12 +22,15 @@ type progress struct {
 	*term
 	*api.Rollout
 	svc *state.Service
+	// countedFrom is the encoding from which counted was last decoded.
+	countedFrom []byte
 
 	// These sets describe the present moment. Each call of observe replaces them.
 	counted  *roaring.Bitmap
 	present  *roaring.Bitmap // are reporting to some relay
 	holding  *roaring.Bitmap // have the whole build on disk
 	assigned *roaring.Bitmap // have been told to switch to the release
+	waiting  *roaring.Bitmap // are in a wave, but wait for their turn; this set alone has hosts that do not count
 	healthy  *roaring.Bitmap // are assigned, and healthy on the release
 	failures failureCounts
 
@@ -66,12 +70,15 @@ func newProgress(t *term, r *api.Rollout) *progress {
 // observe brings the progress up to date with the replicated state and the hosts' reports.
 func (p *progress) observe(svc *state.Service) {
 	p.svc, p.Rollout = svc, svc.Running()
-	if p.counted == nil || count(p.counted) != int(p.HostCount) {
-		p.counted = state.Hosts(p.CountedHosts)
+	if p.counted == nil || !bytes.Equal(p.countedFrom, p.CountedHosts) {
+		p.counted, p.countedFrom = state.Hosts(p.CountedHosts), p.CountedHosts
 	}
 	p.assigned = p.counted
 	if !state.InLastWave(p.Rollout) {
 		p.assigned = roaring.And(state.Hosts(svc.WaveHosts), p.counted)
+	}
+	if p.waiting = p.waitingForTurn(); !p.waiting.IsEmpty() {
+		p.assigned = roaring.AndNot(p.assigned, p.waiting)
 	}
 	p.present = roaring.And(p.counted, p.reports.Present())
 	p.holding = roaring.And(p.counted, p.reported(api.Fact_KIND_HOLDS, p.Release.Build))

@@ -35,6 +35,9 @@ type rig struct {
 	// lie changes what the relay says.
 	lie     func(*api.Aggregate)
 	compare func(*rollout.Analysis) rollout.Finding
+	// switchTakes is how long a host has nothing serving when it switches.
+	switchTakes time.Duration
+	afterStep   func()
 }
 
 type host struct {
@@ -43,6 +46,7 @@ type host struct {
 	mute       bool // does not answer challenges
 	serving    *api.Release
 	since      time.Duration
+	stoppedAt  time.Duration
 	started    map[string]bool
 	failed     string // the last rollout whose release failed here
 	failures   uint32 // of that release
@@ -129,6 +133,9 @@ func (r *rig) step() {
 	for _, h := range r.hosts {
 		r.follow(h)
 	}
+	if r.afterStep != nil {
+		r.afterStep()
+	}
 }
 
 func (r *rig) granted(release *api.Release) bool { return r.grantedIn("", release) }
@@ -140,7 +147,7 @@ func (r *rig) grantedIn(group string, release *api.Release) bool {
 
 func (r *rig) follow(h *host) {
 	want := fleet.Assign(r.goal, h.Node).Release
-	if h.dead || h.slow || want == nil {
+	if h.dead || h.slow || want == nil || slices.Contains(fleet.Assign(r.goal, h.Node).Leaving, h.serving.GetId()) {
 		return
 	}
 	if h.gaveUp(want) {
@@ -152,7 +159,9 @@ func (r *rig) follow(h *host) {
 		h.started[want.Rollout] = true
 		if r.crashes(h, want.Build) {
 			h.fail(want)
-		} else {
+		} else if r.switchTakes > 0 && h.serving != nil {
+			h.serving, h.stoppedAt = nil, r.Time
+		} else if r.Time >= h.stoppedAt+r.switchTakes {
 			h.serving, h.since = want, r.Time
 		}
 	}
@@ -186,6 +195,9 @@ func (r *rig) report() {
 	}
 	for _, stage := range r.goal.GetStage() {
 		says(api.Fact_KIND_HOLDS, stage.Build, func(h *host) bool { return !h.slow })
+	}
+	for _, release := range r.Svc().Turns.GetLeaving() {
+		says(api.Fact_KIND_HEALTHY, release, func(h *host) bool { return h.serving.GetId() == release })
 	}
 	for _, release := range fleet.Releases(r.goal) {
 		says(api.Fact_KIND_HEALTHY, release.Id, func(h *host) bool { return h.serving.GetId() == release.Id })

@@ -21,6 +21,7 @@ type service struct {
 	train     train
 	canaries  *canaries
 	rollbacks rollbackTracker
+	silence   silenceTracker
 	progress  *progress // of the running rollout, or else of the last one; nil if this leader has seen none
 
 	// orders are the operators' commands that have yet to be proposed, oldest first.
@@ -34,7 +35,7 @@ func newService(t *term) *service {
 	canaries := newCanaries(t)
 	return &service{
 		term: t, canaries: canaries, train: train{term: t, canaries: canaries}, rollbacks: rollbackTracker{term: t},
-		permits: permits{term: t, expiries: map[fleet.Scope]time.Duration{}},
+		permits: permits{term: t, expiries: map[fleet.Scope]time.Duration{}}, silence: silenceTracker{term: t},
 	}
 }
 
@@ -174,6 +175,8 @@ func (s *service) decide(svc *state.Service) (d decision) {
 	switch {
 	case svc.Deleted:
 		return decision{}
+	case svc.Running() == nil && state.TakingTurnsBack(svc.Turns):
+		d = s.nextTurnBack(svc)
 	case svc.Running() == nil && svc.SettingsWaiting():
 		d = s.train.departWithSettings(svc)
 	case svc.Running() == nil:
@@ -184,6 +187,10 @@ func (s *service) decide(svc *state.Service) (d decision) {
 		if d.command == nil {
 			d.command = s.train.stageNext(s.progress)
 		}
+	}
+	// A host that is back must count again before a success, but nothing may hold up a rollback.
+	if ignore := s.silence.decide(svc); ignore != nil && (d.command == nil || d.command.GetSucceed() != nil) {
+		d.command = ignore
 	}
 	if d.command == nil {
 		d.command = s.stores.nextUpdate(svc)

@@ -63,13 +63,16 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Canaries: live.canaries.status(svc),
 	}
 	if status.Rollout != nil {
-		status.Rollout.CountedHosts, status.Rollout.CanaryHosts = nil, nil
+		status.Rollout.CountedHosts, status.Rollout.CanaryHosts, status.Rollout.IgnoredHosts = nil, nil, nil
 	}
 	if ending := status.Rollout.GetEnding(); len(ending.GetMissing()) > maxMissingInStatus {
 		ending.Missing = slices.Clone(ending.Missing[:maxMissingInStatus])
 	}
 	if ending := status.Rollout.GetEnding(); len(ending.GetCanaries()) > maxMissingInStatus {
 		ending.Canaries = slices.Clone(ending.Canaries[:maxMissingInStatus])
+	}
+	if ending := status.Rollout.GetEnding(); len(ending.GetIgnored()) > maxMissingInStatus {
+		ending.Ignored = slices.Clone(ending.Ignored[:maxMissingInStatus])
 	}
 	for _, c := range svc.Queue() {
 		if c.CulpritBecause != "" && !c.Dropped && len(status.Culprits) < maxCulpritsInStatus {
@@ -116,6 +119,9 @@ func (s statusReader) hostSets(svc *state.Service, release *api.Release) hostSet
 	sets.failed.Or(roaring.And(members, s.reports.failures(svc.Name(), release.GetRollout()).atLeast(1)))
 	if r := svc.Running(); release == nil || r != nil && !state.InLastWave(r) {
 		sets.assigned = state.Hosts(svc.WaveHosts)
+	}
+	if svc.Turns != nil && !state.TakingTurnsBack(svc.Turns) {
+		sets.assigned = roaring.AndNot(sets.assigned, state.Hosts(svc.Turns.Waiting))
 	}
 	return sets
 }

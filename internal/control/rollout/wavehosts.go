@@ -26,7 +26,7 @@ func (p *progress) chooseWaveHosts(n int) *roaring.Bitmap {
 // spreadOverRacks picks up to n of the eligible hosts that are not assigned yet. It goes round the regions and, within
 // each, round the racks. The starting point depends on the build, so that the same hosts are not always first.
 func (p *progress) spreadOverRacks(eligible *roaring.Bitmap, n int) *roaring.Bitmap {
-	free := roaring.AndNot(eligible, p.assigned)
+	free := roaring.AndNot(eligible, roaring.Or(p.assigned, p.waiting))
 	unavailable := func(host uint32) bool { return !free.Contains(host) }
 	offset := int(crc32.ChecksumIEEE([]byte(p.Release.Build))>>8) + count(p.assigned)
 

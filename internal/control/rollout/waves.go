@@ -32,6 +32,13 @@ type waveProgress struct {
 // nextWaveStep takes a rollout through its life: wait until the build is stored, then open, fill and bake each wave, and
 // finally collect the proofs for a success.
 func (p *progress) nextWaveStep() decision {
+	if state.TakingTurnsBack(p.svc.Turns) {
+		return p.nextTurnBack(p.svc) // The rollback before this rollout finishes first, so that the bound holds for both together.
+	}
+	if d, waiting := p.nextTurn(); waiting {
+		p.openWave = waveProgress{}
+		return d
+	}
 	if len(p.Waves) > 0 {
 		if d, finished := p.finishWave(); !finished {
 			return d
@@ -104,7 +111,7 @@ func (p *progress) finishWave() (d decision, finished bool) {
 	}
 
 	peers := p.trialPeers()
-	if p.needsPeer(peers) {
+	if p.needsPeer(peers) && !peers.Intersects(p.waiting) {
 		return decision{command: p.openWaveCommand(wave, p.spreadOverRacks(peers, 1))}, false
 	}
 

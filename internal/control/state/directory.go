@@ -147,8 +147,3 @@ func (s *State) Members(svc *Service) *roaring.Bitmap {
 	}
 	return svc.members
 }
-
-// Counted returns the members that no operator has taken out of the count, and that are not canaries.
-func (s *State) Counted(svc *Service) *roaring.Bitmap {
-	return roaring.AndNot(s.Members(svc), roaring.Or(s.excluded, s.outOfCountAsCanaries(svc)))
-}

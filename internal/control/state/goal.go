@@ -54,7 +54,7 @@ func (svc *Service) trafficPolicy() *api.TrafficPolicy {
 // assignments lists the hosts that are to run something other than the stable release. Every policy that moves hosts
 // adds its assignments here. Which permits must run out first, and which hosts are sent the goal, follows from the list.
 func (svc *Service) assignments() []*api.Assignment {
-	assignments := svc.canaryAssignments()
+	assignments := append(svc.canaryAssignments(), svc.turnAssignments()...)
 	if r := svc.Running(); len(r.GetWaves()) > 0 {
 		wave := &api.Assignment{Hosts: svc.WaveHosts, AllHosts: InLastWave(r), Release: r.Release, Fallback: svc.Stable()}
 		assignments = append(assignments, wave)

@@ -51,6 +51,9 @@ func (s *State) createToken(by string, t *api.Token) error {
 	if err := fleet.CheckScope(t.Role, t.Services); err != nil {
 		return reject(Invalid, "%v", err)
 	}
+	if t.MayLeave && t.Role != api.Role_ROLE_HOST {
+		return reject(Invalid, "only hosts can be allowed to leave")
+	}
 	if t.TtlMs <= 0 || t.TtlMs > MaxTokenLife.Milliseconds() {
 		return reject(Invalid, "a token must expire, after %v at most", MaxTokenLife)
 	}
@@ -64,6 +67,9 @@ func (s *State) createToken(by string, t *api.Token) error {
 	s.record(by, "created a %s token good for %v%s%s%s", fleet.RoleName(t.Role), fleet.Millis(t.TtlMs),
 		suffix(", for ", t.Name), suffix(", limited to ", fleet.DescribeSelector(t.Labels)),
 		suffix(", limited to the services ", strings.Join(t.Services, ", ")))
+	if t.MayLeave {
+		s.record(by, "allowed the hosts that enrol with that token to leave")
+	}
 	return nil
 }
 
@@ -106,7 +112,7 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 	asked := e.Node
 	n := &api.Node{
 		Name: asked.GetName(), Role: token.Role, Region: asked.GetRegion(), Rack: asked.GetRack(),
-		Address: asked.GetAddress(), Labels: asked.GetLabels(), PublicKey: asked.GetPublicKey(),
+		Address: asked.GetAddress(), Labels: asked.GetLabels(), PublicKey: asked.GetPublicKey(), MayLeave: token.MayLeave,
 	}
 	if len(token.Services) > 0 {
 		n.Role = api.Role_ROLE_UNSPECIFIED
@@ -246,6 +252,8 @@ func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
 		return reject(Invalid, "%s is a controller: change those with `fleetwave controllers`", n.Name)
 	case counting && n.Role != api.Role_ROLE_HOST:
 		return reject(Invalid, "%s is a %s, and only hosts are counted", n.Name, fleet.RoleName(n.Role))
+	case change.Action >= api.ChangeNodeRequest_ACTION_LABEL && (n.Role != api.Role_ROLE_HOST || n.Retired):
+		return reject(Invalid, "%s is not a host of the fleet", n.Name)
 	case n.Name == by:
 		return reject(Invalid, "this would lock you out: have another admin do it")
 	}
@@ -265,28 +273,21 @@ func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
 	case api.ChangeNodeRequest_ACTION_REVOKE:
 		did = "revoked the key of"
 		s.revoke(n)
+	case api.ChangeNodeRequest_ACTION_LABEL:
+		return s.relabel(by, n, change)
+	case api.ChangeNodeRequest_ACTION_ALLOW_LEAVE:
+		did, n.MayLeave = "gave the right to leave to", true
 	default:
 		return reject(Invalid, "say what to do with %s: exclude, include, retire or revoke", n.Name)
 	}
 	s.putNode(n)
-	if n.Retired || n.ExcludedBecause != "" {
-		s.uncount(n.Number)
+	if change.Action == api.ChangeNodeRequest_ACTION_RETIRE || change.Action == api.ChangeNodeRequest_ACTION_EXCLUDE {
+		for _, svc := range s.Services() {
+			s.uncount(svc, n.Number)
+		}
 	}
 	s.record(by, "%s %s%s", did, n.Name, suffix(": ", change.Reason))
 	return nil
-}
-
-// uncount takes a host out of the count of every running rollout.
-func (s *State) uncount(number uint32) {
-	for _, svc := range s.Services() {
-		if r := svc.Running(); r != nil {
-			counted := Hosts(r.CountedHosts)
-			if counted.CheckedRemove(number) {
-				r.CountedHosts, r.HostCount = fleet.EncodeHosts(counted), r.HostCount-1
-				s.refresh(svc)
-			}
-		}
-	}
 }
 
 func (s *State) setLimits(by string, limits *api.Limits) error {

@@ -84,4 +84,5 @@ func (s *State) recall(svc *Service, r *api.Rollout, decided *api.Stamp) {
 		recall.Hosts = fleet.EncodeHosts(s.Members(svc))
 	}
 	svc.Recalls = newest(append(svc.Recalls, recall), keptRecalls)
+	s.beginTurnsBack(svc, r, recall)
 }

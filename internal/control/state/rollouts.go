@@ -158,7 +158,7 @@ func (s *State) newRollout(svc *Service, by string, build *api.Build, commit *ap
 			SizeBytes: build.SizeBytes, Rollout: id, Commit: commit.GetId(), SettingsRevision: svc.settingsRevision(),
 		},
 		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()), CanaryHosts: canaries,
-		FromSeq: min(svc.ShippedSeq, commit.GetSeq()), ToSeq: commit.GetSeq(),
+		FromSeq: min(svc.ShippedSeq, commit.GetSeq()), ToSeq: commit.GetSeq(), IgnoredHosts: encodeIfAny(svc.ignoredAmong(s.Countable(svc))),
 		SettingsRevision: svc.SettingsRevision, SettingsWithheld: svc.SettingsWithdrawnWith != "",
 	}, nil
 }
@@ -224,6 +224,9 @@ func (s *State) openWave(svc *Service, open *api.OpenWave) error {
 		if err != nil {
 			return err
 		}
+		if wave == 0 {
+			s.beginTurns(svc, r)
+		}
 		r.Waves = append(r.Waves, &api.Wave{Size: uint32(WaveSize(r, wave)), Opened: s.data.Now})
 	case open.RestartBake:
 		r.Waves[wave].Reached = nil
@@ -275,6 +278,7 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 		ending.Reason += fmt.Sprintf(" (%.1f%% of %d, with the %d canaries that are out of the count)",
 			100*float64(healthy)/float64(all), all, len(ending.Canaries))
 	}
+	s.nameIgnored(r, ending)
 	for _, number := range roaring.AndNot(counted, proven).ToArray() {
 		ending.Missing = append(ending.Missing, &api.MissingHost{
 			Name: s.Host(number).Name, Reason: cmp.Or(success.Reasons[number], "gave no proof of health"),
@@ -335,7 +339,10 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 	r := svc.Running()
 	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)
 	r.Ending = ending
-	r.CountedHosts, r.CanaryHosts, svc.WaveHosts = nil, nil, nil
+	r.CountedHosts, r.CanaryHosts, r.IgnoredHosts, svc.WaveHosts = nil, nil, nil, nil
+	if !TakingTurnsBack(svc.Turns) {
+		svc.Turns = nil
+	}
 	svc.EndedIndex = s.data.Index
 	svc.settleSettingsRequest(r)
 	if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {

@@ -163,6 +163,8 @@ func (s *State) carryOut(cmd *api.Command) Result {
 		err = s.moveNode(kind.MoveNode)
 	case *api.Command_ChangeNode:
 		err = s.changeNode(cmd.By, kind.ChangeNode)
+	case *api.Command_Leave:
+		err = s.leave(kind.Leave)
 	case *api.Command_ChangeController:
 		err = s.changeController(cmd.By, kind.ChangeController)
 	case *api.Command_CreateToken:
@@ -264,6 +266,10 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.canariesStarted(svc, kind.CanariesStarted)
 	case *api.Command_EndCanaryRun:
 		return nil, s.endCanaryRun(svc, cmd, kind.EndCanaryRun)
+	case *api.Command_LetSwitch:
+		return nil, s.letSwitch(svc, kind.LetSwitch)
+	case *api.Command_IgnoreHosts:
+		return nil, s.ignoreHosts(svc, kind.IgnoreHosts)
 	case *api.Command_Notified:
 		svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return n.Id == kind.Notified })
 		return nil, nil

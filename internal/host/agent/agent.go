@@ -4,7 +4,7 @@
 //
 // In the agent's data folder, builds/ is the cache. services/NAME/ holds what the host remembers about a service, its
 // encrypted secrets, its supervisor's socket and its programs' log. users/ says which service has which user, and holds
-// their home folders.
+// their home folders. volumes/NAME/ holds the folders that a service names in run.data, which are never removed.
 package agent
 
 import (
@@ -40,6 +40,7 @@ const (
 	buildsDir   = "builds"
 	servicesDir = "services"
 	usersDir    = "users"
+	volumesDir  = "volumes"
 
 	defaultLogBytes = 64 << 10
 	maxLogBytes     = 2 << 20
@@ -102,6 +103,7 @@ func Run(ctx context.Context, config Config) error {
 		Payload:    payload,
 		Memory:     &diskMemory{dir: services, log: log, beforeStep: config.beforeStep},
 		SecretsDir: services,
+		VolumesDir: filepath.Join(dir, volumesDir),
 		Supervisor: func(ctx context.Context, service string, tell func(*api.SupervisorState)) Supervisor {
 			return supervisor.Connect(ctx, filepath.Join(services, service), tell)
 		},

@@ -16,6 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/hostdriver"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -122,5 +123,25 @@ func (l *loop) RefreshMemberList() {
 		if err := controllers.RefreshMemberList(ctx); err != nil {
 			l.Log.Debug("cannot get the member list from the controllers", "error", err)
 		}
+	}()
+}
+
+// renewalPause keeps a relay from making its hosts flood the controllers with renewals.
+const renewalPause = 5 * time.Second
+
+// renew fetches a certificate that has the host's present labels.
+func (l *loop) renew() {
+	if l.renewing.Swap(true) {
+		return
+	}
+	go func() {
+		defer l.renewing.Store(false)
+		controllers := client.New(l.Identity)
+		defer controllers.Close()
+		if err := controllers.RenewNow(l.ctx, ""); err != nil && l.ctx.Err() == nil {
+			l.Log.Warn("this host's labels have changed, but it could not renew its certificate", "error", err)
+		}
+		l.post(func() {}) // The driver's next step notices the new labels.
+		wait.Sleep(l.ctx, renewalPause)
 	}()
 }

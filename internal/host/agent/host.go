@@ -8,6 +8,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -37,8 +39,10 @@ type Host struct {
 	Bind string
 	// UsersDir records which service has which user. If it is empty, programs get no users of their own.
 	UsersDir string
-	Log      *slog.Logger
-	Metrics  *metrics.Registry // may be nil
+	// VolumesDir has a folder for each service whose run.data is a name and not a path.
+	VolumesDir string
+	Log        *slog.Logger
+	Metrics    *metrics.Registry // may be nil
 }
 
 // Payload is the builds on the host's disk, and the swarm that fetches them. Only Verify and Untouched may block.
@@ -70,6 +74,8 @@ type loop struct {
 	inbox   chan func()
 	driver  *hostdriver.Agent
 	secrets *secretStore
+	// renewing is set during a renewal of the certificate, and for a while after it.
+	renewing atomic.Bool
 }
 
 // Run follows the goals that the relays bring, until the context ends. It leaves the programs running.
@@ -83,7 +89,7 @@ func (h Host) Run(ctx context.Context) error {
 	l := &loop{Host: h, ctx: ctx, inbox: make(chan func(), inboxSize)}
 	l.secrets = newSecretStore(ctx, h.Identity, h.SecretsDir, func() { l.post(func() { l.driver.BuildsChanged() }) })
 	l.driver = hostdriver.New(hostdriver.Config{
-		Env: l, Identity: h.Identity, Builds: h.Payload, Secrets: l.secrets, Log: h.Log,
+		Env: l, Identity: h.Identity, Builds: h.Payload, Secrets: l.secrets, Renew: l.renew, Log: h.Log,
 		Entropy: cryptorand.Reader, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, memories)
 	h.Metrics.AddRole(l.measure)
@@ -155,13 +161,21 @@ type localSupervisor struct {
 func (s localSupervisor) Send(order *api.SupervisorOrder) {
 	if start := order.GetStart(); start != nil {
 		me, build := s.host.Identity.Node(), start.Release.Build
-		start.Dir, start.Listen = s.host.Payload.Dir(build), start.Release.GetRun().GetListen()
-		if host, port, err := net.SplitHostPort(start.Listen); err == nil && host == "" {
-			start.Listen = net.JoinHostPort(s.host.Bind, port)
+		run := start.Release.GetRun()
+		start.Dir, start.Listen = s.host.Payload.Dir(build), s.bound(run.GetListen())
+		start.PortListens = map[string]string{}
+		for name, port := range run.GetPorts() {
+			if port.GetListen() != "" {
+				start.PortListens[name] = s.bound(port.Listen)
+			}
+		}
+		start.DataDir = run.GetData()
+		if start.DataDir != "" && !filepath.IsAbs(start.DataDir) {
+			start.DataDir = filepath.Join(s.host.VolumesDir, s.service, start.DataDir)
 		}
 		start.UsersDir = s.host.UsersDir
 		var secrets map[string]*api.SecretRef
-		start.Env, secrets = fleet.Variables(start.Release.GetRun(), me)
+		start.Env, secrets = fleet.Variables(run, me)
 		start.Secrets = s.secrets.variables(s.service, secrets)
 		maps.Copy(start.Env, map[string]string{
 			"FLEETWAVE_HOST": me.Name, "FLEETWAVE_REGION": me.Region, "FLEETWAVE_RACK": me.Rack,
@@ -169,4 +183,12 @@ func (s localSupervisor) Send(order *api.SupervisorOrder) {
 		})
 	}
 	s.Supervisor.Send(order)
+}
+
+// bound fills in the host of an address that has none.
+func (s localSupervisor) bound(address string) string {
+	if host, port, err := net.SplitHostPort(address); err == nil && host == "" {
+		return net.JoinHostPort(s.host.Bind, port)
+	}
+	return address
 }

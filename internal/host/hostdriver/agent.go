@@ -6,9 +6,11 @@
 package hostdriver
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -92,6 +94,8 @@ type Config struct {
 	Identity Identity
 	Builds   Builds
 	Secrets  Secrets // may be nil if no service has secrets
+	// Renew starts to fetch a new certificate for the Identity, and does not block. It may be nil if labels never change.
+	Renew func()
 	// Entropy supplies the nonces of asks, and Random the jitter of waits.
 	Entropy io.Reader
 	Random  *rand.Rand
@@ -105,6 +109,8 @@ type Agent struct {
 	services []*service // sorted by name
 	// kept is the last list that was given to Builds.Keep.
 	kept []string
+	// node is what the certificate said at the last step.
+	node *api.Node
 
 	link    link
 	search  search
@@ -113,7 +119,7 @@ type Agent struct {
 
 // New starts an agent with what each service last saved.
 func New(cfg Config, memories []*api.HostMemory) *Agent {
-	a := &Agent{Config: cfg}
+	a := &Agent{Config: cfg, node: cfg.Identity.Node()}
 	a.link.Config = failover.Config{
 		Host: cfg.Identity.Node(), Random: cfg.Random.Float64,
 		Relays: func() []*api.Node { return cfg.Identity.Servers(api.Role_ROLE_RELAY) },
@@ -135,12 +141,33 @@ func New(cfg Config, memories []*api.HostMemory) *Agent {
 
 // Step makes every decision that is due, and carries it out. It returns when to step again if nothing happens first.
 func (a *Agent) Step() time.Duration {
+	a.noticeNewLabels()
 	// The link asks for no step on account of a blocked service, so steps are never far apart.
 	wake := earliest(a.Env.Now()+2*fleet.ReportEvery, a.stepServices(), a.stepLink(), a.stepSearch(), a.report())
 	if a.link.stale {
 		return a.Env.Now()
 	}
 	return wake
+}
+
+// noticeNewLabels has every service look at its goal again when a renewed certificate has other labels. The host then
+// reconnects, because a relay knows it by the certificate with which it connected.
+func (a *Agent) noticeNewLabels() {
+	before := a.node
+	a.node = a.Identity.Node()
+	if a.node == before || maps.Equal(a.node.Labels, before.Labels) {
+		return
+	}
+	a.Log.Info("this host has new labels", "labels", a.node.Labels)
+	for _, s := range a.services {
+		if member := s.touch().Relabel(a.node); !member {
+			s.wants = nil
+			a.Builds.Drop(s.name)
+		}
+	}
+	if c := a.link.current; c != nil {
+		c.Failed(errors.New("the host must connect again with its new certificate"))
+	}
 }
 
 // BuildsChanged says that Builds.Holding may have something new to say.
@@ -165,6 +192,9 @@ func (a *Agent) Health() Health {
 func (a *Agent) receive(m *api.RelayToHost) error {
 	if m.MemberList != nil {
 		a.adoptMemberList(m.MemberList)
+	}
+	if m.Renew && a.Renew != nil {
+		a.Renew()
 	}
 	for _, signed := range m.Goals {
 		if err := a.adoptGoal(signed); err != nil {

@@ -20,6 +20,8 @@ type Backend struct {
 
 	run     *api.Run
 	clients sync.WaitGroup // the connections and requests that are being passed to the program
+	// byAddress has the backend for each of the program's fronts, by the front's address. Their clients all count as this one's.
+	byAddress map[string]*Backend
 
 	// These carry requests to the program. RoundTrip chooses among them.
 	http1, http2 *http.Transport
@@ -28,13 +30,19 @@ type Backend struct {
 
 // NewBackend returns the backend of a program with the given settings.
 func NewBackend(address string, run *api.Run) *Backend {
-	b := &Backend{Address: address, run: run}
+	b := &Backend{Address: address, run: run, byAddress: map[string]*Backend{}}
 	b.http1, b.http2 = b.newTransport(), b.newTransport()
 	b.http2.Protocols = new(http.Protocols)
 	b.http2.Protocols.SetUnencryptedHTTP2(true)
 	b.gets.dial = b.Dial
 	return b
 }
+
+// Route sends the clients of the front at an address to one of the program's ports. It must be called before the switch.
+func (b *Backend) Route(address string, port *Backend) { b.byAddress[address] = port }
+
+// Routed returns the port that Route gave to an address.
+func (b *Backend) Routed(address string) *Backend { return b.byAddress[address] }
 
 // AwaitClients returns once the backend has no clients. The router must have stopped sending it new ones.
 func (b *Backend) AwaitClients() { b.clients.Wait() }
@@ -44,6 +52,11 @@ func (b *Backend) CloseIdleConnections() {
 	b.http1.CloseIdleConnections()
 	b.http2.CloseIdleConnections()
 	b.gets.closeIdleFor(0)
+	for _, port := range b.byAddress {
+		if port != b {
+			port.CloseIdleConnections()
+		}
+	}
 }
 
 // TCP keep-alive is off, because programs are on this machine and cannot vanish unnoticed.

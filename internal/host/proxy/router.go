@@ -21,6 +21,14 @@ const retryEvery = 100 * time.Millisecond
 // A Router sends new clients to one backend at a time, and keeps them waiting while there is none. It is safe for
 // concurrent use.
 type Router struct {
+	*routes
+	// address is that of the front which uses this router, and named says that it was opened for a named port.
+	address string
+	named   bool
+}
+
+// routes is what the routers of a service's fronts share, so that one switch moves all of its ports.
+type routes struct {
 	mu       sync.Mutex
 	backend  *Backend      // nil while nothing serves
 	switched chan struct{} // closed and replaced at each switch
@@ -29,7 +37,22 @@ type Router struct {
 }
 
 // NewRouter returns a router that has no backend.
-func NewRouter() *Router { return &Router{switched: make(chan struct{})} }
+func NewRouter() *Router { return &Router{routes: &routes{switched: make(chan struct{})}} }
+
+// For returns the router for the front at an address. If the serving program has no port for that address, the clients of
+// a former main address go to its main port, and those of a named port get nowhere.
+func (r *Router) For(address string, named bool) *Router {
+	return &Router{routes: r.routes, address: address, named: named}
+}
+
+// offerTo offers a client to the right one of a program's ports.
+func (r *Router) offerTo(program *Backend, offer func(*Backend) bool) bool {
+	defer program.clients.Done()
+	if port := program.byAddress[r.address]; port != nil {
+		return offer(port)
+	}
+	return !r.named && offer(program)
+}
 
 // Switch sends new clients to the backend, and reports whether it did. The process may be frozen at any point, so
 // permitted is called after the change, which is undone if it returns false. No client can see the state in between.
@@ -76,7 +99,7 @@ func (r *Router) route(ctx context.Context, offer func(*Backend) (taken bool)) b
 		}
 		r.mu.Unlock()
 
-		if backend != nil && func() bool { defer backend.clients.Done(); return offer(backend) }() {
+		if backend != nil && r.offerTo(backend, offer) {
 			return true
 		}
 		select {

@@ -67,6 +67,9 @@ func (m *Machine) shutDown() {
 
 // start does the next thing that starting the wanted release needs, and orders the start when nothing is left to wait for.
 func (m *Machine) start() {
+	if m.awaitsTurn() {
+		return
+	}
 	r := m.want
 	if !m.holds(r) || !m.reached(m.retryAt(r)) {
 		// No permit is needed yet. A host with nothing healthy asks anyway, to find out whether it is cut off.

@@ -106,6 +106,7 @@ type Machine struct {
 	lost              []*api.Program // programs that died with their supervisor, and are not yet counted
 	temporaryFallback temporaryFallback
 	challenges        []challenge
+	turn              turn
 
 	// The outcome of the last step.
 	now, wake     time.Duration
@@ -135,6 +136,12 @@ func (m *Machine) Goal(signed *api.Signed, goal *api.Goal) bool {
 	m.goal, m.assigned = goal, fleet.Assign(goal, m.Host)
 	m.memory.Goal, m.disk.dirty = signed, true
 	return true
+}
+
+// Relabel takes the host's new labels, and reports whether the goal selects it with those.
+func (m *Machine) Relabel(host *api.Node) (member bool) {
+	m.Host, m.assigned = host, fleet.Assign(m.goal, host)
+	return fleet.Member(m.goal, host)
 }
 
 // Supervisor takes the supervisor's state. A supervisor that is not running has no programs, and has done every order.

@@ -124,6 +124,7 @@ func (s *supervisor) checksFor(p *program) (checks []health.Check) {
 	case p.port != nil:
 		checks = append(checks, health.TCP(p.backend.Dial))
 	}
+	checks = append(checks, p.namedPortChecks()...)
 	if command := settings.GetCommand(); len(command) > 0 {
 		checks = append(checks, func(ctx context.Context) error { return s.runHealthCommand(ctx, p, command) })
 	}

@@ -35,7 +35,7 @@ const (
 // A spec is everything that the launcher needs. It is not passed in arguments, which any user can read.
 type spec struct {
 	Args, Env  []string
-	Dir, Port  string
+	Dir        string
 	User       *syscall.Credential
 	Passwd     string   // the line for /etc/passwd of a user that the host does not list
 	Shared     []string // folders of the host that the program must be able to reach, besides Dir
@@ -43,9 +43,10 @@ type spec struct {
 	Container  *containerSpec // set if the launcher is to run runc
 	Inside     bool           // the launcher is in a container already
 	Inherits   bool
-	PermitEnds time.Duration  // on the boot clock; zero for a health command, which needs no permit
-	SecretsDir string         // the folder with the program's secret files, if it has any
-	secrets    redact.Secrets // what is kept out of the command's output
+	PermitEnds time.Duration     // on the boot clock; zero for a health command, which needs no permit
+	SecretsDir string            // the folder with the program's secret files, if it has any
+	filledIn   map[string]string // the variables that are replaced in arguments: the ports and the data folder
+	secrets    redact.Secrets    // what is kept out of the command's output
 }
 
 // A launcherStatus tells the supervisor that the launcher is about to call exec, or why it cannot.
@@ -66,7 +67,7 @@ var beforeExec = func(step string) {}
 
 func (s spec) command(args []string) spec {
 	for _, arg := range args {
-		s.Args = append(s.Args, expandPort(arg, s.Port))
+		s.Args = append(s.Args, expand(arg, s.filledIn))
 	}
 	return s
 }

@@ -25,10 +25,14 @@ const (
 
 type port struct {
 	number int
-	lock   net.PacketConn // nil if the kernel chose the port
+	lock   net.PacketConn // nil if the port is fixed, or the kernel chose it
 }
 
-func reservePort() (*port, error) {
+// reservePort returns the fixed port or, if that is zero, a free one.
+func reservePort(fixed uint32) (*port, error) {
+	if fixed != 0 {
+		return &port{number: int(fixed)}, nil
+	}
 	for range maxPortDraws {
 		number := firstPort + rand.IntN(lastPort-firstPort+1)
 		// An abstract socket has the same scope as the port, the network namespace, and goes when its process does.

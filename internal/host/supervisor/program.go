@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,9 @@ type program struct {
 	order *api.StartProgram
 	run   *api.Run
 	front *proxy.Front // nil if it serves no clients
-	meter *proxy.Meter // nil unless it is behind the http front
+	// namedFronts has the front of each named port that has a listen address.
+	namedFronts map[string]*proxy.Front
+	meter       *proxy.Meter // nil unless it is behind the http front
 
 	wanted   context.Context // ends when the program is told to stop
 	retire   context.CancelFunc
@@ -34,11 +37,12 @@ type program struct {
 	endGrace context.CancelFunc
 
 	// These are set by launch, before the program is ready, and do not change afterwards.
-	process  *process
-	template spec             // how its command and its health command are run
-	backend  *proxy.Backend   // nil if it serves no clients
-	port     *port            // nil unless the supervisor passes clients to it
-	notifier *health.Notifier // nil unless it inherits the socket
+	process    *process
+	template   spec           // how its command and its health command are run
+	backend    *proxy.Backend // nil if it serves no clients
+	port       *port          // nil unless the supervisor passes clients to it, or run.port is set
+	namedPorts map[string]*port
+	notifier   *health.Notifier // nil unless it inherits the socket
 
 	warnedOfSteering bool // the log says why the kernel cannot steer to it; used only by its own goroutine
 
@@ -52,8 +56,9 @@ type program struct {
 
 func newProgram(order *api.StartProgram, now time.Duration) *program {
 	p := &program{
-		order: order,
-		run:   order.GetRelease().GetRun(),
+		order:       order,
+		run:         order.GetRelease().GetRun(),
+		namedFronts: map[string]*proxy.Front{},
 		status: &api.Program{
 			Id: order.GetProgram(), Release: order.GetRelease(), Phase: api.Program_PHASE_STARTING, StartedNs: int64(now),
 		},
@@ -119,9 +124,9 @@ func (s *supervisor) launch(p *program) (err error) {
 	}
 
 	var socket *os.File
-	switch p.run.GetFront() {
-	case api.Run_FRONT_TCP, api.Run_FRONT_HTTP, api.Run_FRONT_KERNEL:
-		if p.port, err = reservePort(); err != nil {
+	switch {
+	case !p.inherits() && (p.front != nil || p.run.GetPort() != 0):
+		if p.port, err = reservePort(p.run.GetPort()); err != nil {
 			return err
 		}
 		p.backend = proxy.NewBackend(p.port.address(), p.run)
@@ -131,7 +136,7 @@ func (s *supervisor) launch(p *program) (err error) {
 			// Go programs listen with Multipath TCP unless they are told not to, and the kernel cannot steer to that.
 			env["GODEBUG"] = strings.TrimSuffix("multipathtcp=0,"+env["GODEBUG"], ",")
 		}
-	case api.Run_FRONT_INHERIT:
+	case p.inherits():
 		if p.notifier, err = health.NewNotifier(); err != nil {
 			return fmt.Errorf("was not started: %w", err)
 		}
@@ -143,9 +148,19 @@ func (s *supervisor) launch(p *program) (err error) {
 		env["PORT"] = strconv.Itoa(p.front.Addr.Port)
 		env["NOTIFY_SOCKET"] = p.notifier.Name
 	}
-	p.template.Port = env["PORT"]
+	p.template.filledIn = map[string]string{}
+	if port := env["PORT"]; port != "" {
+		p.template.filledIn["PORT"] = port
+	}
+	if err := p.reserveNamedPorts(); err != nil {
+		return err
+	}
+	if err := p.prepareData(); err != nil {
+		return fmt.Errorf("was not started: run.data: %w", err)
+	}
+	maps.Copy(env, p.template.filledIn)
 	for _, name := range slices.Sorted(maps.Keys(env)) {
-		p.template.Env = append(p.template.Env, name+"="+expandPort(env[name], p.template.Port))
+		p.template.Env = append(p.template.Env, name+"="+expand(env[name], p.template.filledIn))
 	}
 	if err := p.addSecrets(s.dir); err != nil {
 		return fmt.Errorf("was not started: cannot write its secrets: %w", err)
@@ -161,14 +176,13 @@ func (s *supervisor) launch(p *program) (err error) {
 	return nil
 }
 
-var portVariable = regexp.MustCompile(`\$PORT\b|\$\{PORT\}`)
+var variableReference = regexp.MustCompile(`\$\w+|\$\{\w+\}`)
 
-// expandPort replaces $PORT and ${PORT}. Any other $ is left alone, because it may be meant for a shell.
-func expandPort(text, port string) string {
-	if port == "" {
-		return text
-	}
-	return portVariable.ReplaceAllLiteralString(text, port)
+// expand replaces $NAME and ${NAME} for the given variables. Any other $ is left alone, because it may be meant for a shell.
+func expand(text string, variables map[string]string) string {
+	return variableReference.ReplaceAllStringFunc(text, func(reference string) string {
+		return cmp.Or(variables[strings.Trim(reference, "${}")], reference)
+	})
 }
 
 // fail takes a program out of service, blaming the host if that is where the cause lies.
@@ -204,6 +218,11 @@ func (p *program) hostCause(cause error) error {
 	}
 	if p.port != nil && p.status.ReadyNs == 0 && p.port.heldByOther(p.process.container) {
 		return fmt.Errorf("another process took its port, %d", p.port.number)
+	}
+	for _, port := range p.namedPorts {
+		if p.status.ReadyNs == 0 && port.heldByOther(p.process.container) {
+			return fmt.Errorf("another process took its port, %d", port.number)
+		}
 	}
 	var disk unix.Statfs_t
 	if strings.Contains(strings.ToLower(p.process.output.String()), syscall.ENOSPC.Error()) &&
@@ -247,6 +266,9 @@ func (s *supervisor) end(p *program) {
 	}
 	if p.port != nil {
 		p.port.release()
+	}
+	for _, port := range p.namedPorts {
+		port.release()
 	}
 	if p.notifier != nil {
 		p.notifier.Close()

@@ -96,7 +96,7 @@ func (s *supervisor) start(order *api.StartProgram) {
 	s.programs = append(s.programs, p)
 	err := errors.New("was not started: the supervisor is shutting down")
 	if !s.exiting {
-		err = s.openFront(p)
+		err = s.openFronts(p)
 	}
 	if err != nil {
 		s.recordFault(p, api.Program_FAULT_HOST, err.Error())
@@ -106,30 +106,58 @@ func (s *supervisor) start(order *api.StartProgram) {
 	go s.run(p)
 }
 
-// openFront makes sure that the program's public address is open.
-func (s *supervisor) openFront(p *program) error {
+// openFronts makes sure that the program's public addresses are open.
+func (s *supervisor) openFronts(p *program) (err error) {
 	if p.run.GetFront() == api.Run_FRONT_NONE {
+		s.closeFrontsOnFixedPorts(p)
 		return nil
 	}
-	address := p.order.GetListen()
-	if s.fronts[address] == nil {
-		front, err := proxy.Listen(address, s.router)
+	if p.front, err = s.openFront(p.order.GetListen(), false); err != nil {
+		return fmt.Errorf("was not started: %w; free the port, or change run.listen", err)
+	}
+	for name, address := range p.order.GetPortListens() {
+		front, err := s.openFront(address, true)
 		if err != nil {
-			return fmt.Errorf("was not started: %w; free the port, or change run.listen", err)
+			return fmt.Errorf("was not started: %w; free the port, or change run.ports.%s.listen", err, name)
+		}
+		p.namedFronts[name] = front
+	}
+	s.closeFrontsOnFixedPorts(p)
+	if s.serving == nil {
+		p.setFrontKinds()
+	}
+	return nil
+}
+
+func (s *supervisor) openFront(address string, named bool) (*proxy.Front, error) {
+	if s.fronts[address] == nil {
+		front, err := proxy.Listen(address, s.router.For(address, named))
+		if err != nil {
+			return nil, err
 		}
 		s.fronts[address] = front
 	}
-	p.front = s.fronts[address]
-	if s.serving == nil {
-		p.front.SetKind(p.run.GetFront())
+	return s.fronts[address], nil
+}
+
+// closeFrontsOnFixedPorts gives up the addresses of earlier settings that the program is going to listen on itself.
+func (s *supervisor) closeFrontsOnFixedPorts(p *program) {
+	for address, front := range s.fronts {
+		if p.hasFixedPort(front.Addr.Port) && !s.inUse(front) {
+			front.Close()
+			delete(s.fronts, address)
+		}
 	}
-	return nil
+}
+
+func (s *supervisor) inUse(front *proxy.Front) bool {
+	return slices.ContainsFunc(s.programs, func(p *program) bool { return p.uses(front) })
 }
 
 // closeUnusedFronts closes addresses that the service has moved away from. While nothing serves they all stay open.
 func (s *supervisor) closeUnusedFronts() {
 	for address, front := range s.fronts {
-		if s.serving != nil && !slices.ContainsFunc(s.programs, func(p *program) bool { return p.front == front }) {
+		if s.serving != nil && !s.inUse(front) {
 			front.Close()
 			delete(s.fronts, address)
 		}
@@ -148,9 +176,7 @@ func (s *supervisor) switchTo(p *program, permitEnds time.Duration) {
 	if !s.router.Switch(p.backend, permitted) {
 		return
 	}
-	if p.front != nil {
-		p.front.SetKind(p.run.GetFront())
-	}
+	p.setFrontKinds()
 	old := s.serving
 	s.serving = p
 	p.status.Phase = api.Program_PHASE_SERVING
@@ -158,6 +184,7 @@ func (s *supervisor) switchTo(p *program, permitEnds time.Duration) {
 	if old != nil {
 		s.stop(old)
 	}
+	s.closeUnusedFronts()
 }
 
 // stop drains a program that is running, and forgets one that has ended.

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 const hostsPerPage = 5000
@@ -59,6 +61,9 @@ func (a *app) hostsCommand() *cobra.Command {
 	c.Flags().IntVarP(&limit, "limit", "n", 200, "how many to list; 0 for all")
 	c.AddCommand(
 		a.showHostCommand(),
+		a.labelCommand(),
+		a.nodeOrder("allow-leave HOST", api.ChangeNodeRequest_ACTION_ALLOW_LEAVE,
+			"Let a host retire itself as it shuts down", "%s may now retire itself, with `fleetwave leave`."),
 		required(a.nodeOrder("exclude HOST", api.ChangeNodeRequest_ACTION_EXCLUDE,
 			"Stop counting a host towards the success of rollouts", "Excluded %s. It still follows its goal, and no rollout waits for it."), "reason"),
 		a.nodeOrder("include HOST", api.ChangeNodeRequest_ACTION_INCLUDE,
@@ -181,4 +186,39 @@ func (a *app) nodeOrder(use string, action api.ChangeNodeRequest_Action, short, 
 	})
 	reasonFlag(c, &reason)
 	return c
+}
+
+func (a *app) labelCommand() *cobra.Command {
+	request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_LABEL}
+	c := a.order("label HOST", "Change a host's labels, and so its services and its secrets",
+		func(ctx context.Context, key string, args []string) error {
+			if len(request.SetLabels)+len(request.RemoveLabels) == 0 {
+				return usageError("give --set KEY=VALUE or --remove KEY")
+			}
+			request.Key, request.Name = key, args[0]
+			node, err := a.client.ChangeNode(ctx, request)
+			if err != nil {
+				return orderError(err, key)
+			}
+			return a.showf(node, "Changed the labels of %s. It renews its certificate by itself, and then follows them.", args[0])
+		})
+	c.Flags().StringToStringVar(&request.SetLabels, "set", nil, "a label to add or change, as `KEY=VALUE`; may be repeated")
+	c.Flags().StringSliceVar(&request.RemoveLabels, "remove", nil, "the `KEY` of a label to remove; may be repeated")
+	reasonFlag(c, &request.Reason)
+	return c
+}
+
+// leaveCommand is run on a host, with the host's own credentials.
+func (a *app) leaveCommand() *cobra.Command {
+	return command("leave", "Retire this host for good, as its machine shuts down", a.connected(func(ctx context.Context, _ []string) error {
+		done, err := a.client.Leave(ctx, &api.LeaveRequest{})
+		// Leaving revokes the key, which closes the connection. So the answer is often the refusal of a repeated call.
+		if connect.CodeOf(err) == connect.CodeUnauthenticated && strings.Contains(err.Error(), identity.ErrRevoked.Error()) {
+			done, err = &api.Done{}, nil
+		}
+		if err != nil {
+			return err
+		}
+		return a.showf(done, "This host's key is revoked, and it is out of the fleet. `fleetwave drain` stops its programs.")
+	}))
 }

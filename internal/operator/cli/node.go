@@ -147,7 +147,7 @@ func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token, listen st
 	}
 	if cmp.Or(asked.Region, is.Region) != is.Region || cmp.Or(asked.Rack, is.Rack) != is.Rack ||
 		len(asked.Labels) > 0 && !maps.Equal(asked.Labels, is.Labels) {
-		slog.Warn("region, rack and labels are fixed at enrolment, so the flags are ignored: to change them, enrol again",
+		slog.Warn("the flags for region, rack and labels count only at enrolment: change labels with `fleetwave hosts label`",
 			"region", is.Region, "rack", is.Rack, "labels", is.Labels)
 	}
 	if asked.Address != "" && asked.Address != is.Address {

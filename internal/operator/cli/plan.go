@@ -42,6 +42,11 @@ type plan struct {
 	Canaries     int   `json:"canaries"`
 	CanaryGroups int   `json:"canary_groups"`
 	EveryMs      int64 `json:"every_ms"`
+	// These are zero if the service file has no such rule.
+	MaxUnavailable        int    `json:"max_unavailable"`
+	MaxUnavailablePerRack string `json:"max_unavailable_per_rack"`
+	MayIgnore             int    `json:"may_ignore"`
+	IgnoreAfterMs         int64  `json:"ignore_after_ms"`
 	// Settings lists how the run section differs from what hosts run.
 	Settings []settingChange `json:"settings"`
 }
@@ -126,6 +131,13 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		}
 	}
 	p.MayBeMissing = fleet.MayBeMissing(p.Hosts)
+	if bound := next.Policy.MaxUnavailable; bound != nil {
+		p.MaxUnavailable = fleet.MaySwitch(bound, p.Hosts)
+	}
+	if bound := next.Policy.MaxUnavailablePerRack; bound != nil {
+		p.MaxUnavailablePerRack = fleet.DescribeAmount(bound)
+	}
+	p.MayIgnore, p.IgnoreAfterMs = fleet.MayIgnore(next.Policy, p.Hosts), next.Policy.IgnoreSilent.GetAfterMs()
 	p.Waves = waveSizes(&api.Rollout{Policy: next.Policy, HostCount: uint32(p.Hosts)})
 	p.BakesMs = next.Policy.BakeMs * int64(len(p.Waves))
 
@@ -167,6 +179,15 @@ func (a *app) printPlan(p *plan) {
 	}
 	for i, hosts := range p.Waves {
 		t.addf("", "wave %d reaches %s", i+1, count(hosts, "host"))
+	}
+	if p.MaxUnavailable > 0 {
+		t.addf("Switching", "at most %s at once", count(p.MaxUnavailable, "host"))
+	}
+	if p.MaxUnavailablePerRack != "" {
+		t.addf("In a rack", "at most %s of its hosts switch at once", p.MaxUnavailablePerRack)
+	}
+	if p.IgnoreAfterMs > 0 {
+		t.addf("Silence", "up to %s out of the count after %s", count(p.MayIgnore, "host"), millis(p.IgnoreAfterMs))
 	}
 	if p.Canaries > 0 {
 		t.addf("Canaries", "%d more, out of the count, in %s", p.Canaries, count(p.CanaryGroups, "group"))

@@ -19,7 +19,7 @@ import (
 // machine with the services, so it must stay under 128 MB, its code included, however many cores the machine has.
 const agentMemoryBytes = 72 << 20
 
-// roleCommands returns the commands that start the five roles, and `drain`.
+// roleCommands returns the commands that start the five roles, `drain` and `leave`.
 func (a *app) roleCommands() []*cobra.Command {
 	controllerCommand := a.nodeCommand("controller",
 		api.Role_ROLE_CONTROLLER, "Run a controller, which decides with the other controllers what the fleet runs",
@@ -79,6 +79,6 @@ func (a *app) roleCommands() []*cobra.Command {
 	drainCommand.Flags().StringVar(&dataDir, "data", "", "the agent's data `folder`")
 
 	return []*cobra.Command{
-		controllerCommand, relayCommand, storeCommand, builderCommand, agentCommand, required(drainCommand, "data"),
+		controllerCommand, relayCommand, storeCommand, builderCommand, agentCommand, required(drainCommand, "data"), a.leaveCommand(),
 	}
 }

@@ -54,6 +54,7 @@ func (a *app) tokenCommand() *cobra.Command {
 		roleName, name   string
 		ttl              time.Duration
 		labels, services []string
+		mayLeave         bool
 	)
 	create := a.order("create", "Print a token with which nodes or operators can join",
 		func(ctx context.Context, key string, _ []string) error {
@@ -64,7 +65,7 @@ func (a *app) tokenCommand() *cobra.Command {
 			if err != nil {
 				return usageError("%w", err)
 			}
-			request := &api.CreateTokenRequest{Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name, Services: services}
+			request := &api.CreateTokenRequest{Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name, Services: services, MayLeave: mayLeave}
 			if len(labels) > 0 {
 				if request.Labels, err = parseSelector(labels); err != nil {
 					return err
@@ -83,6 +84,7 @@ func (a *app) tokenCommand() *cobra.Command {
 	create.Flags().StringSliceVar(&services, "service", nil, "limit the role view or deploy to this `service`; may be repeated")
 	create.Flags().StringArrayVar(&labels, "label", nil,
 		"enrol only nodes with this label, as `KEY=VALUE[,VALUE]`, and with no labels but those given; may be repeated")
+	create.Flags().BoolVar(&mayLeave, "may-leave", false, "let the hosts that it enrols retire themselves, with fleetwave leave")
 	create.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(
 		[]string{"host", "relay", "store", "builder", "view", "deploy", "admin"}, cobra.ShellCompDirectiveNoFileComp))
 	revoke := a.order("revoke", "Revoke all tokens", func(ctx context.Context, key string, _ []string) error {

@@ -71,6 +71,23 @@ func runFields(r *api.Run) fields {
 		},
 		"mounts": func(v value) { r.Mounts = v.texts() },
 		"limits": section(&r.Limits, limitFields),
+		"data":   text(&r.Data),
+		"port":   func(v value) { r.Port = v.count() },
+		"ports": func(v value) {
+			r.Ports = map[string]*api.Port{}
+			for name, entry := range v.entries() {
+				r.Ports[name] = &api.Port{}
+				entry.fields(portFields(r.Ports[name]))
+			}
+		},
+	}
+}
+
+func portFields(p *api.Port) fields {
+	return fields{
+		"listen": text(&p.Listen),
+		"port":   func(v value) { p.Port = v.count() },
+		"front":  func(v value) { p.Http = v.oneOf("tcp", "http") == "http" },
 	}
 }
 
@@ -114,6 +131,28 @@ func rolloutFields(p *api.Policy) fields {
 		"compare":           sections(&p.Comparisons, comparisonFields),
 		"canary":            section(&p.Canary, canaryFields),
 		"every":             func(v value) { p.EveryMs = v.millis(0) },
+		"ignore_silent":     section(&p.IgnoreSilent, ignoreSilentFields),
+		"max_unavailable": func(v value) {
+			if v.isSection() {
+				v.fields(maxUnavailableFields(p))
+			} else {
+				p.MaxUnavailable = v.amount()
+			}
+		},
+	}
+}
+
+func maxUnavailableFields(p *api.Policy) fields {
+	return fields{
+		"total":    func(v value) { p.MaxUnavailable = v.amount() },
+		"per_rack": func(v value) { p.MaxUnavailablePerRack = v.amount() },
+	}
+}
+
+func ignoreSilentFields(rule *api.IgnoreSilent) fields {
+	return fields{
+		"after": positiveMillis(&rule.AfterMs),
+		"max":   func(v value) { rule.Max = v.amount() },
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/parser"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 type problem struct {
@@ -242,6 +244,18 @@ func (v value) percent() float64 {
 		v.complain("has %q, and must have percentages above 0 and up to 100", v.text())
 	}
 	return p
+}
+
+// amount reads a number of hosts, or a share of them.
+func (v value) amount() *api.Amount {
+	if strings.HasSuffix(v.text(), "%") {
+		return &api.Amount{Percent: v.percent()}
+	}
+	n, err := strconv.ParseUint(v.text(), 10, 24)
+	if err != nil || n == 0 {
+		v.complain("is %q, and must be a number of hosts such as 2, or a share such as 10%%", v.text())
+	}
+	return &api.Amount{Hosts: uint32(n)}
 }
 
 // editDistance is the Levenshtein distance between two strings.

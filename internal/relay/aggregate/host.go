@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -79,6 +80,15 @@ func (r *Relay) Admit(node *api.Node) error {
 	return nil
 }
 
+// hasOldLabels reports whether the host's certificate has other labels than the directory gives it.
+func (r *Relay) hasOldLabels(h *Host) bool {
+	if int(h.node.Number) >= len(r.fleet.hosts) {
+		return false
+	}
+	known := r.fleet.hosts[h.node.Number]
+	return known != nil && !maps.Equal(known.Labels, h.node.Labels)
+}
+
 // Join adds a connection from the host that the certificate names. An earlier connection from that host is removed, and
 // returned for the driver to close.
 func (r *Relay) Join(node *api.Node) (h, replaced *Host) {
@@ -123,7 +133,7 @@ func (r *Relay) FromHost(now time.Duration, h *Host, m *api.HostToRelay) error {
 	if err := r.takeTraffic(now, h, m.Traffic); err != nil {
 		return err
 	}
-	if m.Ask != nil {
+	if m.Ask != nil && !r.hasOldLabels(h) {
 		if err := r.takeAsk(now, h, m.Ask); err != nil {
 			return err
 		}
@@ -204,6 +214,7 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 		return nil
 	}
 	m.Leaderless = h.needsAck && !r.hasLiveLeader(now)
+	m.Renew = r.hasOldLabels(h)
 	m.FanIn = uint32(len(r.hosts))
 	h.fanIn = max(h.fanIn, m.FanIn)
 	h.needsAck, h.noAckUntil = false, 0

@@ -1,0 +1,13 @@
+# Debian's Prometheus, unchanged. The build is its configuration, and its database stays from build to build.
+name: prometheus
+
+run:
+  command: [prometheus, --config.file=prometheus.yml, --storage.tsdb.path=$DATA, "--web.listen-address=127.0.0.1:$PORT",
+            --web.enable-remote-write-receiver]
+  data: tsdb
+  listen: ":8785"
+  replace: stop-first     # Prometheus locks its database
+  health: {http: /-/ready}
+
+rollout:
+  max_unavailable: {total: 50%, per_rack: 1}

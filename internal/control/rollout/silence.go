@@ -1,0 +1,75 @@
+package rollout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const checkSilenceEvery = 250 * time.Millisecond
+
+// A silenceTracker applies one service's rule ignore_silent. The replicated state has the hosts that are ignored. A new leader
+// starts timing the others afresh, so a failover can only make the rule slower.
+type silenceTracker struct {
+	*term
+	nextCheck time.Duration
+	// since has the time at which each silent host was first found to be so.
+	since map[uint32]time.Duration
+}
+
+// decide returns the command that brings the ignored hosts up to date, or nil if they are.
+func (t *silenceTracker) decide(svc *state.Service) *api.Command {
+	rule := svc.Spec.Policy.IgnoreSilent
+	if rule == nil && svc.IgnoredHosts == nil {
+		t.since = nil
+		return nil
+	}
+	if t.now() < t.nextCheck {
+		return nil
+	}
+	r := svc.Running()
+	hosts := roaring.FastOr(t.state.Countable(svc), state.Hosts(r.GetCountedHosts()), state.Hosts(r.GetIgnoredHosts()))
+	silent := roaring.AndNot(hosts, t.reports.Present())
+	since := map[uint32]time.Duration{}
+	for host := range roaring.Values(silent) {
+		since[host] = cmp.Or(t.since[host], t.now())
+	}
+	t.since = since
+
+	// Those that are ignored already keep their places, and the longest silent get the rest.
+	before := state.Hosts(svc.IgnoredHosts)
+	ignored := roaring.And(before, silent).ToArray()
+	longest := func(a, b uint32) int { return cmp.Or(cmp.Compare(since[a], since[b]), cmp.Compare(a, b)) }
+	for _, host := range slices.SortedFunc(maps.Keys(since), longest) {
+		gone := t.state.Host(host).Left || t.now()-since[host] >= fleet.Millis(rule.GetAfterMs())
+		if gone && !before.Contains(host) && !t.mayBeVictim(svc, host) {
+			ignored = append(ignored, host)
+		}
+	}
+	after := roaring.BitmapOf(ignored[:min(len(ignored), fleet.MayIgnore(svc.Spec.Policy, count(hosts)))]...)
+	if after.Equals(before) {
+		t.nextCheck = t.now() + checkSilenceEvery
+		return nil
+	}
+	return &api.Command{Kind: &api.Command_IgnoreHosts{IgnoreHosts: fleet.EncodeHosts(after)}}
+}
+
+// mayBeVictim reports whether the running rollout's build could be what silenced a host. Such a host stays in the count.
+func (t *silenceTracker) mayBeVictim(svc *state.Service, host uint32) bool {
+	r, p := svc.Running(), t.service(svc.Name()).progress
+	switch {
+	case len(r.GetWaves()) == 0 || t.since[host] <= fleet.Millis(r.Waves[0].Opened.FleetMs):
+		return false
+	case t.state.Host(host).Left:
+		// It went of its own accord. But only a leader that has watched the whole rollout knows that the build did not fail there.
+		return t.began > fleet.Millis(r.Waves[0].Opened.FleetMs) || p == nil || p.Id != r.Id || p.evidence.failed.Contains(host)
+	}
+	return fleet.Partition(svc.Goal).Of(host).Release.GetRollout() == r.Id
+}

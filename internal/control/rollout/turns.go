@@ -1,0 +1,147 @@
+package rollout
+
+import (
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file decides whose turn it is to switch, in a service with rollout.max_unavailable. A host is switching from when it
+// is given its turn until it reports that it is healthy again, so one that falls silent meanwhile keeps its place.
+
+// Each turn changes the goal, which voids the permits that are in flight. So turns are handed out in batches, and less often
+// in a large fleet.
+const (
+	turnGap        = 200 * time.Millisecond
+	turnGapPerHost = 25 * time.Microsecond
+)
+
+// turnTooSoon reports whether the goal has changed so recently that hosts may still be waiting for their permits.
+func (t *term) turnTooSoon(svc *state.Service) bool {
+	gap := turnGap + turnGapPerHost*time.Duration(count(t.state.Members(svc)))
+	return t.now() < t.service(svc.Name()).permits.publishedAt+gap
+}
+
+// chooseTurns picks as many of the candidates as the policy lets switch besides those that are switching already. It takes
+// one from each rack in turn.
+func (t *term) chooseTurns(svc *state.Service, policy *api.Policy, candidates, switching *roaring.Bitmap) *roaring.Bitmap {
+	members := roaring.AndNot(t.state.Members(svc), t.state.Canaries(svc))
+	room := fleet.MaySwitch(policy.MaxUnavailable, count(members)) - count(switching)
+	if room <= 0 {
+		return roaring.New()
+	}
+	var regions [][]uint32
+	for _, region := range t.state.Regions() {
+		var racks [][]uint32
+		for _, rack := range region.Racks {
+			bound := fleet.MaySwitch(policy.MaxUnavailablePerRack, int(rack.Hosts.AndCardinality(members)))
+			if roomInRack := bound - int(rack.Hosts.AndCardinality(switching)); roomInRack > 0 {
+				racks = append(racks, first(roaring.And(rack.Hosts, candidates), roomInRack))
+			}
+		}
+		regions = append(regions, interleave(racks, room))
+	}
+	return roaring.BitmapOf(interleave(regions, room)...)
+}
+
+// first returns up to n hosts of a set.
+func first(hosts *roaring.Bitmap, n int) []uint32 {
+	return hosts.ToArray()[:max(0, min(n, count(hosts)))]
+}
+
+func letSwitch(hosts *roaring.Bitmap) *api.Command {
+	return &api.Command{Kind: &api.Command_LetSwitch{LetSwitch: fleet.EncodeHosts(hosts)}}
+}
+
+// waitingForTurn returns the members that a wave has reached, and that have not been given their turn.
+func (p *progress) waitingForTurn() *roaring.Bitmap {
+	if len(p.Waves) == 0 || p.svc.Turns == nil {
+		return roaring.New()
+	}
+	waiting := state.Hosts(p.svc.Turns.Waiting)
+	if !state.InLastWave(p.Rollout) {
+		waiting.And(state.Hosts(p.svc.WaveHosts))
+	}
+	return waiting
+}
+
+// nextTurn returns the next step of a wave in which hosts are ready to switch and waiting for their turn, or false if none is.
+func (p *progress) nextTurn() (decision, bool) {
+	if p.waiting.IsEmpty() {
+		return decision{}, false
+	}
+	candidates := roaring.And(p.waiting, p.reported(api.Fact_KIND_HOLDS, p.Release.Build))
+	// After a single failure only a second host may follow, until that has shown whether the build is at fault.
+	peers := p.trialPeers()
+	onTrial := !peers.IsEmpty() && !p.outlastedFailure(peers)
+	switch {
+	case onTrial && !peers.Intersects(p.assigned):
+		candidates = roaring.BitmapOf(first(roaring.And(candidates, peers), 1)...)
+	case onTrial || p.cannotSucceed():
+		return decision{}, false
+	}
+	if candidates.IsEmpty() {
+		return decision{}, false
+	}
+
+	switching := roaring.And(state.Hosts(p.svc.Turns.Admitted), roaring.Or(p.counted, p.reports.Present()))
+	switching.And(p.state.Members(p.svc))
+	switching.AndNot(p.reported(api.Fact_KIND_HEALTHY, p.Release.Id))
+	switching.AndNot(roaring.And(p.reported(api.Fact_KIND_GAVE_UP, p.Id), p.reported(api.Fact_KIND_HEALTHY, p.Previous.GetId())))
+	d := decision{wait: waitf("hosts to take their turns under rollout.max_unavailable: %d switching, %d waiting",
+		count(switching), count(p.waiting))}
+	if !switching.IsEmpty() {
+		d.wait.what += " (" + p.state.Host(switching.Minimum()).Name + ": " + p.whyNotHealthy(switching.Minimum()) + ")"
+	}
+	if p.PausedBy != "" {
+		d.wait = waitf("an operator to resume it (paused by %s)", p.PausedBy)
+	} else if !p.turnTooSoon(p.svc) {
+		if chosen := p.chooseTurns(p.svc, p.Policy, candidates, switching); !chosen.IsEmpty() {
+			d.command = letSwitch(chosen)
+		}
+	}
+	return d, true
+}
+
+// nextTurnBack returns the next step of a rollback in which hosts take turns. Hosts that are not healthy need no turn and go
+// back by themselves, but they use up the bound while they do.
+func (t *term) nextTurnBack(svc *state.Service) decision {
+	turns := svc.Turns
+	began, ends := fleet.Millis(turns.BeganFleetMs), fleet.Millis(turns.EndsFleetMs)
+	waiting, admitted := state.Hosts(turns.Waiting), state.Hosts(turns.Admitted)
+	lingering := roaring.New() // the waiting hosts that are healthy on a release that is being left
+	for _, release := range turns.Leaving {
+		lingering.Or(roaring.And(waiting, t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, release)))
+	}
+	switching := roaring.Or(roaring.And(admitted, t.state.Counted(svc)), roaring.And(roaring.Or(admitted, waiting), t.reports.Present()))
+	switching.And(t.state.Members(svc))
+	switching.AndNot(roaring.Or(lingering, t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, svc.Stable().GetId())))
+
+	// The turns end with the last host's switch, so that the next rollout does not add to it. They do not wait for a host that
+	// cannot run the stable release, since the next rollout may be what mends it.
+	broken := t.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, svc.Stable().GetRollout())
+	switching.AndNot(broken)
+	finished := lingering.IsEmpty() && !switching.Intersects(t.reports.Present()) && t.hadTimeForReports()
+	if finished || t.now() >= ends {
+		return decision{command: letSwitch(roaring.New())}
+	}
+
+	d := decision{wait: waitf("hosts to take their turns to roll back, under rollout.max_unavailable: %d switching, %d waiting",
+		count(switching), count(lingering)).until(ends)}
+	if t.turnTooSoon(svc) {
+		return d
+	}
+	chosen := t.chooseTurns(svc, svc.Spec.Policy, lingering, switching)
+	// The bound yields to the deadline: no more hosts may be left than an even pace would leave by now.
+	all := count(waiting) + count(admitted)
+	mayBeLeft := all - int(float64(all)*float64(t.now()-began)/float64(ends-began))
+	chosen.AddMany(first(roaring.AndNot(lingering, chosen), count(lingering)-count(chosen)-mayBeLeft))
+	if !chosen.IsEmpty() {
+		d.command = letSwitch(chosen)
+	}
+	return d
+}

@@ -1,0 +1,27 @@
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A turn is a host's wait to leave a release that has been rolled back.
+type turn struct {
+	program uint64        // the one that is left running meanwhile
+	latest  time.Duration // when the host stops waiting, even if it hears nothing more from the controllers
+}
+
+// awaitsTurn reports whether to leave a program of a rolled-back release serving for now, because the rollback moves only a
+// few hosts at a time. Such a program is never started again, and its first fault ends the wait.
+func (m *Machine) awaitsTurn() bool {
+	p := m.serving()
+	if !p.GetHealthy() || faulty(p) || !slices.Contains(m.assigned.Leaving, p.Release.GetId()) {
+		return false
+	}
+	if m.turn.program != p.Id {
+		m.turn = turn{program: p.Id, latest: m.now + fleet.Millis(m.assigned.LeaveWithinMs)}
+	}
+	return !m.reached(m.turn.latest)
+}
