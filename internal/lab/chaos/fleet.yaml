@@ -19,6 +19,8 @@ services:
      rollback_deadline_s: 20, front: inherit}
   - {name: boxed, regions: [us-east, eu-west], size_mb: 1, waves_percent: [25, 100], bake_s: 1, deadline_s: 45,
      rollback_deadline_s: 20, container: true}
+  - {name: ledger, regions: [us-east, ap-south], size_mb: 0.5, waves_percent: [25, 100], bake_s: 1, deadline_s: 45,
+     rollback_deadline_s: 20, front: tcp, stop_first: true}
 steps:
   - commits: {service: mail, count: 1, mean_gap_s: 1, content: {kind: fresh}}
 readers: {count: 6, per_s: 4}

@@ -55,6 +55,7 @@ var lastingRules = []func(*record){
 	(*record).bytesAreRight,              // P2
 	(*record).buildsCannotBeWritten,      // P2
 	(*record).requestsNeverFail,          // P3
+	(*record).stopFirstRunsAlone,         // P3
 	(*record).stoppedProgramsEnd,         // P5
 	(*record).epochsNeverGoBack,          // P10
 	(*record).nodesDoNotStopByThemselves, // P10

@@ -103,7 +103,7 @@ func (r *record) requestsNeverFail() {
 				lastGood = moment(p.PreviousSent)
 			}
 			if r.stopped(h.Name, lastGood, p.at) || r.badBuildFailed(h, last, lastGood, p.at) ||
-				r.nothingToRun(h.service, p.at) {
+				r.nothingToRun(h.service, p.at) || r.waitedForSuccessor(h, last, p) {
 				r.result.ProbeFailuresExcused++
 			} else if r.result.ProbeFailures++; first {
 				r.violation("P3", "a request to %s on %s failed at %v with no excuse: %s", h.service, h.Name, p.at, p.Error)

@@ -91,6 +91,8 @@ type Service struct {
 	Front string `json:"front,omitempty"`
 	// Container makes the service's builds images, which hosts run with runc. Such a service takes no commits.
 	Container bool `json:"container,omitempty"`
+	// StopFirst has hosts stop the old program before they start the new one. The simulator ignores it.
+	StopFirst bool `json:"stop_first,omitempty"`
 	// Files is how many files the payload has. Zero means one.
 	Files  int    `json:"files,omitempty"`
 	Canary Canary `json:"canary,omitzero"`

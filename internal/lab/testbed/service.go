@@ -132,6 +132,9 @@ func (s *Service) Spec() *api.Service {
 		},
 		Hosts: program.Selector(&b.Scenario.Fleet, s.Service), Policy: program.Policy(s.Service),
 	}
+	if s.StopFirst {
+		spec.Run.Replace = api.Run_REPLACE_STOP_FIRST
+	}
 	if s.InContainer() {
 		spec.Run.Runtime, spec.Run.User, spec.Run.Command = api.Run_RUNTIME_CONTAINER, "", nil
 		spec.Run.Mounts = []string{b.lab, b.processLog(), b.procLink()}

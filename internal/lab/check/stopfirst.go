@@ -1,0 +1,39 @@
+package check
+
+import "strings"
+
+// P3: a stop-first service never has two programs on one host. No sign of life from one may follow the start of the next.
+func (r *record) stopFirstRunsAlone() {
+	for _, h := range r.instances {
+		if !r.Scenario.Service(h.service).StopFirst {
+			continue
+		}
+		for i, old := range h.processes {
+			for _, next := range h.processes[i+1:] {
+				if alive := old.lastSignOfLife(); alive > next.started {
+					r.violation("P3", "%s started build %s of %s at %v, which is stop-first, but build %s was still alive at %v",
+						h.Name, short(next.Build), h.service, next.started, short(old.Build), alive)
+					break
+				}
+			}
+		}
+	}
+}
+
+// lastSignOfLife is the latest moment at which the process logged something, or the lab saw it or its child alive.
+func (p *process) lastSignOfLife() moment {
+	last := max(p.started, p.lastSeen)
+	for _, logged := range []moment{p.ready, p.failed, p.signalled} {
+		if logged != never {
+			last = max(last, logged)
+		}
+	}
+	return last
+}
+
+// waitedForSuccessor reports whether a probe of a stop-first service only ran out of patience, after the program that last
+// answered had been stopped. P3 lets such a client wait, but not be refused or cut off.
+func (r *record) waitedForSuccessor(h *instance, last *process, p probe) bool {
+	return r.Scenario.Service(h.service).StopFirst && last != nil && last.signalled <= p.at &&
+		strings.HasPrefix(p.Error, "read ") && strings.HasSuffix(p.Error, "i/o timeout")
+}
