@@ -65,6 +65,26 @@ func TestAHostGetsOnlyTheSecretsThatItsOwnVariablesUse(t *testing.T) {
 	}
 }
 
+func TestAnOldCertificateGetsNoSecretByItsLabels(t *testing.T) {
+	l := withPasswords(t)
+	label := func(change *api.ChangeNodeRequest) {
+		change.Name, change.Action = "h1", api.ChangeNodeRequest_ACTION_LABEL
+		l.Must(&api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: change}})
+	}
+	label(&api.ChangeNodeRequest{SetLabels: map[string]string{"tier": "db"}})
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Hosts = &api.Selector{Labels: map[string]*api.Values{"tier": {AnyOf: []string{"db"}}}}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	certificate := l.Node("h1")
+	if got := secretIDs(l.SecretsFor(certificate, ServiceName, []string{"main-1"})); got != "[main-1]" {
+		t.Fatalf("with the label, the host gets %s", got)
+	}
+	label(&api.ChangeNodeRequest{RemoveLabels: []string{"tier"}})
+	if got := l.SecretsFor(certificate, ServiceName, []string{"main-1"}); got != nil {
+		t.Errorf("the old certificate gets %s", secretIDs(got))
+	}
+}
+
 func TestAGoodSecretReplacesARejectedOneButBringsNothingElseBack(t *testing.T) {
 	l := withPasswords(t)
 	l.Must(setSecret("main", "main-2"))

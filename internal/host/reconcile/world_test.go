@@ -108,7 +108,8 @@ func (w *world) say(format string, args ...any) {
 func (w *world) do(words []string) {
 	verb, args := words[0], append(words[1:], "", "")
 	switch verb {
-	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [stage-large=A] [withdrawn=A] [deleted]
+	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [stage-large=A]
+		// [withdrawn=A] [leaving=A] [deleted]
 		goal := parseGoal(words[1:])
 		if body, _ := proto.Marshal(goal); !w.m.Goal(&api.Signed{Body: body}, goal) {
 			w.say("(ignored)")
@@ -220,6 +221,8 @@ func parseGoal(words []string) *api.Goal {
 			goal.Fallback = release
 		case "candidate":
 			goal.Assignments = []*api.Assignment{{Release: release, Fallback: goal.Stable}}
+		case "leaving":
+			goal.Assignments = []*api.Assignment{{AllHosts: true, Release: goal.Stable, Leaving: []string{release.Id}, LeaveWithinMs: 60_000}}
 		case "wave":
 			goal.Assignments[0].AllHosts = true
 		case "deleted":

@@ -176,6 +176,9 @@ func describeEnding(r *api.Rollout) string {
 	}
 	text := fmt.Sprintf("Succeeded in %s: %d of %s healthy on %s.",
 		took, r.Ending.HealthyCount, count(r.HostCount, "host"), describeRelease(r.Release))
+	if len(r.Ending.Ignored) > 0 {
+		text += "\n" + r.Ending.Reason + "."
+	}
 	if r.SettingsWithheld {
 		text += fmt.Sprintf("\nIt kept the earlier settings, because revision %d had been withdrawn.", r.SettingsRevision)
 	}

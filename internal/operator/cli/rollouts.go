@@ -104,6 +104,9 @@ func (a *app) printRollout(r *api.Rollout) {
 	for _, host := range r.Ending.Missing {
 		a.printf("  missing: %s (%s)", host.Name, host.Reason)
 	}
+	for _, name := range r.Ending.Ignored {
+		a.printf("  out of the count: %s (by rollout.ignore_silent)", name)
+	}
 }
 
 func (a *app) rollbackCommand() *cobra.Command {

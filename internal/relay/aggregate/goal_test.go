@@ -100,3 +100,20 @@ func TestALargeFanInIsAnsweredLessOftenUnlessTheLeaderIsLost(t *testing.T) {
 	b.pass(ExpireEvery)
 	b.want("expired", b.present.Contains(1), false)
 }
+
+func TestAHostWithOldLabelsMustRenewBeforeItMayAsk(t *testing.T) {
+	b := newBench(t)
+	leader := b.lead(1, goal("web", 1))
+	relabelled := node(1, "east")
+	relabelled.Labels = map[string]string{"tier": "db"}
+	b.must(b.FromLeader(b.now, leader, &api.FromLeader{Term: 1, Directory: []*api.Node{relabelled}}))
+
+	old := b.join(1, "east")
+	b.ask(old, 1, "new")
+	b.want("the old certificate is told to renew", b.ToHost(b.now, old).Renew, true)
+	b.want("its asks", old.asks, 0)
+	renewed, _ := b.Join(relabelled)
+	b.ask(renewed, 2, "new")
+	b.want("the new certificate is told to renew", b.ToHost(b.now, renewed).Renew, false)
+	b.want("its asks", renewed.asks, 1)
+}
