@@ -34,7 +34,7 @@ func exploreCommand() *cobra.Command {
 	}
 	cmd.Flags().Uint64Var(&seeds, "seeds", 100, "how many seeds to play")
 	cmd.Flags().Uint64Var(&first, "first", 0,
-		fmt.Sprintf("the first of them; from %d on, the service is run stop-first", explore.FirstStopFirstSeed))
+		fmt.Sprintf("the first of them; from %d on, the service is run stop-first, and from 2000000000 on hosts take turns", explore.FirstStopFirstSeed))
 	cmd.Flags().Uint64Var(&replay, "seed", 0, "replay this one seed, and print all that happens")
 	return cmd
 }

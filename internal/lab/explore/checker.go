@@ -134,6 +134,8 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 	switch kind := cmd.Kind.(type) {
 	case *api.Command_EndCanaryRun:
 		c.checkCanaryEnding(kind.EndCanaryRun)
+	case *api.Command_LetSwitch:
+		w.counts.Turns++
 	case *api.Command_Depart:
 		c.checkPassedCanaries(svc.Running())
 	case *api.Command_StartRollout:

@@ -44,7 +44,7 @@ type Report struct {
 // Counts says how much a run exercised.
 type Counts struct {
 	Faults, Elections, LossyElections, Successes, Rollbacks, Withdrawals, Activations, CutOffStarts, StopsFirst int
-	Reverts, CanaryPasses, CanaryFailures                                                                       int
+	Reverts, CanaryPasses, CanaryFailures, Turns                                                                int
 }
 
 // Add adds another run's counts.
@@ -53,14 +53,15 @@ func (c *Counts) Add(d Counts) {
 		c.Faults + d.Faults, c.Elections + d.Elections, c.LossyElections + d.LossyElections, c.Successes + d.Successes,
 		c.Rollbacks + d.Rollbacks, c.Withdrawals + d.Withdrawals, c.Activations + d.Activations, c.CutOffStarts + d.CutOffStarts,
 		c.StopsFirst + d.StopsFirst, c.Reverts + d.Reverts, c.CanaryPasses + d.CanaryPasses, c.CanaryFailures + d.CanaryFailures,
+		c.Turns + d.Turns,
 	}
 }
 
 func (c Counts) String() string {
 	return fmt.Sprintf("%d faults, %d elections (%d lost entries), %d successes, %d rollbacks, %d withdrawals, "+
-		"%d activations (%d while cut off), %d stops that made way, %d reverts, %d canary passes and %d failures",
+		"%d activations (%d while cut off), %d stops that made way, %d reverts, %d canary passes and %d failures, %d turns",
 		c.Faults, c.Elections, c.LossyElections, c.Successes, c.Rollbacks, c.Withdrawals, c.Activations, c.CutOffStarts, c.StopsFirst,
-		c.Reverts, c.CanaryPasses, c.CanaryFailures)
+		c.Reverts, c.CanaryPasses, c.CanaryFailures, c.Turns)
 }
 
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.
@@ -68,7 +69,11 @@ func Run(seed uint64, trace io.Writer) Report {
 	w := newRun(seed, trace)
 	w.populate(revertsCulprits(seed), hasCanaries(seed))
 	if seed >= FirstStopFirstSeed {
-		w.keepChangingReplace(proto.CloneOf(w.service().Spec))
+		service := proto.CloneOf(w.service().Spec)
+		if seed >= FirstTurnsSeed {
+			w.boundSwitching(service)
+		}
+		w.keepChangingReplace(service)
 	}
 
 	w.storm(stormLength, func() {})
