@@ -125,7 +125,7 @@ func (t *term) nextTurnBack(svc *state.Service) decision {
 	// cannot run the stable release, since the next rollout may be what mends it.
 	broken := t.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, svc.Stable().GetRollout())
 	switching.AndNot(broken)
-	finished := lingering.IsEmpty() && !switching.Intersects(t.reports.Present()) && t.hadTimeForReports()
+	finished := lingering.IsEmpty() && !switching.Intersects(t.reports.Present()) && t.allAccountedFor(waiting)
 	if finished || t.now() >= ends {
 		return decision{command: letSwitch(roaring.New())}
 	}
@@ -144,4 +144,14 @@ func (t *term) nextTurnBack(svc *state.Service) decision {
 		d.command = letSwitch(chosen)
 	}
 	return d
+}
+
+// allAccountedFor reports whether each of the hosts is either reporting or has been silent for some time. Hosts that are only
+// moving to another relay, or to a new leader, must not be taken for gone.
+func (t *term) allAccountedFor(hosts *roaring.Bitmap) bool {
+	absent := t.reports.Absent()
+	if absent == nil || !t.hadTimeForReports() {
+		return false
+	}
+	return roaring.AndNot(roaring.And(hosts, t.state.AllHosts()), roaring.Or(absent, t.reports.Present())).IsEmpty()
 }

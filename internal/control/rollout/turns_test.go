@@ -61,6 +61,13 @@ func TestNoMoreHostsSwitchAtOnceThanThePolicyAllows(t *testing.T) {
 	if r.granted(next.Release) || fleet.Names(r.goal, next.Release.Id) {
 		t.Error("the hosts that wait for their turn could activate the bad build")
 	}
+	// The hosts lose their relay for a moment.
+	for _, dead := range []bool{true, false} {
+		for _, h := range r.hosts {
+			h.dead = dead
+		}
+		r.runFor(time.Second)
+	}
 	r.elect()
 	// A rollout that is ordered meanwhile shares the bound.
 	if ending := r.ending(r.ship("fix")); ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
