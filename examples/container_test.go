@@ -215,6 +215,7 @@ func testFidelity(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 		stat -c '%n %a %u:%g %h %Y' private twin
 		test private -ef twin && echo one inode
 		cat link
+		touch $DATA/file && echo it owns its data
 		test "$(cat $KEY_FILE)" = hunter2-hunter2 && test $KEY = hunter2-hunter2 && echo it has its secrets
 		echo set-uid gives $(./id -u)
 		touch new 2>/dev/null || echo srv is root\'s`)
@@ -229,10 +230,10 @@ func testFidelity(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	applyRun(t, fleet, service.name, `{runtime: container, env: {B: file, KEY: {secret: key}, KEY_FILE: {secret_file: key}}, `+
-		`health: {command: test -e /tmp/ready, interval: 2s, timeout: 1m}}`)
+		`data: files, replace: stop-first, health: {command: test -e /tmp/ready, interval: 2s, timeout: 1m}}`)
 	service.runScript(t, layout, "www-data in /srv with argument image file /var/www",
 		"private 640 33:34 2 1000000000", "twin 640 33:34 2 1000000000", "one inode", "mine", "set-uid gives 0", "srv is root's",
-		"it has its secrets")
+		"it has its secrets", "it owns its data")
 
 	_, _, _, program := service.processes()
 	colour := make([]byte, 5)
