@@ -43,7 +43,7 @@ func (s *Service) Pack(r program.Recipe, step int) (p *Bundle, err error) {
 		return nil, err
 	}
 	if s.InContainer() {
-		p.SizeBytes, err = r.MakeImage(p.dir, s.bed.Scratch("cache"), []string{s.bed.lab, serveCommand, "."})
+		p.SizeBytes, err = makeImage(r, p.dir, s.bed.Scratch("cache"), []string{s.bed.lab, serveCommand, "."})
 	} else {
 		p.SizeBytes, err = r.Make(p.dir, s.bed.Scratch("cache"))
 	}

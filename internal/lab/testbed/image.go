@@ -1,27 +1,17 @@
-package program
+package testbed
 
 import (
-	"cmp"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/image"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
 )
 
-// EnvProc is a path to the lab's own /proc. A server in a container learns from it which process id the lab knows it by.
-const EnvProc = "LAB_PROC"
-
-func ownPID() int {
-	name, _ := os.Readlink(filepath.Join(cmp.Or(os.Getenv(EnvProc), "/proc"), "self"))
-	pid, _ := strconv.Atoi(name)
-	return cmp.Or(pid, os.Getpid())
-}
-
-// MakeImage is like Make, but leaves what unpacking an image would. The image has the program's files and nothing else, so
+// makeImage is like Recipe.Make, but leaves what unpacking an image would. The image has the program's files and nothing else, so
 // the command must be mounted from the host. It runs as a user who does not own those files.
-func (r Recipe) MakeImage(dir, cache string, command []string) (sizeBytes int64, err error) {
+func makeImage(r program.Recipe, dir, cache string, command []string) (sizeBytes int64, err error) {
 	const folder, user = "program", 1000
 	root := filepath.Join(dir, image.RootFS)
 	if sizeBytes, err = r.Make(filepath.Join(root, folder), cache); err != nil {
