@@ -2617,9 +2617,13 @@ type ListHostsRequest struct {
 	Selector *Selector              `protobuf:"bytes,1,opt,name=selector,proto3" json:"selector,omitempty"`
 	Service  string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	// Only hosts that are silent or not healthy on their goal.
-	OnlyTroubled  bool   `protobuf:"varint,3,opt,name=only_troubled,json=onlyTroubled,proto3" json:"only_troubled,omitempty"`
-	AfterNumber   uint32 `protobuf:"varint,4,opt,name=after_number,json=afterNumber,proto3" json:"after_number,omitempty"`
-	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	OnlyTroubled bool   `protobuf:"varint,3,opt,name=only_troubled,json=onlyTroubled,proto3" json:"only_troubled,omitempty"`
+	AfterNumber  uint32 `protobuf:"varint,4,opt,name=after_number,json=afterNumber,proto3" json:"after_number,omitempty"`
+	Limit        uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only hosts that report, and on which the newest rollout has failed or that are not healthy on their goal.
+	OnlyFailing bool `protobuf:"varint,6,opt,name=only_failing,json=onlyFailing,proto3" json:"only_failing,omitempty"`
+	// Only hosts that are assigned the release of a running rollout.
+	OnlyInWaves   bool `protobuf:"varint,7,opt,name=only_in_waves,json=onlyInWaves,proto3" json:"only_in_waves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2687,6 +2691,20 @@ func (x *ListHostsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListHostsRequest) GetOnlyFailing() bool {
+	if x != nil {
+		return x.OnlyFailing
+	}
+	return false
+}
+
+func (x *ListHostsRequest) GetOnlyInWaves() bool {
+	if x != nil {
+		return x.OnlyInWaves
+	}
+	return false
 }
 
 type ListHostsResponse struct {
@@ -5966,13 +5984,15 @@ const file_control_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\bR\x06newest\"E\n" +
 	"\x13ListCommitsResponse\x12.\n" +
-	"\acommits\x18\x01 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\"\xbe\x01\n" +
+	"\acommits\x18\x01 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\"\x85\x02\n" +
 	"\x10ListHostsRequest\x122\n" +
 	"\bselector\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\bselector\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12#\n" +
 	"\ronly_troubled\x18\x03 \x01(\bR\fonlyTroubled\x12!\n" +
 	"\fafter_number\x18\x04 \x01(\rR\vafterNumber\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"Y\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12!\n" +
+	"\fonly_failing\x18\x06 \x01(\bR\vonlyFailing\x12\"\n" +
+	"\ronly_in_waves\x18\a \x01(\bR\vonlyInWaves\"Y\n" +
 	"\x11ListHostsResponse\x12.\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x18.fleetwave.v1.HostStatusR\x05hosts\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\rR\x05total\"\x85\x01\n" +

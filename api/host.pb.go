@@ -81,7 +81,7 @@ func (x Program_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Phase.Descriptor instead.
 func (Program_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{11, 0}
+	return file_host_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Program_Fault int32
@@ -137,7 +137,7 @@ func (x Program_Fault) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Fault.Descriptor instead.
 func (Program_Fault) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{11, 1}
+	return file_host_proto_rawDescGZIP(), []int{12, 1}
 }
 
 type ContainmentRequest struct {
@@ -226,7 +226,9 @@ type ProgramLogRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// Zero means 64 KiB.
-	MaxBytes      int64 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes int64 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// If set, only what was written after this position, which an earlier answer gave.
+	After         *LogPosition `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,17 +277,78 @@ func (x *ProgramLogRequest) GetMaxBytes() int64 {
 	return 0
 }
 
+func (x *ProgramLogRequest) GetAfter() *LogPosition {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+// A place in a log that is rotated: a file's inode number, and an offset in that file.
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_host_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LogPosition) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *LogPosition) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 // The end of what the service's programs wrote to stdout and stderr, with the supervisor's notes in between.
 type ProgramLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Text          []byte                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	End           *LogPosition           `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProgramLog) Reset() {
 	*x = ProgramLog{}
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +360,7 @@ func (x *ProgramLog) String() string {
 func (*ProgramLog) ProtoMessage() {}
 
 func (x *ProgramLog) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,12 +373,19 @@ func (x *ProgramLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramLog.ProtoReflect.Descriptor instead.
 func (*ProgramLog) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{3}
+	return file_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProgramLog) GetText() []byte {
 	if x != nil {
 		return x.Text
+	}
+	return nil
+}
+
+func (x *ProgramLog) GetEnd() *LogPosition {
+	if x != nil {
+		return x.End
 	}
 	return nil
 }
@@ -339,7 +409,7 @@ type SupervisorOrder struct {
 
 func (x *SupervisorOrder) Reset() {
 	*x = SupervisorOrder{}
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +421,7 @@ func (x *SupervisorOrder) String() string {
 func (*SupervisorOrder) ProtoMessage() {}
 
 func (x *SupervisorOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +434,7 @@ func (x *SupervisorOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupervisorOrder.ProtoReflect.Descriptor instead.
 func (*SupervisorOrder) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{4}
+	return file_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SupervisorOrder) GetNumber() uint64 {
@@ -466,7 +536,7 @@ type MakeWay struct {
 
 func (x *MakeWay) Reset() {
 	*x = MakeWay{}
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +548,7 @@ func (x *MakeWay) String() string {
 func (*MakeWay) ProtoMessage() {}
 
 func (x *MakeWay) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +561,7 @@ func (x *MakeWay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeWay.ProtoReflect.Descriptor instead.
 func (*MakeWay) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{5}
+	return file_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MakeWay) GetByNs() int64 {
@@ -534,7 +604,7 @@ type StartProgram struct {
 
 func (x *StartProgram) Reset() {
 	*x = StartProgram{}
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +616,7 @@ func (x *StartProgram) String() string {
 func (*StartProgram) ProtoMessage() {}
 
 func (x *StartProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +629,7 @@ func (x *StartProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartProgram.ProtoReflect.Descriptor instead.
 func (*StartProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{6}
+	return file_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StartProgram) GetProgram() uint64 {
@@ -651,7 +721,7 @@ type SecretVariable struct {
 
 func (x *SecretVariable) Reset() {
 	*x = SecretVariable{}
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +733,7 @@ func (x *SecretVariable) String() string {
 func (*SecretVariable) ProtoMessage() {}
 
 func (x *SecretVariable) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +746,7 @@ func (x *SecretVariable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVariable.ProtoReflect.Descriptor instead.
 func (*SecretVariable) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{7}
+	return file_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SecretVariable) GetName() string {
@@ -711,7 +781,7 @@ type SwitchProgram struct {
 
 func (x *SwitchProgram) Reset() {
 	*x = SwitchProgram{}
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +793,7 @@ func (x *SwitchProgram) String() string {
 func (*SwitchProgram) ProtoMessage() {}
 
 func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +806,7 @@ func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProgram.ProtoReflect.Descriptor instead.
 func (*SwitchProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{8}
+	return file_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SwitchProgram) GetProgram() uint64 {
@@ -774,7 +844,7 @@ type SupervisorState struct {
 
 func (x *SupervisorState) Reset() {
 	*x = SupervisorState{}
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +856,7 @@ func (x *SupervisorState) String() string {
 func (*SupervisorState) ProtoMessage() {}
 
 func (x *SupervisorState) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +869,7 @@ func (x *SupervisorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupervisorState.ProtoReflect.Descriptor instead.
 func (*SupervisorState) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{9}
+	return file_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SupervisorState) GetVersion() uint32 {
@@ -857,7 +927,7 @@ type ReleaseTraffic struct {
 
 func (x *ReleaseTraffic) Reset() {
 	*x = ReleaseTraffic{}
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +939,7 @@ func (x *ReleaseTraffic) String() string {
 func (*ReleaseTraffic) ProtoMessage() {}
 
 func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +952,7 @@ func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTraffic.ProtoReflect.Descriptor instead.
 func (*ReleaseTraffic) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{10}
+	return file_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReleaseTraffic) GetRelease() string {
@@ -936,7 +1006,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1018,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1031,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{11}
+	return file_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Program) GetId() uint64 {
@@ -1066,7 +1136,7 @@ type HostMemory struct {
 
 func (x *HostMemory) Reset() {
 	*x = HostMemory{}
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1148,7 @@ func (x *HostMemory) String() string {
 func (*HostMemory) ProtoMessage() {}
 
 func (x *HostMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1161,7 @@ func (x *HostMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostMemory.ProtoReflect.Descriptor instead.
 func (*HostMemory) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{12}
+	return file_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HostMemory) GetGoal() *Signed {
@@ -1152,7 +1222,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_host_proto_msgTypes[13]
+	mi := &file_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1234,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[13]
+	mi := &file_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1247,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{13}
+	return file_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Record) GetRollout() string {
@@ -1258,13 +1328,18 @@ const file_host_proto_rawDesc = "" +
 	"host.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\x14\n" +
 	"\x12ContainmentRequest\"#\n" +
 	"\vContainment\x12\x14\n" +
-	"\x05lacks\x18\x01 \x03(\tR\x05lacks\"J\n" +
+	"\x05lacks\x18\x01 \x03(\tR\x05lacks\"{\n" +
 	"\x11ProgramLogRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\" \n" +
+	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\x12/\n" +
+	"\x05after\x18\x03 \x01(\v2\x19.fleetwave.v1.LogPositionR\x05after\"9\n" +
+	"\vLogPosition\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"M\n" +
 	"\n" +
 	"ProgramLog\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\fR\x04text\"\xfb\x01\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\x12+\n" +
+	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xfb\x01\n" +
 	"\x0fSupervisorOrder\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.fleetwave.v1.StartProgramH\x00R\x05start\x125\n" +
@@ -1381,57 +1456,60 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
 	(*ContainmentRequest)(nil), // 2: fleetwave.v1.ContainmentRequest
 	(*Containment)(nil),        // 3: fleetwave.v1.Containment
 	(*ProgramLogRequest)(nil),  // 4: fleetwave.v1.ProgramLogRequest
-	(*ProgramLog)(nil),         // 5: fleetwave.v1.ProgramLog
-	(*SupervisorOrder)(nil),    // 6: fleetwave.v1.SupervisorOrder
-	(*MakeWay)(nil),            // 7: fleetwave.v1.MakeWay
-	(*StartProgram)(nil),       // 8: fleetwave.v1.StartProgram
-	(*SecretVariable)(nil),     // 9: fleetwave.v1.SecretVariable
-	(*SwitchProgram)(nil),      // 10: fleetwave.v1.SwitchProgram
-	(*SupervisorState)(nil),    // 11: fleetwave.v1.SupervisorState
-	(*ReleaseTraffic)(nil),     // 12: fleetwave.v1.ReleaseTraffic
-	(*Program)(nil),            // 13: fleetwave.v1.Program
-	(*HostMemory)(nil),         // 14: fleetwave.v1.HostMemory
-	(*Record)(nil),             // 15: fleetwave.v1.Record
-	nil,                        // 16: fleetwave.v1.StartProgram.EnvEntry
-	nil,                        // 17: fleetwave.v1.StartProgram.PortListensEntry
-	(*Release)(nil),            // 18: fleetwave.v1.Release
-	(*RequestCounts)(nil),      // 19: fleetwave.v1.RequestCounts
-	(*Signed)(nil),             // 20: fleetwave.v1.Signed
+	(*LogPosition)(nil),        // 5: fleetwave.v1.LogPosition
+	(*ProgramLog)(nil),         // 6: fleetwave.v1.ProgramLog
+	(*SupervisorOrder)(nil),    // 7: fleetwave.v1.SupervisorOrder
+	(*MakeWay)(nil),            // 8: fleetwave.v1.MakeWay
+	(*StartProgram)(nil),       // 9: fleetwave.v1.StartProgram
+	(*SecretVariable)(nil),     // 10: fleetwave.v1.SecretVariable
+	(*SwitchProgram)(nil),      // 11: fleetwave.v1.SwitchProgram
+	(*SupervisorState)(nil),    // 12: fleetwave.v1.SupervisorState
+	(*ReleaseTraffic)(nil),     // 13: fleetwave.v1.ReleaseTraffic
+	(*Program)(nil),            // 14: fleetwave.v1.Program
+	(*HostMemory)(nil),         // 15: fleetwave.v1.HostMemory
+	(*Record)(nil),             // 16: fleetwave.v1.Record
+	nil,                        // 17: fleetwave.v1.StartProgram.EnvEntry
+	nil,                        // 18: fleetwave.v1.StartProgram.PortListensEntry
+	(*Release)(nil),            // 19: fleetwave.v1.Release
+	(*RequestCounts)(nil),      // 20: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 21: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
-	8,  // 0: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
-	10, // 1: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
-	7,  // 2: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
-	18, // 3: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	16, // 4: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
-	9,  // 5: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
-	17, // 6: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
-	13, // 7: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
-	12, // 8: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
-	19, // 9: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	19, // 10: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
-	18, // 11: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
-	0,  // 12: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
-	1,  // 13: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	20, // 14: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	18, // 15: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	15, // 16: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	4,  // 17: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	2,  // 18: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	5,  // 19: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	3,  // 20: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	19, // [19:21] is the sub-list for method output_type
-	17, // [17:19] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 0: fleetwave.v1.ProgramLogRequest.after:type_name -> fleetwave.v1.LogPosition
+	5,  // 1: fleetwave.v1.ProgramLog.end:type_name -> fleetwave.v1.LogPosition
+	9,  // 2: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
+	11, // 3: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
+	8,  // 4: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
+	19, // 5: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	17, // 6: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	10, // 7: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
+	18, // 8: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
+	14, // 9: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
+	13, // 10: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
+	20, // 11: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	20, // 12: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	19, // 13: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	0,  // 14: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
+	1,  // 15: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
+	21, // 16: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	19, // 17: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	16, // 18: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	4,  // 19: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	2,  // 20: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	6,  // 21: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	3,  // 22: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	21, // [21:23] is the sub-list for method output_type
+	19, // [19:21] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -1440,7 +1518,7 @@ func file_host_proto_init() {
 		return
 	}
 	file_fleet_proto_init()
-	file_host_proto_msgTypes[4].OneofWrappers = []any{
+	file_host_proto_msgTypes[5].OneofWrappers = []any{
 		(*SupervisorOrder_Start)(nil),
 		(*SupervisorOrder_Switch)(nil),
 		(*SupervisorOrder_Stop)(nil),
@@ -1452,7 +1530,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

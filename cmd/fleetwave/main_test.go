@@ -30,6 +30,7 @@ func TestScripts(t *testing.T) {
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("HOME", env.WorkDir)
+			env.Setenv("COLUMNS", "10000") // so that a pattern need not allow for where a table wraps
 			env.Values[fleetKey{}] = new(dev.Fleet)
 			return nil
 		},

@@ -177,11 +177,13 @@ func (control) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.L
 			hosts.And(t.state.Members(services[0]))
 		}
 		if req.OnlyTroubled {
-			troubled := roaring.AndNot(hosts, t.leader.Present())
-			for _, svc := range services {
-				troubled.Or(t.leader.Troubled(svc))
-			}
-			hosts.And(troubled)
+			hosts.And(roaring.Or(roaring.AndNot(hosts, t.leader.Present()), inAnyService(services, t.leader.Troubled)))
+		}
+		if req.OnlyFailing {
+			hosts.And(inAnyService(services, t.leader.Failing))
+		}
+		if req.OnlyInWaves {
+			hosts.And(inAnyService(services, t.leader.InWaves))
 		}
 
 		list := &api.ListHostsResponse{}
@@ -195,6 +197,14 @@ func (control) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.L
 		}
 		return list, t.state.DecidedIndex(), nil
 	})
+}
+
+func inAnyService(services []*state.Service, hostsOf func(*state.Service) *roaring.Bitmap) *roaring.Bitmap {
+	all := roaring.New()
+	for _, svc := range services {
+		all.Or(hostsOf(svc))
+	}
+	return all
 }
 
 func (control) ListAudit(ctx context.Context, req *api.ListAuditRequest) (*api.ListAuditResponse, error) {

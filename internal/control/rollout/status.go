@@ -138,6 +138,30 @@ func (sets hostSets) within(part *roaring.Bitmap) *api.Counts {
 // Troubled returns the members of a service that are silent, or not healthy on what the goal assigns them.
 func (s statusReader) Troubled(svc *state.Service) *roaring.Bitmap { return s.hostsOffGoal(svc) }
 
+// Failing returns the hosts that report, and on which the newest rollout has failed or that are not healthy on their goal.
+func (s statusReader) Failing(svc *state.Service) *roaring.Bitmap {
+	failed := roaring.New()
+	// Hosts forget a rollout once it is rolled back, but the leader that ran it still has its evidence.
+	if p := s.service(svc.Name()).progress; p != nil && p.Id == svc.Latest().GetId() {
+		failed = roaring.And(p.evidence.failed, s.reports.Present())
+	}
+	if svc.Running() != nil {
+		return failed // The other hosts that are off their goal are still switching.
+	}
+	return roaring.Or(failed, roaring.And(s.hostsOffGoal(svc), s.reports.Present()))
+}
+
+// InWaves returns the hosts that are assigned the release of the running rollout.
+func (s statusReader) InWaves(svc *state.Service) *roaring.Bitmap {
+	hosts := roaring.New()
+	for _, share := range fleet.Partition(svc.Goal) {
+		if r := svc.Running(); r != nil && share.Release.GetRollout() == r.Id {
+			hosts.Or(share.Followers(s.state.Members(svc)))
+		}
+	}
+	return hosts
+}
+
 func (t *term) hostsOffGoal(svc *state.Service) *roaring.Bitmap {
 	fine := roaring.New()
 	for _, share := range fleet.Partition(svc.Goal) {

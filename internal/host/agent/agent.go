@@ -193,9 +193,9 @@ func (h hostAPI) GetProgramLog(ctx context.Context, r *api.ProgramLogRequest) (*
 	if _, err := os.Stat(dir); err != nil {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this host has never been in service %s", r.Service))
 	}
-	text, err := supervisor.ReadLog(dir, min(cmp.Or(max(r.MaxBytes, 0), defaultLogBytes), maxLogBytes))
+	log, err := supervisor.ReadLogAfter(dir, r.After, min(cmp.Or(max(r.MaxBytes, 0), defaultLogBytes), maxLogBytes))
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, fmt.Errorf("reading the log of %s: %w", r.Service, err))
 	}
-	return &api.ProgramLog{Text: text}, nil
+	return log, nil
 }

@@ -1,10 +1,14 @@
 package supervisor
 
 import (
+	"cmp"
 	"io"
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 const (
@@ -50,26 +54,46 @@ func (l *logFile) Write(text []byte) (int, error) {
 
 // ReadLog returns the end of the log in a supervisor's folder, whether or not the supervisor is running.
 func ReadLog(dir string, maxBytes int64) ([]byte, error) {
-	var text []byte
-	for _, name := range []string{logName, logName + olderSuffix} {
-		earlier, err := readEnd(filepath.Join(dir, name), maxBytes-int64(len(text)))
-		if err != nil && !os.IsNotExist(err) {
-			return nil, err
-		}
-		text = append(earlier, text...)
-	}
-	return text, nil
+	log, err := ReadLogAfter(dir, nil, maxBytes)
+	return log.GetText(), err
 }
 
-func readEnd(path string, maxBytes int64) ([]byte, error) {
+// ReadLogAfter is like ReadLog, but goes back no further than a position that an earlier call returned.
+func ReadLogAfter(dir string, after *api.LogPosition, maxBytes int64) (*api.ProgramLog, error) {
+	log := &api.ProgramLog{}
+	for _, name := range []string{logName, logName + olderSuffix} {
+		text, end, err := readEnd(filepath.Join(dir, name), after, maxBytes-int64(len(log.Text)))
+		switch {
+		case os.IsNotExist(err):
+			continue
+		case err != nil:
+			return nil, err
+		case end.File == log.End.GetFile():
+			return log, nil // The file that was just read has been rotated meanwhile.
+		}
+		log.Text, log.End = append(text, log.Text...), cmp.Or(log.End, end)
+		if end.File == after.GetFile() {
+			break
+		}
+	}
+	return log, nil
+}
+
+func readEnd(path string, after *api.LogPosition, maxBytes int64) (text []byte, end *api.LogPosition, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
-	size, err := file.Seek(0, io.SeekEnd)
+	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return io.ReadAll(io.NewSectionReader(file, max(size-maxBytes, 0), min(size, maxBytes)))
+	end = &api.LogPosition{File: info.Sys().(*syscall.Stat_t).Ino, Offset: info.Size()}
+	start := max(end.Offset-maxBytes, 0)
+	if after.GetFile() == end.File && after.Offset <= end.Offset {
+		start = max(start, after.Offset)
+	}
+	text, err = io.ReadAll(io.NewSectionReader(file, start, end.Offset-start))
+	return text, end, err
 }

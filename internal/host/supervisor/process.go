@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -34,7 +35,7 @@ const (
 	emptyPoll = 10 * time.Millisecond
 
 	// How much of a process's output is kept to explain its failure, and how much of that is quoted.
-	tailBytes, lastLineBytes = 1024, 120
+	tailBytes, quotedBytes = 16 << 10, 160
 )
 
 // A process is a command, started through the launcher in a container of its own.
@@ -165,15 +166,18 @@ func awaitExit(child *os.Process, control *os.File, s spec) error {
 	return nil
 }
 
-// exitError says how the process ended, and quotes its last line of output.
+// exitError says how the process ended, and quotes the line of its output that best explains that, and its last line.
 func (p *process) exitError() error {
 	err := p.err
 	if err == nil {
 		err = errors.New("exited with status 0")
 	}
 	wait.Sleep(p.outputClosed, lastOutputWait)
-	if line := fleet.Clip(p.output.LastLine(), lastLineBytes); line != "" {
-		return fmt.Errorf("%w, after writing %q", err, line)
+	switch cause, last := p.output.Cause(), strings.TrimSpace(p.output.LastLine()); {
+	case cause != "" && cause != last:
+		return fmt.Errorf("%w, after writing %q and last %q", err, fleet.Clip(cause, quotedBytes), fleet.Clip(last, quotedBytes/3))
+	case last != "":
+		return fmt.Errorf("%w, after writing %q", err, fleet.Clip(last, quotedBytes))
 	}
 	return err
 }

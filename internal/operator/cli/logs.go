@@ -2,24 +2,13 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"strings"
-	"time"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/distribution/publish"
-	"github.com/fleetwave/fleetwave/internal/transport/client"
-	"github.com/fleetwave/fleetwave/internal/transport/wire"
-)
-
-const (
-	maxLogBytes = 16 << 20
-	logTimeout  = time.Minute
 )
 
 func (a *app) logsCommand() *cobra.Command {
@@ -45,36 +34,6 @@ func (a *app) buildLogCommand() *cobra.Command {
 		}))
 	a.serviceFlag(c, &request.Service, "look in this `service` only")
 	c.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing until the build ends")
-	return c
-}
-
-func (a *app) programLogCommand() *cobra.Command {
-	var request api.ProgramLogRequest
-	c := command("program SERVICE HOST", "Print the end of a program's output on one host",
-		a.connected(func(ctx context.Context, args []string) error {
-			request.Service = args[0]
-			host, err := a.findHost(ctx, args[1])
-			if err != nil {
-				return err
-			}
-			ctx, cancel := context.WithTimeout(ctx, logTimeout)
-			defer cancel()
-			agent := apiconnect.NewHostClient(wire.HTTPClient(a.id, api.Role_ROLE_HOST),
-				"https://"+host.Node.Address, connect.WithReadMaxBytes(maxLogBytes))
-			log, err := agent.GetProgramLog(ctx, &request)
-			if err != nil {
-				return fmt.Errorf("asking %s: %s", args[1], client.Message(err))
-			}
-			_, err = logWriter{a}.Write(log.Text)
-			return err
-		}))
-	c.Flags().Int64Var(&request.MaxBytes, "bytes", 64<<10, "how many bytes to print, counted from the end")
-	c.ValidArgsFunction = func(c *cobra.Command, args []string, typed string) ([]string, cobra.ShellCompDirective) {
-		if len(args) == 0 {
-			return a.completeServices(c, args, typed)
-		}
-		return a.completeHosts(c, args, typed)
-	}
 	return c
 }
 

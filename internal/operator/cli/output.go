@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
-	"text/tabwriter"
 	"time"
 	"unicode"
 
@@ -62,43 +61,6 @@ func printable(text string) string {
 		return '?'
 	}, text)
 }
-
-// A table is rows of cells, to be lined up.
-type table [][]string
-
-func newTable(headings ...string) *table {
-	if len(headings) == 0 {
-		return &table{}
-	}
-	return &table{headings}
-}
-
-// addf adds a row of a label and a sentence.
-func (t *table) addf(label, format string, args ...any) { t.add(label, fmt.Sprintf(format, args...)) }
-
-func (t *table) add(cells ...any) {
-	row := make([]string, len(cells))
-	for i, cell := range cells {
-		row[i] = strings.NewReplacer("\n", " ", "\t", " ").Replace(fmt.Sprint(cell))
-	}
-	*t = append(*t, row)
-}
-
-func (t *table) lines() []string {
-	var text strings.Builder
-	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	for _, row := range *t {
-		fmt.Fprintln(w, strings.Join(row, "\t"))
-	}
-	w.Flush()
-	var lines []string
-	for line := range strings.Lines(text.String()) {
-		lines = append(lines, strings.TrimRight(line, " \n"))
-	}
-	return lines
-}
-
-func (t *table) String() string { return strings.Join(t.lines(), "\n") }
 
 // size formats bytes in decimal units, as bandwidth is.
 func size(bytes int64) string {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -178,18 +177,6 @@ func (p *progress) draw() {
 	}
 	io.WriteString(p.out, text)
 	p.drawn = len(lines)
-}
-
-// wrap breaks text between words, into lines of at most width characters unless one word has more.
-func wrap(text string, width int) (lines []string) {
-	for _, word := range strings.Fields(text) {
-		if last := len(lines) - 1; last >= 0 && utf8.RuneCountInString(lines[last]+word) < width {
-			lines[last] += " " + word
-		} else {
-			lines = append(lines, word)
-		}
-	}
-	return lines
 }
 
 // notes says what is moving, and what the rollout waits for.

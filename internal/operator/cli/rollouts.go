@@ -100,7 +100,9 @@ func (a *app) printRollout(r *api.Rollout) {
 		a.printf("It is running: %s.", phase(r))
 		return
 	}
-	a.printf("%s", describeEnding(r))
+	for line := range strings.SplitSeq(describeEnding(r), "\n") {
+		a.printf("%s", strings.Join(wrap(line, screenColumns()), "\n"))
+	}
 	for _, host := range r.Ending.Missing {
 		a.printf("  missing: %s (%s)", host.Name, host.Reason)
 	}

@@ -81,10 +81,44 @@ func serviceState(s *api.ServiceStatus) string {
 	if s.Overdue != nil {
 		parts = append(parts, describeOverdue(s.Overdue))
 	}
-	if len(parts) == 0 {
-		return "idle"
+	if len(parts) == 0 && s.Rollout.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK {
+		parts = append(parts, "idle; the last rollout was rolled back")
 	}
-	return strings.Join(parts, "; ")
+	if c := s.Counts; len(parts) == 0 && c.GetHealthy() < c.GetHosts() && s.StableBuild != "" {
+		parts = append(parts, fmt.Sprintf("idle; %d of %s silent or unhealthy", c.Hosts-c.Healthy, count(c.Hosts, "host")))
+	}
+	text := cmp.Or(strings.Join(parts, "; "), "idle")
+	if command := nextCommand(s); command != "" && !strings.Contains(text, "`fleetwave ") {
+		text += ". Next: `fleetwave " + command + "`"
+	}
+	return text
+}
+
+// nextCommand returns what a person should type about the most pressing trouble of a service, if it has any.
+func nextCommand(s *api.ServiceStatus) string {
+	r, c := s.Rollout, s.Counts
+	running := r != nil && r.Ending == nil
+	switch {
+	case running && r.PausedBy != "":
+		return "resume " + s.Service
+	case running && c.GetFaltered() > 0:
+		return "logs program " + s.Service + " --failing"
+	case s.Overdue != nil || c.GetPresent() < c.GetHosts() || s.Canaries != nil && s.Canaries.LiveGroups == 0:
+		return "hosts --troubled --service " + s.Service
+	case s.FrozenBecause != "":
+		return "thaw " + s.Service
+	case s.SourceTrouble != "":
+		return "doctor"
+	case running:
+		return ""
+	case len(s.Culprits) > 0 && s.WaitingFor != "":
+		return "where " + short(s.Culprits[0].Id)
+	case r.GetEnding().GetCause() == api.Cause_CAUSE_VERDICT || s.StableBuild != "" && c.GetHealthy() < c.GetHosts():
+		return "logs program " + s.Service + " --failing"
+	case r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK:
+		return "show " + s.Service
+	}
+	return ""
 }
 
 func describePending(p *api.PendingSettings) string {

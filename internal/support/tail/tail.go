@@ -2,6 +2,8 @@
 package tail
 
 import (
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -33,4 +35,25 @@ func (b *Buffer) String() string {
 func (b *Buffer) LastLine() string {
 	text := b.String()
 	return text[strings.LastIndexByte(text, '\n')+1:]
+}
+
+// signsOfACause match the lines with which programs explain a failure, the most telling kind first. A runtime's own report
+// of an exception or a panic comes before a logged error, because a process manager goes on to log errors of its own.
+var signsOfACause = []*regexp.Regexp{
+	regexp.MustCompile(`^(Caused by: |Exception in thread |panic: |fatal error: |thread .* panicked|[\w.]*(Error|Exception)(: | \[))`),
+	regexp.MustCompile(`(?i)\b(fatal|emerg|crit|critical|panic)\b|error while loading`),
+	regexp.MustCompile(`(?i)\b(error|cannot|denied|not found|no such)\b`),
+}
+
+// Cause returns the last line of the most telling kind, or nothing if no line looks like the cause of a failure.
+func (b *Buffer) Cause() string {
+	lines := strings.Split(b.String(), "\n")
+	for _, sign := range signsOfACause {
+		for _, line := range slices.Backward(lines) {
+			if sign.MatchString(line) {
+				return strings.TrimSpace(line)
+			}
+		}
+	}
+	return ""
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/operator/dev"
 )
 
+// The commands that tests run inherit this, so that a pattern need not allow for where a table wraps.
+func init() { os.Setenv("COLUMNS", "10000") }
+
 // A Fleet is stopped when its test ends.
 type Fleet struct{ *dev.Fleet }
 
