@@ -128,10 +128,18 @@ func (svc *Service) StoreBase(build string) string {
 	return svc.Base()
 }
 
-// stagesInOrder returns what the goal has hosts fetch. The canaries' builds come last, in the order in which their uploads
-// began, so that a store finishes one before it takes up the next.
+// stagesInOrder returns what the goal has hosts fetch. The builds that canaries have or are waiting for come last. Those are in
+// the order in which their uploads began, which the leader chose, so a store finishes one before it takes up the next.
 func (svc *Service) stagesInOrder() []*api.Stage {
 	stages := fleet.Stages(svc.Goal)
+	for _, b := range svc.Builds {
+		staged := slices.ContainsFunc(stages, func(s *api.Stage) bool { return s.Build == b.Id })
+		if len(svc.CanaryGroups) > 0 && b.Ready == nil && !staged {
+			stage := newStage(b.Id, b.SizeBytes, svc.Base())
+			stage.ForGroup = true
+			stages = append(stages, stage)
+		}
+	}
 	slices.SortStableFunc(stages[len(svc.Goal.Stage):], func(a, b *api.Stage) int {
 		return cmp.Compare(svc.Build(a.Build).GetRegistered().GetFleetMs(), svc.Build(b.Build).GetRegistered().GetFleetMs())
 	})

@@ -72,7 +72,11 @@ func (e *estimator) targetDelay(d *download) time.Duration {
 // room returns how many pieces of this size may be requested from the source now.
 func (n *Node) room(now Time, d *download, s *source, size int) int {
 	p := s.peer
-	room := min((max(p.window, size, minWindowBytes)-p.requestedBytes)/size, MaxRequests-len(p.requests))
+	leastPieces := 1
+	if d.amongStores && p.isStore() {
+		leastPieces = MaxLanes // There is no other source, and each new build finds the lanes idle and in slow start.
+	}
+	room := min((max(p.window, leastPieces*size, minWindowBytes)-p.requestedBytes)/size, MaxRequests-len(p.requests))
 	if room <= 0 || now < p.bannedUntil || !s.trusted && len(p.requests) > 0 || !n.intake.allows(now) ||
 		!n.arrivals.allows(now) || !p.wan.allows(now) {
 		return 0
@@ -84,7 +88,7 @@ func (n *Node) room(now Time, d *download, s *source, size int) int {
 	for _, o := range n.downloads {
 		queue, largest = max(queue, o.queue), max(largest, o.pieceBytes)
 	}
-	all := max(n.est.bytesIn(queue*4/3+2*p.roundTrip)+largest, (2+int(p.tier))*max(largest, minWindowBytes))
+	all := max(n.est.bytesIn(queue*4/3+2*p.roundTrip)+largest, max(leastPieces, 2+int(p.tier))*max(largest, minWindowBytes))
 	room = min(room, (all-n.est.requestedBytes[p.tier])/size)
 	if p.tier != sameRack && !n.isStore() {
 		room = min(room, n.est.maxBacklog(d, p.tier)-d.borders[p.tier].backlog)

@@ -118,10 +118,18 @@ func (st *step) sayTrain(r *shown) {
 	st.w.log.Info("train", "commit", r.ToSeq, "merged", (c.Began - st.began).Round(100*ms), "then_left", since(r.Accepted),
 		"waves", waves, "ended", since(r.Ending.GetEnded()), "outcome", r.outcome(), "because", r.ChosenBecause)
 	record, _ := st.w.world.Log.Truth.Service(st.service.Name)
-	if taken := record.Commit(r.ToSeq); taken.GetCanary().GetOpened() != nil && record.Commit(r.FromSeq+1) != nil {
-		st.w.log.Info("canaries", "commit", r.ToSeq, "built", since(taken.Built), "fetching", since(taken.Canary.Started),
-			"told_to_run", since(taken.Canary.Opened), "ended", since(taken.Canary.Ended),
-			"oldest_commit_took", (world.TimeOf(r.Ending.GetEnded()) - world.TimeOf(record.Commit(r.FromSeq+1).Seen)).Round(100*ms))
+	for seq := r.FromSeq + 1; seq <= r.ToSeq && record.Commit(seq).GetShippedIn()+record.Commit(seq).GetRevertedBy() != ""; seq++ {
+		st.sayCanaryRun(record.Commit(seq))
+	}
+}
+
+// sayCanaryRun shows how long after a commit was seen each step of its latest canary run came.
+func (st *step) sayCanaryRun(c *api.Commit) {
+	since := func(at *api.Stamp) time.Duration { return max(0, world.TimeOf(at)-world.TimeOf(c.Seen)).Round(100 * ms) }
+	if run := c.Canary; run.GetEnded() != nil {
+		st.w.log.Info("canaries", "commit", c.Seq, "seen", (world.TimeOf(c.Seen) - st.began).Round(100*ms), "stored", since(c.Built),
+			"fetching", since(run.Started), "opened", since(run.Opened), "ended", since(run.Ended), "shipped", since(c.Shipped),
+			"result", run.Result, "reverts", len(c.Reverts), "without", len(c.Without))
 	}
 }
 
