@@ -1867,7 +1867,9 @@ type CanaryGroup struct {
 	// The release of the group's previous run, if that passed.
 	PassedRelease string `protobuf:"bytes,5,opt,name=passed_release,json=passedRelease,proto3" json:"passed_release,omitempty"`
 	// When the previous run ended.
-	Freed         *Stamp `protobuf:"bytes,6,opt,name=freed,proto3" json:"freed,omitempty"`
+	Freed *Stamp `protobuf:"bytes,6,opt,name=freed,proto3" json:"freed,omitempty"`
+	// The build that the group ran last. The group keeps it, since the next is a smaller delta against it than against the stable one.
+	LastBuild     string `protobuf:"bytes,7,opt,name=last_build,json=lastBuild,proto3" json:"last_build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1942,6 +1944,13 @@ func (x *CanaryGroup) GetFreed() *Stamp {
 		return x.Freed
 	}
 	return nil
+}
+
+func (x *CanaryGroup) GetLastBuild() string {
+	if x != nil {
+		return x.LastBuild
+	}
+	return ""
 }
 
 // The whole replicated state, as a snapshot stores it.
@@ -3166,14 +3175,16 @@ const file_log_proto_rawDesc = "" +
 	"\x0ffailed_at_start\x18\a \x01(\bR\rfailedAtStart\"9\n" +
 	"\x0fCanariesStarted\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
-	"\x05hosts\x18\x02 \x01(\fR\x05hosts\"\xe5\x01\n" +
+	"\x05hosts\x18\x02 \x01(\fR\x05hosts\"\x84\x02\n" +
 	"\vCanaryGroup\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
 	"\x03run\x18\x02 \x01(\v2\x17.fleetwave.v1.CanaryRunR\x03run\x12/\n" +
 	"\arelease\x18\x03 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x12\n" +
 	"\x04base\x18\x04 \x01(\tR\x04base\x12%\n" +
 	"\x0epassed_release\x18\x05 \x01(\tR\rpassedRelease\x12)\n" +
-	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\"\xf9\x04\n" +
+	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12\x1d\n" +
+	"\n" +
+	"last_build\x18\a \x01(\tR\tlastBuild\"\xf9\x04\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +

@@ -82,14 +82,14 @@ func (u *uploads) measure(took time.Duration) {
 	}
 }
 
-// next returns the waiting commits that may begin now: suspects first, then those that could ship, newest first, and then
-// the rest.
+// next returns the waiting commits that may begin now: suspects first, then reverts and what their culprits may have hidden,
+// then the commits that could ship, newest first, and then the rest.
 func (u *uploads) next(svc *state.Service) []string {
-	suspects := svc.Suspects()
+	urgent := slices.Concat(svc.Suspects(), svc.HiddenByCulprits())
 	rank := func(c *api.Commit) (priority, int64) {
-		switch {
-		case slices.Contains(suspects, c):
-			return suspect, int64(c.Seq)
+		switch i := slices.Index(urgent, c); {
+		case i >= 0:
+			return suspect, int64(i)
 		case c.GetSeq() > svc.ShippedSeq && len(c.Without) == 0:
 			return unshipped, -int64(c.Seq)
 		}

@@ -29,8 +29,9 @@ type canaries struct {
 	groups    []*canaryGroup
 	readIndex uint64
 	// flaky are the hosts on which a build that passed has recently failed.
-	flaky    *roaring.Bitmap
-	suspects []*api.Commit
+	flaky *roaring.Bitmap
+	// suspects and hidden are what the service's Suspects and HiddenByCulprits returned.
+	suspects, hidden []*api.Commit
 	// runs has the runs that have not ended, by id.
 	runs map[string]*canaryRun
 	// restingUntil says, by group number, when a group whose run timed out is tried again.
@@ -89,7 +90,7 @@ func (k *canaries) read(svc *state.Service) {
 			k.noteEnded(svc, k.runs[id])
 		}
 	}
-	k.runs, k.suspects = runs, svc.Suspects()
+	k.runs, k.suspects, k.hidden = runs, svc.Suspects(), svc.HiddenByCulprits()
 
 	k.flaky = roaring.New()
 	for _, run := range svc.CanaryRuns[max(0, len(svc.CanaryRuns)-flakyForRuns):] {
@@ -130,6 +131,15 @@ func (k *canaries) liveGroups() (n int) {
 	return n
 }
 
+func (k *canaries) freeGroups() (n int) {
+	for _, g := range k.groups {
+		if g.Run == nil {
+			n++
+		}
+	}
+	return n
+}
+
 // gateTrain reports whether the train must wait for the canaries. A new leader assumes so until hosts have had time to report.
 func (k *canaries) gateTrain(svc *state.Service) bool {
 	if svc.Spec.Policy.Canary == nil || k.state.Canaries(svc).IsEmpty() {
@@ -151,8 +161,16 @@ func (k *canaries) decide(svc *state.Service) (commands []*api.Command, challeng
 			free = append(free, g)
 		}
 	}
-	// The group that has been free for longest is the least likely to hold a permit that must run out first.
-	slices.SortStableFunc(free, func(a, b *canaryGroup) int { return cmp.Compare(a.Freed.GetFleetMs(), b.Freed.GetFleetMs()) })
+	// The group that was freed last holds the nearest delta base. But one that has only just returned to the stable release
+	// has permits that must run out first.
+	sinceSettled := func(g *canaryGroup) time.Duration {
+		since := k.now() - fleet.Millis(g.Freed.GetFleetMs()) - fleet.PermitDrain
+		if since < 0 {
+			return k.now() - since
+		}
+		return since
+	}
+	slices.SortStableFunc(free, func(a, b *canaryGroup) int { return cmp.Compare(sinceSettled(a), sinceSettled(b)) })
 
 	for _, g := range k.groups {
 		if g.Run == nil {

@@ -54,7 +54,7 @@ func (k *canaries) review(svc *state.Service) canaryQueue {
 		return canaryQueue{}
 	}
 	queue := canaryQueue{cleared: map[uint64]bool{}}
-	var suspects, shippable, rest []wantedRun
+	var suspects, hidden, shippable, rest []wantedRun
 	var past history
 	first := firstToTry(svc, svc.Queue())
 	for _, c := range svc.CanaryWindow() {
@@ -81,6 +81,10 @@ func (k *canaries) review(svc *state.Service) canaryQueue {
 		case offLimits || !k.mayStart(svc, w, results):
 		case slices.Contains(k.suspects, c):
 			suspects = append(suspects, w)
+		case slices.Contains(k.hidden, c) && len(c.Without) > 0:
+			hidden = append(hidden, w)
+		case slices.Contains(k.hidden, c):
+			suspects = append(suspects, w)
 		case svc.Stageable(c):
 			shippable = append(shippable, w)
 		case waiting || c.Canary.GetResult() != api.CanaryRun_RESULT_PASSED:
@@ -92,7 +96,12 @@ func (k *canaries) review(svc *state.Service) canaryQueue {
 	}
 	slices.Reverse(shippable)
 	slices.Reverse(rest)
-	queue.wanted = slices.Concat(suspects, shippable, rest)
+	// Work that no commit is waiting for leaves a quarter of the groups free for work that comes later.
+	if 4*k.freeGroups() <= len(k.groups) && k.freeGroups() < len(k.groups) {
+		rest = nil
+	}
+	newest := min(1, len(shippable))
+	queue.wanted = slices.Concat(suspects, shippable[:newest], hidden, shippable[newest:], rest)
 	return queue
 }
 

@@ -44,7 +44,11 @@ func (svc *Service) canaryAssignments() (assignments []*api.Assignment) {
 		a := &api.Assignment{Hosts: g.Hosts, Group: CanaryPermitGroup(uint32(i + 1)), Release: svc.Stable(), Fallback: svc.fallback()}
 		if g.Run != nil {
 			a.Stage = []*api.Stage{newStage(g.Release.Build, g.Release.SizeBytes, g.Base)}
-			a.Stage[0].ForGroup = true
+		} else if last := svc.Build(g.LastBuild); last != nil {
+			a.Stage = []*api.Stage{newStage(last.Id, last.SizeBytes, svc.Stable().GetBuild())}
+		}
+		for _, stage := range a.Stage {
+			stage.ForGroup = true
 		}
 		if g.Run.GetOpened() != nil {
 			a.Release, a.Fallback, a.Follows = g.Release, svc.Stable(), g.PassedRelease
@@ -99,6 +103,9 @@ func (s *State) startCanaryRun(svc *Service, start *api.StartCanaryRun) error {
 		SizeBytes: build.SizeBytes, Rollout: id, Commit: start.Commit,
 	}
 	g.Base = svc.Base()
+	if svc.Build(g.LastBuild).GetRegistered().GetFleetMs() > svc.Build(g.Base).GetRegistered().GetFleetMs() {
+		g.Base = g.LastBuild
+	}
 	if build.Ready != nil {
 		g.Run.Opened = s.data.Now
 	}
@@ -165,9 +172,8 @@ func (s *State) endCanaryRun(svc *Service, cmd *api.Command, end *api.EndCanaryR
 	if run.Result == api.CanaryRun_RESULT_FAILED {
 		s.rejectBuild(svc, cmd, run, release)
 	}
-	// If the next build has been barred meanwhile, the group is simply left free.
-	if end.Next != nil && s.startCanaryRun(svc, end.Next) == nil {
-		g.Base = run.Build // The group still serves it, and it is newer than what the other hosts hold.
+	if end.Next != nil {
+		_ = s.startCanaryRun(svc, end.Next) // If that build has been barred meanwhile, the group is simply left free.
 	}
 	return nil
 }
@@ -199,6 +205,16 @@ func (s *State) rejectBuild(svc *Service, cmd *api.Command, run *api.CanaryRun, 
 	}
 }
 
+// dropOldBases lets each free group delete its last build once a newer one is stable.
+func (svc *Service) dropOldBases() {
+	stable := svc.Build(svc.Stable().GetBuild())
+	for _, g := range svc.CanaryGroups {
+		if svc.Build(g.LastBuild).GetRegistered().GetFleetMs() <= stable.GetRegistered().GetFleetMs() {
+			g.LastBuild = ""
+		}
+	}
+}
+
 // cancelCanaryRun ends a group's run, if it has one.
 func (s *State) cancelCanaryRun(svc *Service, g *api.CanaryGroup, reason string) {
 	if g.Run != nil {
@@ -220,9 +236,12 @@ func (s *State) cancelBarredRuns(svc *Service) {
 // recordCanaryEnding writes a run's ending and frees its group. No other function writes one.
 func (s *State) recordCanaryEnding(svc *Service, g *api.CanaryGroup, run *api.CanaryRun) {
 	run.Ended = s.data.Now
-	g.PassedRelease = ""
+	g.PassedRelease, g.LastBuild = "", ""
 	if run.Result == api.CanaryRun_RESULT_PASSED {
 		g.PassedRelease = g.Release.Id
+	}
+	if run.Result != api.CanaryRun_RESULT_CANCELLED {
+		g.LastBuild = run.Build
 	}
 	g.Run, g.Release, g.Base, g.Freed = nil, nil, "", s.data.Now
 	svc.setCanaryRuns(append(svc.CanaryRuns, run))

@@ -175,6 +175,24 @@ func (svc *Service) Suspects() (suspects []*api.Commit) {
 	return suspects
 }
 
+// HiddenByCulprits returns the reverts that the canaries have yet to pass, and then the commits that are being built again
+// without the culprits, oldest first. Any of those may be a second culprit. Once a later commit has passed, none is.
+func (svc *Service) HiddenByCulprits() []*api.Commit {
+	var reverts, hidden []*api.Commit
+	for _, c := range svc.Queue() {
+		switch {
+		case Skipped(c):
+		case c.Canary.GetResult() == api.CanaryRun_RESULT_PASSED:
+			reverts, hidden = nil, nil
+		case len(c.Without) > 0:
+			hidden = append(hidden, c)
+		case len(c.Reverts) > 0:
+			reverts = append(reverts, c)
+		}
+	}
+	return append(reverts, hidden...)
+}
+
 // A suspicion follows the results of one test along the branch.
 type suspicion struct {
 	// commits begins with the last commit that passed, and goes on with those that have no result yet.
@@ -204,7 +222,7 @@ func (svc *Service) buildsForCanaries() (builds []string) {
 		return nil
 	}
 	for _, g := range svc.CanaryGroups {
-		builds = append(builds, g.Run.GetBuild(), g.Base)
+		builds = append(builds, g.Run.GetBuild(), g.Base, g.LastBuild)
 	}
 	for _, c := range svc.CanaryWindow() {
 		result := c.Canary.GetResult()

@@ -293,6 +293,7 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 		recall.Superseded = true
 	}
 	svc.markShipped(r)
+	svc.dropOldBases()
 	return nil
 }
 

@@ -125,7 +125,9 @@ func (st *step) sayTrain(r *shown) {
 
 // sayCanaryRun shows how long after a commit was seen each step of its latest canary run came.
 func (st *step) sayCanaryRun(c *api.Commit) {
-	since := func(at *api.Stamp) time.Duration { return max(0, world.TimeOf(at)-world.TimeOf(c.Seen)).Round(100 * ms) }
+	since := func(at *api.Stamp) time.Duration {
+		return max(0, world.TimeOf(at)-world.TimeOf(c.Seen)).Round(100 * ms)
+	}
 	if run := c.Canary; run.GetEnded() != nil {
 		st.w.log.Info("canaries", "commit", c.Seq, "seen", (world.TimeOf(c.Seen) - st.began).Round(100*ms), "stored", since(c.Built),
 			"fetching", since(run.Started), "opened", since(run.Opened), "ended", since(run.Ended), "shipped", since(c.Shipped),
