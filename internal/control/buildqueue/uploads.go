@@ -20,8 +20,9 @@ const (
 	waitingLife = 10 * fleet.AskToUploadEvery
 	// leastUploads may always run at once, so that the store has work while one upload hands over to the next.
 	leastUploads = 2
-	// An upload that has taken this many times as long as the fastest has some trouble of its own, and holds up no other.
-	stuckUploadFactor = 4
+	// If no upload begins or ends for this many times as long as the fastest took, those under way have some trouble of their
+	// own, and one more may begin.
+	stuckUploadFactor = 6
 )
 
 // uploads tracks one service's uploads. It finds out how many the stores can take at once from how much they slow each other.
@@ -29,6 +30,8 @@ type uploads struct {
 	// By commit: when each upload was allowed to begin, and when each waiting builder last asked.
 	running, waiting map[string]time.Duration
 	limit            int
+	// changedAt is when an upload last began or ended.
+	changedAt time.Duration
 	// fastest is about the shortest time that a recent upload has taken, or zero before the first.
 	fastest time.Duration
 }
@@ -44,29 +47,31 @@ func (q *Queue) MustWaitToUpload(at *api.Stamp, service, commit string) bool {
 	}
 	u, now := q.uploads[service], fleet.Millis(at.FleetMs)
 	maps.DeleteFunc(u.waiting, func(_ string, asked time.Duration) bool { return now > asked+waitingLife })
-	u.noteFinished(now, svc)
+	q.noteFinished(now, svc, u)
 	if _, running := u.running[commit]; running {
 		return false
 	}
 	u.waiting[commit] = now
-	if u.fastest != 0 && !slices.Contains(u.next(svc), commit) {
+	if u.fastest != 0 && !slices.Contains(u.next(now, svc), commit) {
 		return true
 	}
 	delete(u.waiting, commit)
-	u.running[commit] = now
+	u.running[commit], u.changedAt = now, now
 	return false
 }
 
-func (u *uploads) noteFinished(now time.Duration, svc *state.Service) {
+// noteFinished forgets the uploads that are complete, or whose builders have lost their claims.
+func (q *Queue) noteFinished(now time.Duration, svc *state.Service, u *uploads) {
 	for _, id := range slices.Sorted(maps.Keys(u.running)) {
 		c, began := svc.CommitByID(id), u.running[id]
-		switch took := fleet.Millis(c.GetBuilt().GetFleetMs()) - began; {
-		case took > 0 && c.Build != "":
+		took := fleet.Millis(c.GetBuilt().GetFleetMs()) - began
+		if took > 0 && c.Build != "" {
 			u.measure(took)
-			delete(u.running, id)
-		case c == nil || c.Built != nil || u.fastest != 0 && now > began+stuckUploadFactor*u.fastest:
-			delete(u.running, id)
+		} else if claim := q.claims[claimKey{svc.Name(), id}]; c != nil && claim != nil && claim == q.ClaimOn(now, svc, c) && claim.Since <= began {
+			continue
 		}
+		delete(u.running, id)
+		u.changedAt = now
 	}
 }
 
@@ -84,7 +89,7 @@ func (u *uploads) measure(took time.Duration) {
 
 // next returns the waiting commits that may begin now: suspects first, then reverts and what their culprits may have hidden,
 // then the commits that could ship, newest first, and then the rest.
-func (u *uploads) next(svc *state.Service) []string {
+func (u *uploads) next(now time.Duration, svc *state.Service) []string {
 	urgent := slices.Concat(svc.Suspects(), svc.HiddenByCulprits())
 	rank := func(c *api.Commit) (priority, int64) {
 		switch i := slices.Index(urgent, c); {
@@ -100,5 +105,9 @@ func (u *uploads) next(svc *state.Service) []string {
 		priorityB, orderB := rank(svc.CommitByID(b))
 		return cmp.Or(cmp.Compare(priorityA, priorityB), cmp.Compare(orderA, orderB), cmp.Compare(a, b))
 	})
-	return line[:min(len(line), max(0, u.limit-len(u.running)))]
+	room := max(0, u.limit-len(u.running))
+	if now > u.changedAt+stuckUploadFactor*u.fastest {
+		room = max(room, 1)
+	}
+	return line[:min(len(line), room)]
 }
