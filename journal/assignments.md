@@ -15,7 +15,7 @@ follows the first one that includes it, or else runs the stable release. Waves a
 - *Who is sent the goal.* If only assignments changed, a relay sends the goal only to hosts whose own assignment differs.
 - *Which permits survive.* Each assignment belongs to a group, and a permit covers one release in one group. It carries the
   epoch at which that group last changed, so changes to other groups neither void it nor wait for it. Waves and the stable
-  release share the group "", and no policy uses another group yet.
+  release share the group "", and each group of canaries has its own.
 
 The API still shows a goal in terms of waves, through `GoalView`.
 

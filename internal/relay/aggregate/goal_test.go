@@ -56,6 +56,11 @@ func TestAnEarlyWavesGoalGoesOnlyToThoseWhoNeedIt(t *testing.T) {
 	b.want("a wave with other news", show(more), "[[web@10] [web@10] [web@10]]")
 	more.Epoch, more.Assignments[0].AllHosts = 11, true
 	b.want("the last wave", show(more), "[[] [web@11] []]")
+
+	// The relay never saw the goal that was reissued under new keys, only the next, which also changes an assignment.
+	more.Epoch, more.Reissued, more.Assignments[0].Follows = 13, 12, "other"
+	more.Assignments[0].Hosts = nil
+	b.want("a reissue that the relay missed", show(more), "[[web@13] [web@13] [web@13]]")
 }
 
 func TestARepeatKeepsAReportFreshOrBringsItBack(t *testing.T) {
