@@ -57,6 +57,9 @@ func (q *Queue) MustWaitToUpload(at *api.Stamp, service, commit string) bool {
 	}
 	delete(u.waiting, commit)
 	u.running[commit], u.changedAt = now, now
+	if claim := q.claims[claimKey{service, commit}]; claim != nil {
+		claim.preemptible = false // It will free its builder soon, and the stores' time would have been spent for nothing.
+	}
 	return false
 }
 
@@ -76,13 +79,13 @@ func (q *Queue) noteFinished(now time.Duration, svc *state.Service, u *uploads) 
 }
 
 // measure allows one more upload at once if this one was hardly slowed although others had to wait, and one fewer if it was
-// slowed by more than one other.
+// slowed by half.
 func (u *uploads) measure(took time.Duration) {
 	u.fastest = min(took, cmp.Or(u.fastest, took)*101/100+time.Millisecond)
 	switch {
-	case took < u.fastest*5/4 && len(u.waiting) > 0 && len(u.running) >= u.limit:
+	case took < u.fastest*11/10 && len(u.waiting) > 0 && len(u.running) >= u.limit:
 		u.limit++
-	case took > u.fastest*2:
+	case took > u.fastest*3/2:
 		u.limit = max(leastUploads, u.limit-1)
 	}
 }
