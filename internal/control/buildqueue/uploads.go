@@ -81,6 +81,11 @@ func (q *Queue) noteFinished(now time.Duration, svc *state.Service, u *uploads) 
 // measure allows one more upload at once if this one was hardly slowed although others had to wait, and one fewer if it was
 // slowed by half.
 func (u *uploads) measure(took time.Duration) {
+	if took < u.fastest/2 {
+		// The store probably had the build already, as it has a revert's. If uploads have really become faster, this catches up.
+		u.fastest -= u.fastest / 20
+		return
+	}
 	u.fastest = min(took, cmp.Or(u.fastest, took)*101/100+time.Millisecond)
 	switch {
 	case took < u.fastest*11/10 && len(u.waiting) > 0 && len(u.running) >= u.limit:
