@@ -69,10 +69,15 @@ func (shares Shares) Scopes() (scopes []Scope) {
 // MayExtend reports whether permits in a scope may have the extended life. The release must be a good one, and no
 // candidate of the same group may share its build, so that rolling a candidate back never waits for an extended permit.
 func MayExtend(g *api.Goal, scope Scope) bool {
-	for _, good := range []*api.Release{g.GetStable(), g.GetFallback()} {
+	var ofGroup *api.Assignment
+	if i := slices.IndexFunc(g.GetAssignments(), func(a *api.Assignment) bool { return a.Group == scope.Group }); i >= 0 {
+		ofGroup = g.Assignments[i]
+	}
+	stable, fallback := Good(g, ofGroup)
+	for _, good := range []*api.Release{stable, fallback} {
 		if good != nil && good.Id == scope.Release {
 			return !slices.ContainsFunc(g.Assignments, func(a *api.Assignment) bool {
-				return a.Group == scope.Group && a.Release.GetBuild() == good.Build && IsCandidate(g, a.Release)
+				return a.Group == scope.Group && a.Release.GetBuild() == good.Build && HasCandidate(g, a)
 			})
 		}
 	}
@@ -145,5 +150,5 @@ func SameOrders(a, b *api.Assignment) bool {
 	sameStage := func(a, b *api.Stage) bool { return proto.Equal(a, b) }
 	return a == b || a.GetGroup() == b.GetGroup() && proto.Equal(a.GetRelease(), b.GetRelease()) &&
 		proto.Equal(a.GetFallback(), b.GetFallback()) && slices.EqualFunc(a.GetStage(), b.GetStage(), sameStage) &&
-		slices.Equal(a.GetLeaving(), b.GetLeaving())
+		slices.Equal(a.GetLeaving(), b.GetLeaving()) && proto.Equal(a.GetGood(), b.GetGood())
 }

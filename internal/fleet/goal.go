@@ -127,11 +127,21 @@ func Stages(g *api.Goal) []*api.Stage {
 	return stages
 }
 
-// IsCandidate reports whether a release of the goal is on trial, as opposed to being one that has already succeeded. A
+// Good returns the newest two releases that have succeeded for the hosts of an assignment. Either may be nil.
+func Good(g *api.Goal, a *api.Assignment) (stable, fallback *api.Release) {
+	if own := a.GetGood(); own != nil {
+		return own.Stable, own.Fallback
+	}
+	return g.GetStable(), g.GetFallback()
+}
+
+// HasCandidate reports whether an assignment's release is on trial, as opposed to being one that has already succeeded. A
 // rollout that repeats the stable release has a candidate with the same id.
-func IsCandidate(g *api.Goal, r *api.Release) bool {
+func HasCandidate(g *api.Goal, a *api.Assignment) bool {
+	r := a.GetRelease()
 	same := func(good *api.Release) bool { return good.GetId() == r.Id && good.GetRollout() == r.Rollout }
-	return r != nil && !same(g.GetStable()) && !same(g.GetFallback())
+	stable, fallback := Good(g, a)
+	return r != nil && !same(stable) && !same(fallback)
 }
 
 // ReleaseID names a build together with the way to run it.

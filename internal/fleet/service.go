@@ -220,6 +220,8 @@ func CheckService(s *api.Service) error {
 			"%s.max or max_ratio is missing from %s: say which values are bad", entry, c.Name)
 	}
 
+	problems = append(problems, checkStages(s.GetStages()))
+
 	need(len(s.GetNotify()) <= maxNotified, "notify may have %d entries at most", maxNotified)
 	for _, receiver := range s.GetNotify() {
 		need(isWebURL(receiver), "notify has %q, and must have http or https URLs", receiver)

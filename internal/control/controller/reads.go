@@ -62,6 +62,7 @@ func describeService(t *term, svc *state.Service) *api.GetServiceResponse {
 	return &api.GetServiceResponse{
 		Service: svc.Spec, Goal: svc.GoalView(), ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
 		Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
+		Stages: t.leader.Stages(svc),
 	}
 }
 

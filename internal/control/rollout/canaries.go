@@ -266,7 +266,7 @@ func (k *canaries) newLayout(svc *state.Service) *api.GroupCanaries {
 // are held back from then on, so that they run out during the last bake and not after it.
 func (k *canaries) scopesBeforeSuccess(svc *state.Service) (scopes []fleet.Scope) {
 	r := svc.Running()
-	if r == nil || !state.InLastWave(r) || svc.Stable() == nil {
+	if r == nil || r.StageIndex > 0 || !state.InLastWave(r) || svc.Stable() == nil {
 		return nil
 	}
 	if ends, baking := state.BakedAt(r); !baking || k.now() < ends-fleet.PermitDrain || k.now() > ends+fleet.AttestationLife {

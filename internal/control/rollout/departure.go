@@ -19,7 +19,7 @@ func gapEnds(svc *state.Service) time.Duration {
 		if svc.Spec.Policy.EveryMs == 0 {
 			break
 		}
-		if len(r.Waves) > 0 || r.Ending == nil {
+		if r.StageIndex == 0 && (len(r.Waves) > 0 || r.Ending == nil) {
 			return fleet.Millis(r.Accepted.FleetMs + svc.Spec.Policy.EveryMs)
 		}
 	}

@@ -121,13 +121,14 @@ func timeouts(svc *state.Service) map[string]int64 {
 //
 // If an operator has rolled a commit back, the health checks may be blind to its fault, and bisecting would ship the fault
 // again. So the train takes only later commits. If one of those fails, it bisects no further back than the commit that was
-// newest at the thaw, since by thawing the operator said that the fix was in.
+// newest at the thaw, since by thawing the operator said that the fix was in. The same holds for a build that
+// got past the first stage.
 func firstToTry(svc *state.Service, waiting []*api.Commit) uint64 {
 	var rolledBack, lastBarred uint64
 	for _, c := range waiting {
 		if bar := barOn(svc, c); bar != nil {
 			lastBarred = c.Seq
-			if bar.Cause == api.Cause_CAUSE_OPERATOR {
+			if bar.Cause == api.Cause_CAUSE_OPERATOR || bar.PassedFirstStage {
 				rolledBack = c.Seq
 			}
 		}

@@ -83,7 +83,7 @@ func (s *service) enqueue(svc *state.Service, order *Proposal) error {
 	// A rollback that names no rollout means the newest, so pin it now. Otherwise, if a verdict rolled that one back
 	// first, the order would withdraw the success before it.
 	rollback, newest := order.Command.GetRollback(), svc.Latest()
-	if rollback != nil && newest.GetEnding().GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+	if rollback != nil && rollback.Stage == "" && newest.GetEnding().GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
 		rollback.Rollout = cmp.Or(rollback.Rollout, newest.GetId())
 	}
 	s.orders = append(s.orders, order)
@@ -177,10 +177,8 @@ func (s *service) decide(svc *state.Service) (d decision) {
 		return decision{}
 	case svc.Running() == nil && state.TakingTurnsBack(svc.Turns):
 		d = s.nextTurnBack(svc)
-	case svc.Running() == nil && svc.SettingsWaiting():
-		d = s.train.departWithSettings(svc)
 	case svc.Running() == nil:
-		d = s.train.depart(svc)
+		d = s.startNext(svc)
 	default:
 		s.observeRollout(svc)
 		d = s.progress.decide(s.waiting.what)
@@ -206,7 +204,7 @@ func (s *service) observeRollout(svc *state.Service) {
 	}
 	wasStaged := s.progress.staged
 	s.progress.observe(svc)
-	if s.progress.staged && !wasStaged {
+	if s.progress.staged && !wasStaged && r.StageIndex == 0 {
 		s.train.rolloutStaged(r)
 	}
 }

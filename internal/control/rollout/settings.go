@@ -19,7 +19,7 @@ func (t *train) departWithSettings(svc *state.Service) decision {
 	switch {
 	case svc.FrozenBecause != "":
 		return decision{wait: waitf("an operator to thaw it (%s)", svc.FrozenBecause)}
-	case t.state.Counted(svc).IsEmpty():
+	case t.state.CountedIn(svc, 0).IsEmpty():
 		return decision{wait: waitf("a host to match the service")}
 	case t.now() < pauseEnds:
 		return decision{wait: waitf("further changes, before the new settings roll out").until(pauseEnds)}

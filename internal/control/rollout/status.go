@@ -27,7 +27,7 @@ type StatusMark struct {
 	waiting                                                wait
 	overdue                                                *roaring.Bitmap
 	traffic                                                trafficMark
-	sourceProblem, hostShortage                            string
+	sourceProblem, hostShortage, gates                     string
 	liveCanaryGroups                                       int
 }
 
@@ -39,7 +39,7 @@ func (s statusReader) Mark(svc *state.Service) StatusMark {
 		members: s.state.Members(svc).GetCardinality(), waiting: live.waiting, overdue: live.rollbacks.overdue,
 		traffic:       live.traffic(svc).mark(),
 		sourceProblem: s.builds.SourceProblem(s.now(), svc), hostShortage: live.train.hostShortage(svc),
-		liveCanaryGroups: live.canaries.liveGroups(),
+		liveCanaryGroups: live.canaries.liveGroups(), gates: live.gateMark(svc),
 	}
 }
 
@@ -60,7 +60,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Flow: s.reports.flow(svc.Name(), subject.GetBuild(), ""), Traffic: live.traffic(svc).describe(),
 
 		PendingSettings: svc.PendingSettings(), Overdue: live.rollbacks.overdueHosts(), LacksHosts: live.train.hostShortage(svc),
-		Canaries: live.canaries.status(svc),
+		Canaries: live.canaries.status(svc), Stages: s.Stages(svc),
 	}
 	if status.Rollout != nil {
 		status.Rollout.CountedHosts, status.Rollout.CanaryHosts, status.Rollout.IgnoredHosts = nil, nil, nil
@@ -83,7 +83,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		}
 	}
 
-	sets := s.hostSets(svc, subject)
+	sets := s.hostSets(svc)
 	status.Counts = sets.within(sets.hosts)
 	for _, region := range s.state.Regions() {
 		if !region.Hosts.Intersects(sets.hosts) {
@@ -106,8 +106,25 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 // hostSets sorts the members of a service, other than its canaries, by how far they have come with one release.
 type hostSets struct{ hosts, present, holding, assigned, serving, healthy, failed *roaring.Bitmap }
 
-func (s statusReader) hostSets(svc *state.Service, release *api.Release) hostSets {
-	members := roaring.AndNot(s.state.Members(svc), s.state.Canaries(svc))
+// hostSets is about the running rollout and its stage or else about every stage, each with its own stable release.
+func (s statusReader) hostSets(svc *state.Service) hostSets {
+	if r := svc.Running(); r != nil {
+		return s.hostSetsIn(svc, int(r.StageIndex), r.Release)
+	}
+	all := s.hostSetsIn(svc, 0, svc.Stable())
+	for stage := 1; stage < len(svc.Stages); stage++ {
+		more := s.hostSetsIn(svc, stage, svc.StableIn(stage))
+		all = hostSets{
+			roaring.Or(all.hosts, more.hosts), roaring.Or(all.present, more.present), roaring.Or(all.holding, more.holding),
+			roaring.Or(all.assigned, more.assigned), roaring.Or(all.serving, more.serving),
+			roaring.Or(all.healthy, more.healthy), roaring.Or(all.failed, more.failed),
+		}
+	}
+	return all
+}
+
+func (s statusReader) hostSetsIn(svc *state.Service, stage int, release *api.Release) hostSets {
+	members := roaring.AndNot(s.state.HostsIn(svc, stage), s.state.Canaries(svc))
 	of := func(kind api.Fact_Kind, subject string) *roaring.Bitmap {
 		return roaring.And(members, s.reports.hosts(svc.Name(), kind, subject))
 	}

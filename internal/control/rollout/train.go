@@ -47,7 +47,7 @@ func (t *train) depart(svc *state.Service) decision {
 		return decision{}
 	case svc.FrozenBecause != "":
 		return decision{wait: waitf("an operator to thaw it (%s)", svc.FrozenBecause)}
-	case t.state.Counted(svc).IsEmpty():
+	case t.state.CountedIn(svc, 0).IsEmpty():
 		return decision{wait: waitf("a host to match the service")}
 	}
 
@@ -115,8 +115,10 @@ func pauseBeforeRetry(svc *state.Service, build string) wait {
 }
 
 // hostShortage says which silent hosts make a success impossible, or is empty if enough hosts are reporting.
-func (t *train) hostShortage(svc *state.Service) string {
-	counted := t.state.Counted(svc)
+func (t *train) hostShortage(svc *state.Service) string { return t.hostShortageIn(svc, 0) }
+
+func (t *train) hostShortageIn(svc *state.Service, stage int) string {
+	counted := t.state.CountedIn(svc, stage)
 	silent, spare := roaring.AndNot(counted, t.reports.Present()), fleet.MayBeMissing(count(counted))
 	if svc.Deleted || count(silent) <= spare {
 		return ""

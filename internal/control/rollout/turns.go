@@ -29,7 +29,7 @@ func (t *term) turnTooSoon(svc *state.Service) bool {
 // chooseTurns picks as many of the candidates as the policy lets switch besides those that are switching already. It takes
 // one from each rack in turn.
 func (t *term) chooseTurns(svc *state.Service, policy *api.Policy, candidates, switching *roaring.Bitmap) *roaring.Bitmap {
-	members := roaring.AndNot(t.state.Members(svc), t.state.Canaries(svc))
+	members := roaring.AndNot(t.stagesTakingTurns(svc), t.state.Canaries(svc))
 	room := fleet.MaySwitch(policy.MaxUnavailable, count(members)) - count(switching)
 	if room <= 0 {
 		return roaring.New()
@@ -119,11 +119,11 @@ func (t *term) nextTurnBack(svc *state.Service) decision {
 	}
 	switching := roaring.Or(roaring.And(admitted, t.state.Counted(svc)), roaring.And(roaring.Or(admitted, waiting), t.reports.Present()))
 	switching.And(t.state.Members(svc))
-	switching.AndNot(roaring.Or(lingering, t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, svc.Stable().GetId())))
+	switching.AndNot(roaring.Or(lingering, t.reportedOfStable(svc, api.Fact_KIND_HEALTHY, (*api.Release).GetId)))
 
 	// The turns end with the last host's switch, so that the next rollout does not add to it. They do not wait for a host that
 	// cannot run the stable release, since the next rollout may be what mends it.
-	broken := t.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, svc.Stable().GetRollout())
+	broken := t.reportedOfStable(svc, api.Fact_KIND_KEEPS_FAILING, (*api.Release).GetRollout)
 	switching.AndNot(broken)
 	finished := lingering.IsEmpty() && !switching.Intersects(t.reports.Present()) && t.allAccountedFor(waiting)
 	if finished || t.now() >= ends {

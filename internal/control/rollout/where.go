@@ -96,6 +96,7 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	where.Rollout = cmp.Or(carrier.GetId(), c.ShippedIn)
 	where.LiveHosts = uint32(count(s.hostsRunning(svc, c)))
 	where.Stage, where.Explanation = s.stageOf(svc, c, carrier)
+	s.followThroughStages(where, svc, c)
 	s.fillInTimes(where, svc, c, carrier)
 	return where
 }

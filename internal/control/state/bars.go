@@ -22,10 +22,10 @@ func (svc *Service) Barred(build string) *api.Bar {
 func (svc *Service) bar(r *api.Rollout, cause api.Cause, reason string) {
 	release := r.Release
 	bar := &api.Bar{Build: release.Build, Cause: cause, Reason: reason, SettingsRevision: r.SettingsRevision}
-	switch stable := svc.Stable(); {
-	case stable.GetId() == release.Id:
+	switch first, last := svc.Stable(), svc.StableIn(svc.lastStage()); {
+	case first.GetId() == release.Id || last.GetId() == release.Id:
 		return
-	case stable.GetBuild() == release.Build:
+	case first.GetBuild() == release.Build || last.GetBuild() == release.Build:
 		bar.OnlyRelease = release.Id
 	case cause == api.Cause_CAUSE_OPERATOR || slices.ContainsFunc(svc.Good, withBuild(release.Build)):
 		// Hosts may remember this as a good build and start it when they are cut off, so the goal must tell them not

@@ -113,7 +113,7 @@ func (s *State) StoreRegions(stores []string) []string {
 
 // Base returns the build against which a new one is best sent: the newest that both stores and hosts hold.
 func (svc *Service) Base() string {
-	if r := svc.Running(); len(r.GetWaves()) > 0 {
+	if r := svc.Running(); len(r.GetWaves()) > 0 && r.StageIndex == 0 {
 		return r.Release.Build
 	}
 	return svc.Stable().GetBuild()

@@ -42,6 +42,7 @@ func (s *State) outOfCountAsCanaries(svc *Service) *roaring.Bitmap {
 func (svc *Service) canaryAssignments() (assignments []*api.Assignment) {
 	for i, g := range svc.CanaryGroups {
 		a := &api.Assignment{Hosts: g.Hosts, Group: CanaryPermitGroup(uint32(i + 1)), Release: svc.Stable(), Fallback: svc.fallback()}
+		a.Good = svc.goodIfAhead(0)
 		if g.Run != nil {
 			a.Stage = []*api.Stage{newStage(g.Release.Build, g.Release.SizeBytes, g.Base)}
 		} else if last := svc.Build(g.LastBuild); last != nil {

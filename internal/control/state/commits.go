@@ -266,7 +266,7 @@ func (svc *Service) nameCulprit() {
 		if Skipped(c) {
 			continue
 		}
-		if bar := svc.Barred(c.Build); bar.GetCause() == api.Cause_CAUSE_VERDICT && !bar.ByCanaries {
+		if bar := svc.Barred(c.Build); svc.blamesOwnCommit(bar) {
 			svc.blame(c, bar.Reason, bar.ProvedBy)
 		}
 		return
@@ -319,10 +319,10 @@ func (svc *Service) markShipped(r *api.Rollout) {
 }
 
 // markWithdrawn puts back in the queue the commits that went out with a release which has been taken back.
-func (svc *Service) markWithdrawn(release *api.Release) {
+func (svc *Service) markWithdrawn(takenBack func(*api.Release) bool) {
 	brought := map[string]bool{}
 	for _, r := range svc.Rollouts {
-		brought[r.Id] = r.Release.Id == release.Id
+		brought[r.Id] = takenBack(r.Release)
 	}
 	for c := svc.Commit(svc.ShippedSeq); c != nil && (c.ShippedIn == "" || brought[c.ShippedIn]); c = svc.Commit(c.Seq - 1) {
 		c.ShippedIn, c.Shipped, svc.ShippedSeq = "", nil, c.Seq-1

@@ -141,6 +141,9 @@ func (s *State) Members(svc *Service) *roaring.Bitmap {
 		if n.Role == api.Role_ROLE_HOST {
 			member, canary := !n.Retired && fleet.Selects(svc.Spec.Hosts, n), svc.Spec.Policy.GetCanary()
 			mark(svc.members, n.Number, member)
+			for stage, hosts := range svc.selected {
+				mark(hosts, n.Number, member && fleet.StageOf(svc.Spec.Stages, n) == stage)
+			}
 			mark(svc.canaries, n.Number, member && canary != nil && fleet.Selects(canary.Hosts, n))
 		}
 		svc.membersVersion = n.Version

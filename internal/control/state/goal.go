@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -16,6 +17,7 @@ import (
 // always gets a higher epoch.
 func (s *State) refresh(svc *Service) {
 	svc.ChangedIndex = s.data.Index
+	svc.trimGoodReleases()
 	svc.passIgnored()
 	s.cancelBarredRuns(svc)
 	svc.reviewCanaryResults()
@@ -41,7 +43,7 @@ func (s *State) refresh(svc *Service) {
 func (svc *Service) deriveGoal() *api.Goal {
 	return &api.Goal{
 		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
-		Assignments: svc.assignments(), Stable: svc.Stable(), Fallback: svc.fallback(),
+		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: at(svc.GoodIn(svc.lastStage()), 1),
 		Stage: svc.stages(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
 	}
 }
@@ -54,10 +56,15 @@ func (svc *Service) trafficPolicy() *api.TrafficPolicy {
 // assignments lists the hosts that are to run something other than the stable release. Every policy that moves hosts
 // adds its assignments here. Which permits must run out first, and which hosts are sent the goal, follows from the list.
 func (svc *Service) assignments() []*api.Assignment {
-	assignments := append(svc.canaryAssignments(), svc.turnAssignments()...)
-	if r := svc.Running(); len(r.GetWaves()) > 0 {
-		wave := &api.Assignment{Hosts: svc.WaveHosts, AllHosts: InLastWave(r), Release: r.Release, Fallback: svc.Stable()}
-		assignments = append(assignments, wave)
+	assignments := svc.canaryAssignments()
+	for stage := range svc.lastStage() + 1 {
+		assignments = append(assignments, svc.turnAssignments(stage)...)
+		if r := svc.Running(); len(r.GetWaves()) > 0 && int(r.StageIndex) == stage {
+			assignments = append(assignments, svc.waveAssignment(r))
+		}
+		if stage < svc.lastStage() {
+			assignments = append(assignments, svc.stageAssignment(stage, svc.Stages[stage].Hosts))
+		}
 	}
 	return assignments
 }
@@ -71,9 +78,18 @@ func (svc *Service) stages() (stages []*api.Stage) {
 		}
 	}
 	candidate, stable, next := svc.Running().GetRelease(), svc.Stable(), svc.NextBuild()
+	if svc.Running().GetStageIndex() > 0 {
+		candidate = nil // It is among the later releases.
+	}
 	add(candidate.GetBuild(), candidate.GetSizeBytes(), stable)
 	add(stable.GetBuild(), stable.GetSizeBytes(), svc.fallback())
 	add(next.GetId(), next.GetSizeBytes(), cmp.Or(candidate, stable))
+	// Every member keeps the builds that are on their way through the stages, so that none crosses a link a second time.
+	var before *api.Release
+	for _, r := range svc.laterReleases() {
+		add(r.Build, r.SizeBytes, before)
+		before = r
+	}
 	return stages
 }
 
@@ -88,7 +104,7 @@ func newStage(build string, size int64, base string) *api.Stage {
 func (svc *Service) GoalView() *api.GoalView {
 	g := svc.Goal
 	view := &api.GoalView{
-		Service: g.Service, Epoch: g.Epoch, Hosts: g.Hosts, Stable: g.Stable, Fallback: g.Fallback,
+		Service: g.Service, Epoch: g.Epoch, Hosts: g.Hosts, Stable: svc.Stable(), Fallback: svc.fallback(),
 		Stage: g.Stage, Withdrawn: g.Withdrawn, Deleted: g.Deleted,
 	}
 	if r := svc.Running(); len(r.GetWaves()) > 0 {
@@ -105,7 +121,7 @@ func Bookkeeping(cmd *api.Command) bool {
 	switch cmd.Kind.(type) {
 	case *api.Command_RegisterBuild, *api.Command_BuildStored, *api.Command_ObserveCommits, *api.Command_FinishCommit,
 		*api.Command_Rebuild, *api.Command_StageNext, *api.Command_Freeze, *api.Command_Thaw, *api.Command_LiftBar,
-		*api.Command_Notified, *api.Command_FinishRevert:
+		*api.Command_Notified, *api.Command_Approve, *api.Command_FinishRevert:
 		return true
 	}
 	return false
@@ -154,8 +170,12 @@ func (svc *Service) copyFor(cmd *api.Command) *Service {
 			record.Rollouts[i] = proto.CloneOf(r)
 		}
 	}
+	var selected []*roaring.Bitmap
+	for _, hosts := range svc.selected {
+		selected = append(selected, hosts.Clone())
+	}
 	return &Service{
-		ServiceRecord: record, members: svc.members.Clone(), membersVersion: svc.membersVersion, bars: maps.Clone(svc.bars),
+		ServiceRecord: record, selected: selected, members: svc.members.Clone(), membersVersion: svc.membersVersion, bars: maps.Clone(svc.bars),
 		canaries: svc.canaries.Clone(), canaryRuns: svc.canaryRuns,
 	}
 }

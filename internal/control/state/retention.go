@@ -43,7 +43,6 @@ const (
 func (s *State) forgetOld(svc *Service) {
 	svc.Rollouts = newest(svc.Rollouts, keptRollouts)
 	svc.Commits = newest(svc.Commits, len(svc.Queue())+keptShippedCommits)
-	svc.Good = svc.Good[:min(len(svc.Good), keptGoodReleases)]
 	if len(svc.Bars) > keptBars {
 		delete(svc.bars, barKey{svc.Bars[0].Build, svc.Bars[0].OnlyRelease})
 		svc.Bars = svc.Bars[1:]

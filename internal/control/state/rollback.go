@@ -60,7 +60,7 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 		svc.Good, svc.Next = svc.Good[1:], nil
 		svc.bar(success, api.Cause_CAUSE_OPERATOR, reason)
 		s.recall(svc, success, cmd.Decided)
-		svc.markWithdrawn(success.Release)
+		svc.markWithdrawn(func(r *api.Release) bool { return r.Id == success.Release.Id })
 		svc.notify(success, "rollout.withdrawn")
 	}
 	for _, g := range svc.CanaryGroups {
@@ -73,15 +73,21 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 
 // recall starts the rollback deadline for the hosts that were told to run a rollout's release.
 func (s *State) recall(svc *Service, r *api.Rollout, decided *api.Stamp) {
-	if len(r.Waves) == 0 || r.Release.Id == svc.Stable().GetId() {
+	stage := min(int(r.StageIndex), svc.lastStage()) // The stages may have been removed since a success.
+	if len(r.Waves) == 0 || r.Release.Id == svc.StableIn(stage).GetId() {
 		return
 	}
-	recall := &api.Recall{
-		Rollout: r.Id, Release: r.Release.Id, Hosts: svc.WaveHosts,
-		DueFleetMs: cmp.Or(decided, s.data.Now).FleetMs + svc.Spec.Policy.RollbackDeadlineMs,
-	}
+	hosts := svc.WaveHosts
 	if InLastWave(r) {
-		recall.Hosts = fleet.EncodeHosts(s.Members(svc))
+		hosts = fleet.EncodeHosts(s.HostsIn(svc, stage))
+	}
+	s.recallFrom(svc, r, hosts, decided)
+}
+
+func (s *State) recallFrom(svc *Service, r *api.Rollout, hosts []byte, decided *api.Stamp) {
+	recall := &api.Recall{
+		Rollout: r.Id, Release: r.Release.Id, Hosts: hosts,
+		DueFleetMs: cmp.Or(decided, s.data.Now).FleetMs + svc.Spec.Policy.RollbackDeadlineMs,
 	}
 	svc.Recalls = newest(append(svc.Recalls, recall), keptRecalls)
 	s.beginTurnsBack(svc, r, recall)

@@ -84,6 +84,9 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	case svc.FrozenBecause != "" && !req.DespiteFreeze:
 		return nil, reject(Conflict, "%[1]s is frozen (%[2]s): run `fleetwave thaw %[1]s`, or ship with --despite-freeze",
 			svc.Name(), svc.FrozenBecause)
+	case running.GetStageIndex() > 0:
+		return nil, reject(Conflict, "rollout %[1]s is taking an older release to stage %[2]s, and is not to be overtaken: "+
+			"wait for it with `fleetwave watch %[1]s`, or abort it", running.Id, running.Stage)
 	case running != nil && req.IfIdle && !(running.SettingsOnly && running.OrderedBy == cmd.By):
 		return nil, reject(Conflict, "rollout %s of %s is still running", running.Id, svc.Name())
 	}
@@ -140,31 +143,39 @@ func (s *State) newRollout(svc *Service, by string, build *api.Build, commit *ap
 		return nil, reject(Conflict, "build %[1]s is barred (%[2]s): ship a different one or, if the build was not at fault, "+
 			"have an admin run `fleetwave unbar %[3]s %[1]s --reason ...`", fleet.Short(build.Id), bar.Reason, svc.Name())
 	}
-	counted := s.Counted(svc)
+	return s.newRolloutIn(svc, 0, by, build, commit)
+}
+
+func (s *State) newRolloutIn(svc *Service, stage int, by string, build *api.Build, commit *api.Commit) (*api.Rollout, error) {
+	counted, stageName := s.CountedIn(svc, stage), at(svc.Spec.Stages, stage).GetName()
 	if counted.IsEmpty() {
-		return nil, reject(Conflict, "no host matches %s: enrol some, or change `hosts` in its service file", svc.Name())
+		return nil, reject(Conflict, "no host matches %s%s: enrol some, or change `hosts` in its service file",
+			svc.Name(), suffix(" in stage ", stageName))
 	}
 
 	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", build.Id, s.data.Serial, s.data.Now.WallUnixMs))
 	id := hex.EncodeToString(sum[:6])
 	var canaries []byte
-	if hosts := s.outOfCountAsCanaries(svc); !hosts.IsEmpty() {
+	if hosts := roaring.And(s.outOfCountAsCanaries(svc), s.HostsIn(svc, stage)); !hosts.IsEmpty() {
 		canaries = fleet.EncodeHosts(hosts)
 	}
 	return &api.Rollout{
-		Id: id, Service: svc.Name(), Previous: svc.Stable(), Policy: svc.Spec.Policy, OrderedBy: by, Accepted: s.data.Now,
+		Id: id, Service: svc.Name(), Previous: svc.StableIn(stage), Policy: svc.Spec.Policy, OrderedBy: by, Accepted: s.data.Now,
+		Stage: stageName, StageIndex: uint32(stage),
 		Release: &api.Release{
 			Id: fleet.ReleaseID(build.Id, svc.settings()), Build: build.Id, Run: svc.settings(),
 			SizeBytes: build.SizeBytes, Rollout: id, Commit: commit.GetId(), SettingsRevision: svc.settingsRevision(),
+			Sequence: svc.nextSequence(),
 		},
 		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()), CanaryHosts: canaries,
-		FromSeq: min(svc.ShippedSeq, commit.GetSeq()), ToSeq: commit.GetSeq(), IgnoredHosts: encodeIfAny(svc.ignoredAmong(s.Countable(svc))),
+		FromSeq: min(svc.ShippedSeq, commit.GetSeq()), ToSeq: commit.GetSeq(), IgnoredHosts: encodeIfAny(svc.ignoredAmong(s.countableIn(svc, stage))),
 		SettingsRevision: svc.SettingsRevision, SettingsWithheld: svc.SettingsWithdrawnWith != "",
 	}, nil
 }
 
 func (svc *Service) accept(r *api.Rollout) {
 	svc.Rollouts, svc.Next = append(svc.Rollouts, r), nil
+	svc.LastSequence = r.Release.Sequence
 }
 
 // running returns the running rollout, or an error if that does not have this id.
@@ -285,8 +296,7 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 		})
 	}
 	s.end(svc, ending)
-	svc.Good = slices.DeleteFunc(svc.Good, func(old *api.Release) bool { return old.Id == r.Release.Id })
-	svc.Good = slices.Insert(svc.Good, 0, r.Release)
+	svc.recordSuccess(r)
 	// A build whose bar was lifted becomes one that hosts may fall back on only now.
 	svc.Withdrawn = slices.DeleteFunc(svc.Withdrawn, func(build string) bool { return build == r.Release.Build })
 	for _, recall := range svc.Recalls {
@@ -309,13 +319,17 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 	default:
 		return reject(Conflict, "rollout %s has given no grounds for %v", r.Id, failure.Cause)
 	}
-	s.rollBack(svc, cmd.Decided, failure.Cause, failure.Reason)
+	if r.StageIndex > 0 && failure.Cause == api.Cause_CAUSE_VERDICT {
+		s.rejectInLaterStage(svc, cmd.Decided, failure.Reason)
+	} else {
+		s.rollBack(svc, cmd.Decided, failure.Cause, failure.Reason)
+	}
 	if proven, err := fleet.DecodeHosts(failure.FailedHosts); err == nil && svc.Barred(r.Release.Build) != nil {
 		svc.Barred(r.Release.Build).ProvedBy = s.hostNames(proven)
 	}
 	// A verdict blames the settings only if the build is the stable one. A new build may be at fault itself, and its fix
 	// may need the new settings.
-	sameBuild := r.Release.Build == svc.Stable().GetBuild()
+	sameBuild := r.StageIndex == 0 && r.Release.Build == svc.Stable().GetBuild()
 	if failure.Cause == api.Cause_CAUSE_VERDICT && sameBuild && svc.keepsChanges(r.Release, svc.Stable()) {
 		svc.SettingsWithdrawnWith = r.Id
 	}
@@ -329,6 +343,12 @@ func (s *State) rollBack(svc *Service, decided *api.Stamp, cause api.Cause, reas
 	if cause == api.Cause_CAUSE_VERDICT || cause == api.Cause_CAUSE_OPERATOR {
 		svc.bar(r, cause, reason)
 	}
+	s.endRolledBack(svc, decided, cause, reason)
+}
+
+// endRolledBack is rollBack without the bar.
+func (s *State) endRolledBack(svc *Service, decided *api.Stamp, cause api.Cause, reason string) {
+	r := svc.Running()
 	s.recall(svc, r, decided)
 	s.end(svc, &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: cause, Reason: reason, Decided: decided})
 	svc.Next = nil
@@ -360,8 +380,9 @@ func (svc *Service) notify(r *api.Rollout, event string) {
 
 // stopTrain freezes a service that ships from a branch, so that the next train does not bring back what an operator has
 // just removed.
+// A service that is shipped by hand is frozen too if a gate would let the release in again.
 func (svc *Service) stopTrain(r *api.Rollout, reason string) {
-	if svc.Spec.Source != nil {
+	if svc.Spec.Source != nil || r.StageIndex > 0 && r.Ending.GetCause() == api.Cause_CAUSE_ABORTED {
 		svc.FrozenBecause = fmt.Sprintf("rollout %s was %s", r.Id, reason)
 	}
 }

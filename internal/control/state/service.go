@@ -22,15 +22,18 @@ type Service struct {
 	// members, and the canaries among them, are up to date with the directory as of membersVersion.
 	members, canaries *roaring.Bitmap
 	membersVersion    uint64
-	bars              map[barKey]*api.Bar
-	canaryRuns        map[string][]*api.CanaryRun // those that have ended, by build
+	// selected has, for each stage, the members whose labels put them there. It is as recent as members.
+	selected   []*roaring.Bitmap
+	bars       map[barKey]*api.Bar
+	canaryRuns map[string][]*api.CanaryRun // those that have ended, by build
 	// digest is that of the settings in digested.
 	digested *api.Run
 	digest   string
 }
 
 func newService(record *api.ServiceRecord) *Service {
-	svc := &Service{ServiceRecord: record, members: roaring.New(), canaries: roaring.New(), bars: map[barKey]*api.Bar{}}
+	svc := &Service{ServiceRecord: record, bars: map[barKey]*api.Bar{}}
+	svc.forgetMembers()
 	svc.setCanaryRuns(record.CanaryRuns)
 	for _, bar := range record.Bars {
 		svc.bars[barKey{bar.Build, bar.OnlyRelease}] = bar
@@ -52,7 +55,7 @@ func (svc *Service) Running() *api.Rollout {
 	return nil
 }
 
-// Stable returns the newest release that succeeded and was not withdrawn, or nil.
+// Stable returns the newest release that succeeded and was not withdrawn, or nil. With stages, it is the first stage's.
 func (svc *Service) Stable() *api.Release { return at(svc.Good, 0) }
 
 // fallback returns the good release before the stable one, or nil.
@@ -119,11 +122,16 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 				"freeze the service, and wait for it or abort it", spec.Name, r.Id)
 		}
 	}
-	svc.members, svc.canaries, svc.membersVersion = roaring.New(), roaring.New(), 0
+	if err := svc.checkNewStages(spec.Stages); err != nil {
+		return nil, err
+	}
+	svc.setStages(spec.Stages)
 	if !proto.Equal(svc.Spec.Source, spec.Source) {
 		svc.sourceChanged()
 	}
 	svc.Spec, svc.Deleted = spec, false
+	svc.forgetMembers()
+	_ = s.regroupStages(svc) // If a rollout is running, the leader regroups afterwards.
 	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
 	if revised {
 		svc.SettingsRevision, svc.SettingsWithdrawnWith = svc.SettingsRevision+1, ""

@@ -47,7 +47,7 @@ func (svc *Service) keepsChanges(release, before *api.Release) bool {
 // PendingSettings describes the newest settings, if they neither run nor are rolling out. Otherwise it returns nil.
 func (svc *Service) PendingSettings() *api.PendingSettings {
 	newest := svc.Stable()
-	if r := svc.Running(); r != nil {
+	if r := svc.Running(); r != nil && r.StageIndex == 0 {
 		newest = r.Release
 	}
 	if newest == nil || proto.Equal(newest.Run, svc.Spec.Run) {
@@ -122,7 +122,7 @@ func (s *State) rollOutSettings(svc *Service, revision uint32) (*api.Rollout, er
 // their author ships. If they only rode along with somebody else's build and that failed, they still get theirs.
 func (svc *Service) settleSettingsRequest(r *api.Rollout) {
 	attempted := r.OrderedBy == svc.SettingsAuthor && r.Ending.Cause != api.Cause_CAUSE_OVERTAKEN
-	if r.SettingsRevision == svc.SettingsRevision && (attempted || r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED) {
+	if r.StageIndex == 0 && r.SettingsRevision == svc.SettingsRevision && (attempted || r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED) {
 		svc.SettingsRequested = nil
 	}
 }

@@ -10,6 +10,7 @@
 //   - no wave opens on a build that is not ready, and no rollout starts on one that is barred;
 //   - a canary run ends once, runs only a ready build that is not barred, passes only after a whole bake, and fails only
 //     on two hosts;
+//   - a release enters a stage only after its success in the one before, its soak and its approval, and never after a newer one;
 //   - a goal follows from its service's record, and every different goal has a higher epoch;
 //   - no release is taken from a host until the leader has seen the permits for it run out.
 //
@@ -251,7 +252,18 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_Fail:
 		return nil, s.fail(svc, cmd, kind.Fail)
 	case *api.Command_Rollback:
+		if len(svc.Stages) > 0 {
+			return s.rollBackStages(svc, cmd, kind.Rollback)
+		} else if kind.Rollback.GetStage() != "" {
+			return nil, reject(NotFound, "%s has no stages", svc.Name())
+		}
 		return s.rollback(svc, cmd, kind.Rollback)
+	case *api.Command_Approve:
+		return s.approve(svc, cmd.By, kind.Approve)
+	case *api.Command_EnterStage:
+		return s.enterStage(svc, kind.EnterStage)
+	case *api.Command_RegroupStages:
+		return nil, s.regroupStages(svc)
 	case *api.Command_LiftBar:
 		return nil, s.liftBarOnOrder(svc, cmd.By, kind.LiftBar)
 	case *api.Command_Steer:

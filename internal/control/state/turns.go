@@ -14,22 +14,27 @@ import (
 
 // turnAssignments keeps the waiting hosts as they are. In a rollback they are assigned the stable release like any other
 // host, so the bad one gets no permit. They are only allowed to leave it running.
-func (svc *Service) turnAssignments() []*api.Assignment {
+func (svc *Service) turnAssignments(stage int) []*api.Assignment {
 	t := svc.Turns
 	if t.GetWaiting() == nil {
 		return nil
 	}
-	return []*api.Assignment{{
-		Hosts: t.Waiting, Release: svc.Stable(), Fallback: svc.fallback(),
-		Leaving: t.Leaving, LeaveWithinMs: t.EndsFleetMs - t.BeganFleetMs,
-	}}
+	a := svc.stageAssignment(stage, t.Waiting)
+	if stage < svc.lastStage() {
+		a.Hosts = fleet.EncodeHosts(roaring.And(Hosts(t.Waiting), Hosts(svc.Stages[stage].Hosts)))
+	}
+	if a.Release != nil {
+		a.Leaving, a.LeaveWithinMs = t.Leaving, t.EndsFleetMs-t.BeganFleetMs
+	}
+	return []*api.Assignment{a}
 }
 
 // beginTurns makes every host wait, when a rollout opens its first wave. Hosts that run nothing yet have nothing to lose.
 func (s *State) beginTurns(svc *Service, r *api.Rollout) {
 	svc.Turns = nil
-	if fleet.BoundsSwitching(r.Policy) && svc.Stable() != nil && svc.Stable().Id != r.Release.Id {
-		svc.Turns = &api.Turns{Waiting: encodeIfAny(roaring.AndNot(s.Members(svc), s.Canaries(svc)))}
+	stage := int(r.StageIndex)
+	if stable := svc.StableIn(stage); fleet.BoundsSwitching(r.Policy) && stable != nil && stable.Id != r.Release.Id {
+		svc.Turns = &api.Turns{Waiting: encodeIfAny(roaring.AndNot(s.HostsIn(svc, stage), s.Canaries(svc)))}
 	}
 }
 
@@ -51,6 +56,7 @@ func (s *State) beginTurnsBack(svc *Service, r *api.Rollout, recall *api.Recall)
 		// Some hosts have yet to leave the release of the rollback before, whose deadline stands.
 		turns.Leaving = slices.Concat(turns.Leaving, earlier.Leaving)
 		turns.EndsFleetMs = min(turns.EndsFleetMs, earlier.EndsFleetMs)
+		waiting.Or(Hosts(earlier.Waiting))
 	} else {
 		waiting.AndNot(Hosts(earlier.GetWaiting())) // These never had their turn to run the release.
 	}

@@ -14,21 +14,28 @@ const keptGood = 2
 
 // good returns the releases known to have succeeded and not to have been withdrawn, newest first.
 func (m *Machine) good() (releases []*api.Release) {
-	if m.goal.Stable == nil || !fleet.Member(m.goal, m.Host) {
+	stable, fallback := fleet.Good(m.goal, m.assigned)
+	if stable == nil || !fleet.Member(m.goal, m.Host) {
 		return nil
 	}
 	// A release that was remembered as newer than the stable one has been rolled back, even if the goal does not list
 	// it as withdrawn.
 	remembered := m.memory.Good
-	remembered = remembered[1+slices.IndexFunc(remembered, sameRelease(m.goal.Stable)):]
+	remembered = remembered[1+slices.IndexFunc(remembered, sameRelease(stable)):]
 
-	releases = append(releases, m.goal.Stable)
-	for _, r := range append([]*api.Release{m.goal.Fallback}, remembered...) {
-		if r != nil && !slices.Contains(m.goal.Withdrawn, r.Build) && !includes(releases, r) {
+	releases = append(releases, stable)
+	for _, r := range append([]*api.Release{fallback}, remembered...) {
+		if r != nil && r.Sequence <= stable.Sequence && !slices.Contains(m.goal.Withdrawn, r.Build) && !includes(releases, r) {
 			releases = append(releases, r)
 		}
 	}
 	return releases
+}
+
+// stable returns the newest release that has succeeded in this host's stage, or nil.
+func (m *Machine) stable() *api.Release {
+	stable, _ := fleet.Good(m.goal, m.assigned)
+	return stable
 }
 
 func includes(releases []*api.Release, r *api.Release) bool {
@@ -59,7 +66,7 @@ func (m *Machine) known() []*api.Release {
 }
 
 // hasCandidate reports whether the host is assigned a release that has yet to succeed.
-func (m *Machine) hasCandidate() bool { return fleet.IsCandidate(m.goal, m.assigned.Release) }
+func (m *Machine) hasCandidate() bool { return fleet.HasCandidate(m.goal, m.assigned) }
 
 // staged returns the builds that the goal tells this host to fetch, most urgent first.
 func (m *Machine) staged() []*api.Stage { return slices.Concat(m.assigned.Stage, m.goal.Stage) }
@@ -124,7 +131,7 @@ func (m *Machine) Wants() (stages []*api.Stage) {
 	}
 	if r := m.assigned.Release; r != nil {
 		s := m.stage(r)
-		add(&api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: s.Base, ForGroup: s.ForGroup, Urgent: r.Id == m.goal.Stable.GetId()})
+		add(&api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: s.Base, ForGroup: s.ForGroup, Urgent: r.Id == m.stable().GetId()})
 	}
 	for _, s := range m.staged() {
 		add(s)
@@ -158,7 +165,8 @@ func (m *Machine) Keeps() (builds []string, ok bool) {
 		}
 	}
 	if fleet.Member(m.goal, m.Host) {
-		builds = append(builds, m.assigned.Fallback.GetBuild(), m.goal.Stable.GetBuild(), m.goal.Fallback.GetBuild())
+		stable, fallback := fleet.Good(m.goal, m.assigned)
+		builds = append(builds, m.assigned.Fallback.GetBuild(), stable.GetBuild(), fallback.GetBuild())
 	}
 	for _, p := range m.supervisor.Programs {
 		builds = append(builds, p.GetRelease().GetBuild())

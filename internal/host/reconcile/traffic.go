@@ -26,7 +26,7 @@ func (m *Machine) Traffic() *api.HostTraffic {
 // pastTraffic returns the recent requests of the newest good release that has served enough of them here, or nil. A
 // candidate's never count, since a bad one would make the next look good.
 func (m *Machine) pastTraffic() *api.RequestCounts {
-	for _, good := range slices.Concat([]*api.Release{m.goal.GetStable()}, m.memory.Good) {
+	for _, good := range slices.Concat([]*api.Release{m.stable()}, m.memory.Good) {
 		for _, t := range slices.Backward(m.supervisor.GetTraffic()) {
 			if t.Release == good.GetId() && traffic.Requests(t.Recent) >= traffic.MinPast {
 				return t.Recent

@@ -87,7 +87,7 @@ func (m *Machine) readAhead() {
 	}
 	for _, stage := range m.staged() {
 		build := stage.Build
-		inUse := build == m.want.GetBuild() || build == m.serving().Release.Build || build == m.goal.Stable.GetBuild()
+		inUse := build == m.want.GetBuild() || build == m.serving().Release.Build || build == m.stable().GetBuild()
 		if stage.SizeBytes >= readAheadBytes && !inUse && m.verificationOf(build) == nil && m.Holding(build).Whole {
 			m.verify(build, "it is large, and is staged for a later wave")
 			m.verificationOf(build).ahead = true

@@ -196,9 +196,9 @@ func (d *timeline) stepOf(signed *api.Signed, host uint32) step {
 	}
 	g := known.(*parsedGoal)
 	switch a := g.shares.Of(host); {
-	case fleet.IsCandidate(&g.Goal, a.Release) && a.AllHosts:
+	case fleet.HasCandidate(&g.Goal, a) && a.AllHosts:
 		return step{a.Release.Build, lastWave}
-	case fleet.IsCandidate(&g.Goal, a.Release):
+	case fleet.HasCandidate(&g.Goal, a):
 		return step{a.Release.Build, assigned}
 	case len(g.Stage) > 0 && g.Stage[0].Build != g.Stable.GetBuild():
 		return step{g.Stage[0].Build, staged}

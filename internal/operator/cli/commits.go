@@ -94,6 +94,7 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 		t.add(label, line)
 		label = ""
 	}
+	addCommitStages(t, found)
 	if run := commit.GetCanary(); run != nil {
 		t.add("Canaries", describeCanaryRun(run))
 	}

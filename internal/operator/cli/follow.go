@@ -175,7 +175,7 @@ func describeEnding(r *api.Rollout) string {
 		return text
 	}
 	text := fmt.Sprintf("Succeeded in %s: %d of %s healthy on %s.",
-		took, r.Ending.HealthyCount, count(r.HostCount, "host"), describeRelease(r.Release))
+		took, r.Ending.HealthyCount, count(r.HostCount, "host")+inStage(r), describeRelease(r.Release))
 	if len(r.Ending.Ignored) > 0 {
 		text += "\n" + r.Ending.Reason + "."
 	}

@@ -47,6 +47,8 @@ type plan struct {
 	MaxUnavailablePerRack string `json:"max_unavailable_per_rack"`
 	MayIgnore             int    `json:"may_ignore"`
 	IgnoreAfterMs         int64  `json:"ignore_after_ms"`
+	// Stages is absent for a service that has none. Otherwise each has the waves, and Waves is absent.
+	Stages []stagePlan `json:"stages,omitempty"`
 	// Settings lists how the run section differs from what hosts run.
 	Settings []settingChange `json:"settings"`
 }
@@ -140,6 +142,9 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 	p.MayIgnore, p.IgnoreAfterMs = fleet.MayIgnore(next.Policy, p.Hosts), next.Policy.IgnoreSilent.GetAfterMs()
 	p.Waves = waveSizes(&api.Rollout{Policy: next.Policy, HostCount: uint32(p.Hosts)})
 	p.BakesMs = next.Policy.BakeMs * int64(len(p.Waves))
+	if p.Stages = planStages(next, hosts); p.Stages != nil {
+		p.Waves = nil
+	}
 
 	// The estimate is the new bakes, plus the median time that past successes spent outside their bakes.
 	var overheads []int64
@@ -179,6 +184,9 @@ func (a *app) printPlan(p *plan) {
 	}
 	for i, hosts := range p.Waves {
 		t.addf("", "wave %d reaches %s", i+1, count(hosts, "host"))
+	}
+	for _, stage := range p.Stages {
+		t.add("Stage "+stage.Name, stage.String())
 	}
 	if p.MaxUnavailable > 0 {
 		t.addf("Switching", "at most %s at once", count(p.MaxUnavailable, "host"))

@@ -40,11 +40,11 @@ func outcome(r *api.Rollout) string {
 	case r.Ending == nil:
 		return "running: " + phase(r)
 	case r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED:
-		return "rolled back: " + r.Ending.Reason
+		return "rolled back" + inStage(r) + ": " + r.Ending.Reason
 	case r.Withdrawal != nil:
-		return "succeeded, then withdrawn by " + r.Withdrawal.OrderedBy
+		return "succeeded" + inStage(r) + ", then withdrawn by " + r.Withdrawal.OrderedBy
 	default:
-		return fmt.Sprintf("succeeded on %d/%d", r.Ending.HealthyCount, r.HostCount)
+		return fmt.Sprintf("succeeded on %d/%d%s", r.Ending.HealthyCount, r.HostCount, inStage(r))
 	}
 }
 
@@ -61,7 +61,7 @@ func (a *app) showCommand() *cobra.Command {
 
 func (a *app) printRollout(r *api.Rollout) {
 	t := newTable()
-	t.addf("Rollout", "%s of %s, to %s", r.Id, r.Service, count(r.HostCount, "host"))
+	t.addf("Rollout", "%s of %s, to %s%s", r.Id, r.Service, count(r.HostCount, "host"), inStage(r))
 	t.addf("Brings", "%s, %s", describeRelease(r.Release), size(r.Release.GetSizeBytes()))
 	t.add("Replaces", describeRelease(r.Previous))
 	t.add("Settings", describeRevision(r.Release))
@@ -124,6 +124,7 @@ func (a *app) rollbackCommand() *cobra.Command {
 		})
 	reasonFlag(c, &request.Reason)
 	c.Flags().StringVar(&request.Rollout, "rollout", "", "refuse unless this is the `rollout` that would be undone")
+	c.Flags().StringVar(&request.Stage, "stage", "", "undo what this `stage` is rolling out or runs, in every stage that has it")
 	return a.onService(c)
 }
 
@@ -140,6 +141,11 @@ func (a *app) printUndone(r *api.Rollout, now *api.GetServiceResponse) {
 	// A release that succeeded twice in a row is its own predecessor, so only the goal says where hosts are going.
 	back := cmp.Or(now.GetGoal().GetStable(), r.Previous)
 	switch {
+	case len(now.GetStages()) > 0:
+		a.printf("Took %s, and the later releases that contain it, out of every stage.", describeRelease(r.Release))
+		t := newTable()
+		addStages(t, now.Stages)
+		a.printf("%s", t)
 	case back.GetBuild() == r.Release.Build && back.GetId() != r.Release.Id:
 		a.printf("Undid rollout %s, which changed only the settings. Hosts stay on %s, and are returning to its earlier settings.",
 			r.Id, describeRelease(back))

@@ -147,7 +147,8 @@ func (a *app) printService(s *api.ServiceStatus) {
 	t := newTable()
 	t.add("Service", s.Service)
 	t.add("State", serviceState(s))
-	if s.StableBuild != "" {
+	addStages(t, s.Stages)
+	if s.StableBuild != "" && len(s.Stages) == 0 {
 		t.add("Stable", describeRelease(&api.Release{Build: s.StableBuild, Commit: s.StableCommit}))
 	}
 	if r := s.Rollout; r.GetEnding() != nil {
@@ -225,6 +226,7 @@ func phase(r *api.Rollout) string {
 	if open := len(r.Waves); open > 0 {
 		text = fmt.Sprintf("wave %d/%d", open, len(r.Policy.GetWavesPercent()))
 	}
+	text += inStage(r)
 	if r.PausedBy != "" {
 		text += ", paused by " + r.PausedBy
 	}

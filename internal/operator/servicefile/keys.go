@@ -19,6 +19,7 @@ func serviceFields(s *api.Service) fields {
 		"hosts":   func(v value) { s.Hosts = selector(v) },
 		"notify":  func(v value) { s.Notify = v.texts() },
 		"rollout": section(&s.Policy, rolloutFields),
+		"stages":  sections(&s.Stages, stageFields),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -150,11 +151,12 @@ type plan struct {
 	groupLayouts []*swarm.Layout
 }
 
-// groupsOf returns the encoded hosts of each named group in a goal, such as a group of canaries.
+// groupsOf returns the encoded hosts of each named group in a goal, such as a group of canaries. Stages are left out,
+// since they all fetch the same builds.
 func groupsOf(goal *api.Goal) map[string]string {
 	groups := map[string]string{}
 	for _, a := range goal.GetAssignments() {
-		if a.Group != "" {
+		if a.Group != "" && !strings.HasPrefix(a.Group, fleet.StageGroupPrefix) {
 			groups[a.Group] = string(a.Hosts)
 		}
 	}

@@ -23,11 +23,22 @@ type hostScore struct {
 
 func comparedCandidates(goal *api.Goal) (rollouts []string) {
 	for _, a := range goal.Assignments {
-		if goal.Traffic != nil && fleet.IsCandidate(goal, a.Release) && !slices.Contains(rollouts, a.Release.Rollout) {
+		if goal.Traffic != nil && fleet.HasCandidate(goal, a) && !slices.Contains(rollouts, a.Release.Rollout) {
 			rollouts = append(rollouts, a.Release.Rollout)
 		}
 	}
 	return rollouts
+}
+
+// controlFor returns the release that a candidate is compared with, which is the stable one of the candidate's stage.
+func controlFor(goal *api.Goal, candidate string) string {
+	for _, a := range goal.Assignments {
+		if a.Release.GetRollout() == candidate {
+			stable, _ := fleet.Good(goal, a)
+			return stable.GetId()
+		}
+	}
+	return ""
 }
 
 func (r *Relay) takeTraffic(now time.Duration, h *Host, reports []*api.HostTraffic) error {
@@ -50,7 +61,7 @@ func (p *part) score(now time.Duration, t *api.HostTraffic) {
 	goal, earlier := p.service.goal, p.scores
 	p.scores = nil
 	for _, candidate := range p.service.candidates {
-		if t.Rollout != candidate && t.Release != goal.Stable.GetId() {
+		if t.Rollout != candidate && t.Release != controlFor(goal, candidate) {
 			continue
 		}
 		i := slices.IndexFunc(earlier, func(s hostScore) bool { return s.candidate == candidate && s.serves == t.Rollout })

@@ -1,0 +1,239 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file decides when a release passes the gate of a stage. No rollout exists while it waits, so no deadline runs.
+
+// startNext decides what a service does when no rollout is running. Releases that are further along go first, unless the last
+// attempt at one has just failed: a stage that cannot succeed must not keep the first one from ever having a turn.
+func (s *service) startNext(svc *state.Service) decision {
+	if s.state.NeedsRegrouping(svc) {
+		return decision{command: &api.Command{Kind: &api.Command_RegroupStages{RegroupStages: &api.Done{}}}}
+	}
+	later, last := s.passGate(svc), svc.Latest()
+	justFailed := last.GetStageIndex() > 0 && last.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK
+	if later.command != nil && !justFailed {
+		return later
+	}
+	var first decision
+	if svc.SettingsWaiting() {
+		first = s.train.departWithSettings(svc)
+	} else {
+		first = s.train.depart(svc)
+	}
+	if first.command == nil && (later.command != nil || first.wait.what == "") {
+		return later
+	}
+	return first
+}
+
+// passGate lets one release into a stage, or says what the release that is furthest along is waiting for. Where several
+// may enter the same stage the newest does, and carries the changes of the others.
+func (s *service) passGate(svc *state.Service) (d decision) {
+	for stage, gate := range slices.Backward(svc.Stages) {
+		var oldest wait
+		for _, w := range slices.Backward(gate.Waiting) {
+			held := s.heldAtGate(svc, stage, w)
+			if held.what == "" {
+				enter := &api.EnterStage{Stage: uint32(stage), Sequence: w.Release.Sequence}
+				return decision{command: &api.Command{Kind: &api.Command_EnterStage{EnterStage: enter}}}
+			}
+			oldest = waitf("%s, before build %s enters stage %s", held.what, fleet.Short(w.Release.Build), svc.Spec.Stages[stage].Name).until(held.ends)
+		}
+		if d.wait.what == "" {
+			d.wait = oldest
+		}
+	}
+	return d
+}
+
+// heldAtGate returns what keeps a release from entering a stage. It is empty if nothing does.
+func (s *service) heldAtGate(svc *state.Service, stage int, w *api.WaitingRelease) wait {
+	if held := s.closedGate(svc, stage, w); held.what != "" {
+		return held
+	}
+	before := svc.Spec.Stages[stage-1].Name
+	switch failing := s.failingIn(svc, stage-1); {
+	case svc.FrozenBecause != "":
+		return waitf("an operator to thaw it (%s)", svc.FrozenBecause)
+	case svc.Running() != nil:
+		return waitf("rollout %s to end", svc.Running().Id)
+	case s.state.CountedIn(svc, stage).IsEmpty():
+		return waitf("a host to match the stage")
+	case !s.hadTimeForReports():
+		return waitf("hosts to report to the new leader")
+	case svc.Spec.Stages[stage].SoakMs > 0 && count(failing) > fleet.MayBeMissing(count(s.state.CountedIn(svc, stage-1))):
+		return waitf("stage %s to recover (its build keeps failing on %s)", before, strings.Join(s.someNames(failing), ", "))
+	}
+	if shortage := s.train.hostShortageIn(svc, stage); shortage != "" {
+		return waitf("hosts to return or be excluded: %s", shortage)
+	}
+	if pause := pauseBeforeReentry(svc, stage); s.now() < pause.ends {
+		return pause
+	}
+	return wait{}
+}
+
+// closedGate returns the conditions of the service file that a release has yet to meet.
+func (s *service) closedGate(svc *state.Service, stage int, w *api.WaitingRelease) (held wait) {
+	var unmet []string
+	spec := svc.Spec.Stages[stage]
+	if ends := fleet.Millis(svc.SoakEndsMs(stage, w)); s.now() < ends {
+		unmet, held.ends = append(unmet, fmt.Sprintf("the end of a soak of %v", fleet.Millis(spec.SoakMs))), ends
+	}
+	if svc.NeedsApproval(stage, w) {
+		unmet, held.ends = append(unmet, "an approval"), 0
+	}
+	if open, err := fleet.WindowIsOpen(spec.Window, time.UnixMilli(s.stamp.WallUnixMs)); err != nil {
+		unmet, held.ends = append(unmet, fmt.Sprintf("a window that can open (%v)", err)), 0
+	} else if !open {
+		unmet, held.ends = append(unmet, "the window "+fleet.DescribeWindow(spec.Window)), 0
+	}
+	held.what = strings.Join(unmet, " and ")
+	return held
+}
+
+// failingIn returns the counted hosts of a stage that cannot keep its stable release alive.
+func (s *service) failingIn(svc *state.Service, stage int) *roaring.Bitmap {
+	stable := svc.StableIn(stage)
+	failing := roaring.Or(s.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, stable.GetRollout()),
+		s.reports.hosts(svc.Name(), api.Fact_KIND_GAVE_UP, stable.GetRollout()))
+	failing.AndNot(s.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.GetId()))
+	return roaring.And(failing, s.state.CountedIn(svc, stage))
+}
+
+// pauseBeforeReentry returns the wait that follows a stage's last rollout, if that ended without a success or a verdict.
+func pauseBeforeReentry(svc *state.Service, stage int) wait {
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if int(r.StageIndex) != stage {
+			continue
+		}
+		switch ended := fleet.Millis(r.Ending.GetEnded().GetFleetMs()); r.Ending.GetCause() {
+		case api.Cause_CAUSE_STALLED:
+			return waitf("a second try (%s)", r.Ending.Reason).until(ended + stalledPause)
+		case api.Cause_CAUSE_DEADLINE:
+			return waitf("a short pause before the stage is tried again").until(ended + retryPause)
+		}
+		break
+	}
+	return wait{}
+}
+
+// stagesTakingTurns returns the hosts of every stage in which hosts take turns. A bound that is a share is a share of these.
+func (t *term) stagesTakingTurns(svc *state.Service) *roaring.Bitmap {
+	all, taking := roaring.New(), roaring.Or(state.Hosts(svc.Turns.Waiting), state.Hosts(svc.Turns.Admitted))
+	for stage := range max(1, len(svc.Stages)) {
+		if hosts := t.state.HostsIn(svc, stage); hosts.Intersects(taking) {
+			all.Or(hosts)
+		}
+	}
+	return all
+}
+
+// reportedOfStable returns the hosts that report a fact about the stable release of their own stage.
+func (t *term) reportedOfStable(svc *state.Service, kind api.Fact_Kind, subject func(*api.Release) string) *roaring.Bitmap {
+	all := roaring.New()
+	for stage := range max(1, len(svc.Stages)) {
+		all.Or(roaring.And(t.state.HostsIn(svc, stage), t.reports.hosts(svc.Name(), kind, subject(svc.StableIn(stage)))))
+	}
+	return all
+}
+
+// Stages says what each of a service's stages runs, and what is waiting at its gate. The caller may keep the answer.
+func (s statusReader) Stages(svc *state.Service) (stages []*api.StageStatus) {
+	for i, gate := range svc.Stages {
+		status := &api.StageStatus{
+			Name: svc.Spec.Stages[i].Name, Hosts: uint32(count(roaring.AndNot(s.state.HostsIn(svc, i), s.state.Canaries(svc)))),
+			StableBuild: svc.StableIn(i).GetBuild(), StableCommit: svc.StableIn(i).GetCommit(),
+		}
+		var entering uint64
+		if r := svc.Running(); r != nil && int(r.StageIndex) == i {
+			status.Rollout, entering = r.Id, r.Release.Sequence
+		}
+		for _, w := range gate.Waiting {
+			if w.Release.Sequence > entering {
+				status.Waiting = append(status.Waiting, s.gateStatus(svc, i, w))
+			}
+		}
+		stages = append(stages, status)
+	}
+	return stages
+}
+
+func (s statusReader) gateStatus(svc *state.Service, stage int, w *api.WaitingRelease) *api.GateStatus {
+	status := &api.GateStatus{
+		Build: w.Release.Build, Commit: w.Release.Commit, Rollout: w.Release.Rollout, Since: w.Since,
+		WaitingFor:    s.service(svc.Name()).heldAtGate(svc, stage, w).what,
+		NeedsApproval: svc.NeedsApproval(stage, w), ApprovedBy: w.ApprovedBy,
+	}
+	if status.WaitingFor == "" {
+		status.WaitingFor = "its turn"
+	}
+	if ends := svc.SoakEndsMs(stage, w); s.now() < fleet.Millis(ends) {
+		status.SoakEndsFleetMs = ends
+	}
+	return status
+}
+
+// gateMark changes when a soak ends or a window opens or closes, neither of which changes the replicated state.
+func (s *service) gateMark(svc *state.Service) (mark string) {
+	for stage, gate := range svc.Stages {
+		for _, w := range gate.Waiting {
+			mark += s.closedGate(svc, stage, w).what + "\n"
+		}
+	}
+	return mark
+}
+
+// followThroughStages adds to an answer how far the commit has come in each stage. It is live only once the last has it.
+func (s statusReader) followThroughStages(where *api.GetCommitResponse, svc *state.Service, c *api.Commit) {
+	shipped, firstBehind := where.Stage == "live", true
+	for i, spec := range svc.Spec.Stages {
+		in := &api.CommitInStage{Name: spec.Name, State: "not_reached"}
+		where.Stages = append(where.Stages, in)
+		if shipped {
+			s.placeInStage(in, svc, i, svc.ShippedAs(c))
+		} else if i == 0 && where.Stage == "rolling_out" {
+			in.State, in.Build = "rolling_out", svc.Running().Release.Build
+		}
+		if !shipped || in.State == "live" || !firstBehind {
+			continue
+		}
+		firstBehind = false
+		if in.State == "rolling_out" {
+			where.Stage, where.Rollout = "rolling_out", svc.Running().Id
+			where.Explanation = fmt.Sprintf("rollout %s is taking it to stage %s", where.Rollout, spec.Name)
+		} else {
+			where.Stage = "at_gate"
+			where.Explanation = fmt.Sprintf("it is at the gate of stage %s, waiting for %s", spec.Name, in.WaitingFor)
+		}
+	}
+}
+
+// placeInStage says where the oldest release from a given sequence on is, with respect to one stage.
+func (s statusReader) placeInStage(in *api.CommitInStage, svc *state.Service, stage int, sequence uint64) {
+	stable, running, waiting := svc.StableIn(stage), svc.Running(), svc.Stages[stage].Waiting
+	carrier := slices.IndexFunc(waiting, func(w *api.WaitingRelease) bool { return w.Release.Sequence >= sequence })
+	switch {
+	case stage == 0 || stable != nil && stable.Sequence >= sequence:
+		in.State, in.Build = "live", stable.GetBuild()
+	case running != nil && int(running.StageIndex) == stage && running.Release.Sequence >= sequence:
+		in.State, in.Build = "rolling_out", running.Release.Build
+	case carrier >= 0:
+		gate := s.gateStatus(svc, stage, waiting[carrier])
+		in.State, in.Build, in.WaitingFor, in.NeedsApproval = "at_gate", gate.Build, gate.WaitingFor, gate.NeedsApproval
+	default:
+		in.WaitingFor = "the next release to succeed in stage " + svc.Spec.Stages[stage-1].Name
+	}
+}

@@ -1,0 +1,333 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file moves releases through a service's stages. Each stage has its own hosts and its own good releases, and each
+// rollout is for one stage. Commits, ships, settings and canaries all lead into the first. A service without stages
+// behaves as if it had one, at position 0.
+
+// maxWaiting limits the releases at one gate, because every member keeps their builds on its disk.
+const maxWaiting = 3
+
+// GoodIn returns the releases that succeeded in a stage and were not withdrawn, newest first.
+func (svc *Service) GoodIn(stage int) []*api.Release { return *svc.goodList(stage) }
+
+func (svc *Service) goodList(stage int) *[]*api.Release {
+	if stage == 0 {
+		return &svc.Good
+	}
+	return &svc.Stages[stage].Good
+}
+
+// StableIn returns the release that a stage runs between rollouts, or nil.
+func (svc *Service) StableIn(stage int) *api.Release { return at(svc.GoodIn(stage), 0) }
+
+func (svc *Service) lastStage() int { return max(0, len(svc.Stages)-1) }
+
+// stageNamed returns the position of a stage.
+func (svc *Service) stageNamed(name string) (int, error) {
+	i := slices.IndexFunc(svc.Spec.Stages, func(stage *api.RolloutStage) bool { return stage.Name == name })
+	if i < 0 {
+		return 0, reject(NotFound, "%[1]s has no stage called %[2]q: see `fleetwave status %[1]s`", svc.Name(), name)
+	}
+	return i, nil
+}
+
+// StageGroup names the permit group of a stage's hosts.
+func (svc *Service) StageGroup(stage int) string {
+	if stage == svc.lastStage() {
+		return ""
+	}
+	return fleet.StageGroupPrefix + svc.Spec.Stages[stage].Name
+}
+
+// HostsIn returns the members that follow a stage. A new host follows the last stage until the stages are regrouped.
+func (s *State) HostsIn(svc *Service, stage int) *roaring.Bitmap {
+	if stage < svc.lastStage() {
+		return roaring.And(s.Members(svc), Hosts(svc.Stages[stage].Hosts))
+	}
+	hosts := s.Members(svc).Clone()
+	for _, earlier := range svc.Stages[:stage] {
+		hosts.AndNot(Hosts(earlier.Hosts))
+	}
+	return hosts
+}
+
+// CountedIn returns the hosts that a rollout in a stage would count.
+func (s *State) CountedIn(svc *Service, stage int) *roaring.Bitmap {
+	countable := s.countableIn(svc, stage)
+	return roaring.AndNot(countable, svc.ignoredAmong(countable))
+}
+
+func (s *State) countableIn(svc *Service, stage int) *roaring.Bitmap {
+	return roaring.And(s.Countable(svc), s.HostsIn(svc, stage))
+}
+
+// NeedsRegrouping reports whether some host follows another stage than the one that its labels call for.
+func (s *State) NeedsRegrouping(svc *Service) bool {
+	s.Members(svc)
+	for i, stage := range svc.Stages[:svc.lastStage()] {
+		if !Hosts(stage.Hosts).Equals(svc.selected[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *State) regroupStages(svc *Service) error {
+	if r := svc.Running(); r != nil {
+		return reject(Conflict, "hosts cannot change their stage while rollout %s is counting them", r.Id)
+	}
+	s.Members(svc)
+	for i, stage := range svc.Stages[:svc.lastStage()] {
+		stage.Hosts = fleet.EncodeHosts(svc.selected[i])
+	}
+	return nil
+}
+
+// forgetMembers makes the next call of Members match every host against the service file again.
+func (svc *Service) forgetMembers() {
+	svc.members, svc.canaries, svc.membersVersion = roaring.New(), roaring.New(), 0
+	svc.selected = nil
+	for range svc.Spec.GetStages() {
+		svc.selected = append(svc.selected, roaring.New())
+	}
+}
+
+func sameStageName(a, b *api.RolloutStage) bool { return a.Name == b.Name }
+
+// checkNewStages rejects a change to the stages that would take a release to hosts that no rollout has counted.
+func (svc *Service) checkNewStages(next []*api.RolloutStage) error {
+	sameHosts := func(a, b *api.RolloutStage) bool { return sameStageName(a, b) && proto.Equal(a.Hosts, b.Hosts) }
+	if r := svc.Running(); r != nil && !slices.EqualFunc(svc.Spec.Stages, next, sameHosts) {
+		return reject(Conflict, "the stages of %s cannot change while rollout %s is counting their hosts: "+
+			"freeze the service, and wait for it or abort it", svc.Name(), r.Id)
+	}
+	for i := range svc.Stages {
+		if svc.StableIn(i).GetId() != svc.Stable().GetId() && !slices.EqualFunc(svc.Spec.Stages, next, sameStageName) {
+			return reject(Conflict, "stages cannot be added to %s, removed or renamed while they run different releases: "+
+				"let the newest reach the last stage, or roll it back", svc.Name())
+		}
+	}
+	return nil
+}
+
+// setStages gives the service a record for each of these stages. New stages all begin with the last one's good releases.
+func (svc *Service) setStages(next []*api.RolloutStage) {
+	if len(svc.Stages) == len(next) && slices.EqualFunc(svc.Spec.Stages, next, sameStageName) {
+		return
+	}
+	good := svc.GoodIn(svc.lastStage())
+	svc.Stages = nil
+	for i := range max(1, len(next)) {
+		if len(next) > 0 {
+			svc.Stages = append(svc.Stages, &api.StageRecord{})
+		}
+		*svc.goodList(i) = slices.Clone(good)
+	}
+}
+
+// stageAssignment gives some of a stage's hosts its stable release.
+func (svc *Service) stageAssignment(stage int, hosts []byte) *api.Assignment {
+	return &api.Assignment{
+		Hosts: hosts, Group: svc.StageGroup(stage), Good: svc.goodIfAhead(stage),
+		Release: svc.StableIn(stage), Fallback: at(svc.GoodIn(stage), 1),
+	}
+}
+
+// goodIfAhead returns what an assignment must say about a stage's good releases. The goal itself has the last stage's.
+func (svc *Service) goodIfAhead(stage int) *api.GoodReleases {
+	if stage == svc.lastStage() {
+		return nil
+	}
+	return &api.GoodReleases{Stable: svc.StableIn(stage), Fallback: at(svc.GoodIn(stage), 1)}
+}
+
+// waveAssignment gives the running rollout's release to the hosts of its open waves.
+func (svc *Service) waveAssignment(r *api.Rollout) *api.Assignment {
+	stage := int(r.StageIndex)
+	a := svc.stageAssignment(stage, svc.WaveHosts)
+	a.Release, a.Fallback = r.Release, svc.StableIn(stage)
+	if InLastWave(r) && stage < svc.lastStage() {
+		a.Hosts = svc.Stages[stage].Hosts
+	} else {
+		a.AllHosts = InLastWave(r)
+	}
+	return a
+}
+
+// nextSequence numbers a release that is entering the first stage. It is zero if the service has never had stages.
+func (svc *Service) nextSequence() uint64 {
+	if len(svc.Stages) == 0 && svc.LastSequence == 0 {
+		return 0
+	}
+	return svc.LastSequence + 1
+}
+
+// recordSuccess makes a release the stable one of its rollout's stage, and sends it on to the next gate. Older releases at
+// the gate behind it are done with, since it carries their changes.
+func (svc *Service) recordSuccess(r *api.Rollout) {
+	stage, good := int(r.StageIndex), svc.goodList(int(r.StageIndex))
+	*good = slices.DeleteFunc(*good, func(old *api.Release) bool { return old.Id == r.Release.Id })
+	*good = slices.Insert(*good, 0, r.Release)
+	svc.leaveGate(r)
+	if stage == svc.lastStage() {
+		return
+	}
+	gate := svc.Stages[stage+1]
+	if len(gate.Waiting) >= maxWaiting {
+		// The newcomer replaces the newest that nobody has approved. The oldest stay, or no soak would ever end.
+		drop := 0
+		for i, w := range gate.Waiting {
+			if w.ApprovedBy == "" {
+				drop = i
+			}
+		}
+		gate.Waiting = slices.Delete(gate.Waiting, drop, drop+1)
+	}
+	gate.Waiting = append(gate.Waiting, &api.WaitingRelease{Release: r.Release, Since: r.Ending.Ended})
+}
+
+// leaveGate takes a rollout's release, and the older ones, away from the gate of its stage.
+func (svc *Service) leaveGate(r *api.Rollout) {
+	if r.StageIndex > 0 {
+		gate := svc.Stages[r.StageIndex]
+		gate.Waiting = slices.DeleteFunc(gate.Waiting, func(w *api.WaitingRelease) bool { return w.Release.Sequence <= r.Release.Sequence })
+	}
+}
+
+// NeedsApproval reports whether a release at a stage's gate has yet to be approved.
+func (svc *Service) NeedsApproval(stage int, w *api.WaitingRelease) bool {
+	return svc.Spec.Stages[stage].Approval && w.ApprovedBy == ""
+}
+
+// SoakEndsMs returns the fleet time at which a release at a stage's gate has soaked for long enough.
+func (svc *Service) SoakEndsMs(stage int, w *api.WaitingRelease) int64 {
+	return w.Since.FleetMs + svc.Spec.Stages[stage].SoakMs
+}
+
+// enterStage starts a rollout of a release that has passed a gate. The window is left to the leader, because controllers
+// of different versions may have different rules for a time zone.
+func (s *State) enterStage(svc *Service, enter *api.EnterStage) (*api.Rollout, error) {
+	stage := int(enter.Stage)
+	waiting := at(svc.Stages, stage).GetWaiting()
+	w := at(waiting, slices.IndexFunc(waiting, func(w *api.WaitingRelease) bool { return w.Release.Sequence == enter.Sequence }))
+	switch {
+	case w == nil || svc.NeedsApproval(stage, w) || s.data.Now.FleetMs < svc.SoakEndsMs(stage, w):
+		return nil, reject(Conflict, "release %d of %s has not passed the gate of stage %d", enter.Sequence, svc.Name(), stage+1)
+	case svc.Running() != nil || svc.FrozenBecause != "":
+		return nil, reject(Conflict, "%s is frozen, or has a running rollout", svc.Name())
+	}
+	r, err := s.newRolloutIn(svc, stage, "stages", svc.Build(w.Release.Build), nil)
+	if err != nil {
+		return nil, err
+	}
+	r.Release = proto.CloneOf(w.Release)
+	r.Release.Rollout, r.ApprovedBy = r.Id, w.ApprovedBy
+	r.SettingsRevision, r.SettingsWithheld = r.Release.SettingsRevision, false
+	r.ChosenBecause = "it succeeded in stage " + svc.Spec.Stages[stage-1].Name + suffix(", and was approved by ", w.ApprovedBy)
+	svc.Rollouts = append(svc.Rollouts, r)
+	return r, nil
+}
+
+// ShippedAs returns the sequence of the first release that brought a commit to the first stage. It is zero if that was too
+// long ago, or before there were stages.
+func (svc *Service) ShippedAs(c *api.Commit) uint64 {
+	return svc.rollout(c.ShippedIn).GetRelease().GetSequence()
+}
+
+func (svc *Service) rollout(id string) *api.Rollout {
+	return at(svc.Rollouts, slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == id }))
+}
+
+func (s *State) approve(svc *Service, by string, req *api.ApproveRequest) (*api.Rollout, error) {
+	stage, w, err := svc.findUnapproved(req)
+	if err != nil {
+		return nil, err
+	}
+	w.ApprovedBy = by
+	s.record(by, "approved build %s%s of %s for stage %s%s", fleet.Short(w.Release.Build),
+		suffix(", of commit ", fleet.Short(w.Release.Commit)), svc.Name(), svc.Spec.Stages[stage].Name, suffix(": ", req.Reason))
+	return cmp.Or(svc.rollout(w.Release.Rollout), svc.Latest()), nil
+}
+
+// findUnapproved returns the waiting release that an approval is about, and the stage that it is waiting for.
+func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *api.WaitingRelease, err error) {
+	if _, err := svc.stageNamed(req.Stage); err != nil && req.Stage != "" {
+		return 0, nil, err
+	}
+	var commit *api.Commit
+	if req.Commit != "" {
+		if commit, err = svc.FindCommit(req.Commit); err != nil {
+			return 0, nil, err
+		}
+	}
+	for i, gate := range svc.Stages {
+		w := at(gate.Waiting, slices.IndexFunc(gate.Waiting, func(w *api.WaitingRelease) bool {
+			hasCommit := commit == nil || commit.ShippedIn != "" && svc.ShippedAs(commit) <= w.Release.Sequence
+			return svc.NeedsApproval(i, w) && hasCommit &&
+				strings.HasPrefix(w.Release.Build, req.Build) && strings.HasPrefix(w.Release.Rollout, req.Rollout)
+		}))
+		switch name := svc.Spec.Stages[i].Name; {
+		case w == nil || req.Stage != "" && req.Stage != name:
+		case found != nil:
+			return 0, nil, reject(Conflict, "stages %s and %s of %s both wait for an approval: choose one with --stage",
+				svc.Spec.Stages[stage].Name, name, svc.Name())
+		default:
+			stage, found = i, w
+		}
+	}
+	if found == nil {
+		return 0, nil, reject(Conflict, "no such release of %[1]s is waiting for an approval: see `fleetwave status %[1]s`", svc.Name())
+	}
+	return stage, found, nil
+}
+
+// trimGoodReleases applies the retention policy to every stage. A stage keeps whatever the later ones have or wait for, so
+// the first stage's list has every release that the service may still run. One that has left that list was withdrawn or
+// barred, and so leaves the others too.
+func (svc *Service) trimGoodReleases() {
+	gone := func(r *api.Release) bool {
+		return !slices.ContainsFunc(svc.Good, func(good *api.Release) bool { return good.Id == r.Id })
+	}
+	neededLater := map[string]bool{}
+	for stage := svc.lastStage(); stage >= 0; stage-- {
+		var kept []*api.Release
+		for _, r := range svc.GoodIn(stage) {
+			if !gone(r) && (len(kept) < keptGoodReleases || neededLater[r.Id]) {
+				kept, neededLater[r.Id] = append(kept, r), true
+			}
+		}
+		*svc.goodList(stage) = kept
+		if stage > 0 {
+			gate := svc.Stages[stage]
+			gate.Waiting = slices.DeleteFunc(gate.Waiting, func(w *api.WaitingRelease) bool { return gone(w.Release) })
+			for _, w := range gate.Waiting {
+				neededLater[w.Release.Id] = true
+			}
+		}
+	}
+}
+
+// laterReleases returns what the stages after the first run or are waiting for, oldest first.
+func (svc *Service) laterReleases() (releases []*api.Release) {
+	for stage := svc.lastStage(); stage > 0; stage-- {
+		if stable := svc.StableIn(stage); stable != nil {
+			releases = append(releases, stable)
+		}
+		for _, w := range svc.Stages[stage].Waiting {
+			releases = append(releases, w.Release)
+		}
+	}
+	return releases
+}

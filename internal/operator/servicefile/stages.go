@@ -1,0 +1,51 @@
+package servicefile
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+func stageFields(s *api.RolloutStage) fields {
+	return fields{
+		"name":     text(&s.Name),
+		"hosts":    func(v value) { s.Hosts = selector(v) },
+		"soak":     func(v value) { s.SoakMs = v.millis(0) },
+		"approval": func(v value) { s.Approval = v.oneOf("true", "false") == "true" },
+		"window":   section(&s.Window, windowFields),
+	}
+}
+
+func windowFields(w *api.Window) fields {
+	return fields{
+		"days": func(v value) {
+			var names []string
+			for day := range uint32(7) {
+				names = append(names, fleet.DayName(day))
+			}
+			for _, item := range v.items() {
+				w.Days = append(w.Days, uint32(slices.Index(names, item.oneOf(names...))))
+			}
+		},
+		"from": timeOfDay(&w.FromMinute),
+		"to":   timeOfDay(&w.ToMinute),
+		"zone": func(v value) {
+			w.Zone = v.text()
+			if _, err := time.LoadLocation(w.Zone); err != nil || w.Zone == "Local" {
+				v.complain("is %q, and must be a time zone such as Europe/Paris", w.Zone)
+			}
+		},
+	}
+}
+
+func timeOfDay(minutes *uint32) func(value) {
+	return func(v value) {
+		at, err := time.Parse("15:04", v.text())
+		if err != nil {
+			v.complain("is %q, and must be a time of day between 00:00 and 23:59", v.text())
+		}
+		*minutes = uint32(60*at.Hour() + at.Minute())
+	}
+}
