@@ -48,6 +48,7 @@ type checker struct {
 	// crashed has every program that has crashed, and blamed the culprits that have been checked.
 	crashed map[hostAndBuild]bool
 	blamed  map[string]bool
+	order   stageOrder
 }
 
 // A watched is what the checker knows of one rollout.
@@ -131,6 +132,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 		c.checkOnBranch(r)
 	}
 	c.checkCulprits()
+	c.checkStages(cmd, result.Rollout)
 	switch kind := cmd.Kind.(type) {
 	case *api.Command_EndCanaryRun:
 		c.checkCanaryEnding(kind.EndCanaryRun)
@@ -172,6 +174,9 @@ func (c *checker) checkSuccess(r *api.Rollout) {
 	c.succeeded[r.Release.Build] = true
 	decidedAt := c.watching(r.Id).successAt
 	for _, h := range w.hosts {
+		if h.stage() != int(r.StageIndex) {
+			continue
+		}
 		if h.isCanary() {
 			if !slices.Contains(r.Ending.Canaries, h.Name) {
 				w.violate("P6", "rollout %s does not name the canary %s", r.Id, h.Name)
@@ -311,6 +316,7 @@ func (c *checker) assigns(h *host, release *api.Release) bool {
 // checkActivation looks at a start or a switch, as it happens.
 func (c *checker) checkActivation(h *host, release *api.Release, known *api.Goal, cutOff bool) {
 	c.w.counts.Activations++
+	c.checkStageOrder(h, release)
 	switch lastGood := c.succeeded[release.Build] && !slices.Contains(known.GetWithdrawn(), release.Build); {
 	case cutOff && lastGood && release.Build != c.knownToAll:
 		c.w.counts.CutOffStarts++
@@ -390,6 +396,9 @@ func (c *checker) unconverged() string {
 		if seen.seenRunning && seen.ending == nil {
 			return fmt.Sprintf("rollout %s has no ending to show", seen.id)
 		}
+	}
+	if svc.Goal.Stable.GetId() != svc.Stable().GetId() {
+		return "the last stage has not had the newest release"
 	}
 	for _, h := range w.hosts {
 		if h.serving().GetRelease().GetId() != svc.Stable().GetId() {

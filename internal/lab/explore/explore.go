@@ -44,7 +44,7 @@ type Report struct {
 // Counts says how much a run exercised.
 type Counts struct {
 	Faults, Elections, LossyElections, Successes, Rollbacks, Withdrawals, Activations, CutOffStarts, StopsFirst int
-	Reverts, CanaryPasses, CanaryFailures, Turns                                                                int
+	Reverts, CanaryPasses, CanaryFailures, Turns, StageEntries, LateVerdicts                                    int
 }
 
 // Add adds another run's counts.
@@ -54,20 +54,22 @@ func (c *Counts) Add(d Counts) {
 		c.Rollbacks + d.Rollbacks, c.Withdrawals + d.Withdrawals, c.Activations + d.Activations, c.CutOffStarts + d.CutOffStarts,
 		c.StopsFirst + d.StopsFirst, c.Reverts + d.Reverts, c.CanaryPasses + d.CanaryPasses, c.CanaryFailures + d.CanaryFailures,
 		c.Turns + d.Turns,
+		c.StageEntries + d.StageEntries, c.LateVerdicts + d.LateVerdicts,
 	}
 }
 
 func (c Counts) String() string {
 	return fmt.Sprintf("%d faults, %d elections (%d lost entries), %d successes, %d rollbacks, %d withdrawals, "+
-		"%d activations (%d while cut off), %d stops that made way, %d reverts, %d canary passes and %d failures, %d turns",
+		"%d activations (%d while cut off), %d stops that made way, %d reverts, %d canary passes and %d failures, %d turns, "+
+		"%d entries to later stages and %d verdicts there",
 		c.Faults, c.Elections, c.LossyElections, c.Successes, c.Rollbacks, c.Withdrawals, c.Activations, c.CutOffStarts, c.StopsFirst,
-		c.Reverts, c.CanaryPasses, c.CanaryFailures, c.Turns)
+		c.Reverts, c.CanaryPasses, c.CanaryFailures, c.Turns, c.StageEntries, c.LateVerdicts)
 }
 
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.
 func Run(seed uint64, trace io.Writer) Report {
 	w := newRun(seed, trace)
-	w.populate(revertsCulprits(seed), hasCanaries(seed))
+	w.populate(revertsCulprits(seed), hasCanaries(seed), hasStages(seed))
 	if seed >= FirstStopFirstSeed {
 		service := proto.CloneOf(w.service().Spec)
 		if seed >= FirstTurnsSeed {
@@ -109,13 +111,15 @@ func (w *run) storm(length time.Duration, atTheEnd func()) {
 }
 
 func (w *run) converge() {
+	w.converging = true
+	defer func() { w.converging = false }()
 	if !w.runUntil(convergeWithin, func() bool { return w.checker.unconverged() == "" }) && !w.failed() {
 		w.violate("P9", "%v after the last fault, %s", convergeWithin, w.checker.unconverged())
 	}
 }
 
 // populate draws the fleet. Now and then it is large enough for a rollout to succeed although one host is missing.
-func (w *run) populate(reverts, canaries bool) {
+func (w *run) populate(reverts, canaries, stages bool) {
 	hosts := 3 + w.Random.IntN(8)
 	if w.chance(0.01) {
 		hosts = 200
@@ -157,6 +161,9 @@ func (w *run) populate(reverts, canaries bool) {
 		Run:    &api.Run{Command: []string{"./server"}, Health: &api.Health{StartTimeoutMs: 5000}},
 		Source: &api.Source{Repository: "repository", BuildCommand: "make", Output: "server"},
 	}}}
+	if stages {
+		define.GetApplyService().Stages = w.drawStages()
+	}
 	repository, builders := world.Repository(w.people), 1
 	if reverts {
 		w.revertCulprits(define.GetApplyService().Source)

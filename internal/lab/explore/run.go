@@ -37,7 +37,9 @@ type run struct {
 	checker   *checker
 
 	// storming is set while faults and orders are being drawn.
-	storming     bool
+	storming bool
+	// converging is set while the fleet is required to ship every commit.
+	converging   bool
 	activeFaults int
 	// calmSince is when a fault was last undone.
 	calmSince time.Duration
@@ -117,7 +119,10 @@ func (w *run) Latency(_, _ *world.Process) time.Duration {
 }
 
 // Behaviour has a program that crashes after it is ready do so within the shortest bake.
-func (w *run) Behaviour(_ *world.Host, build string) scenario.Behaviour {
+func (w *run) Behaviour(h *world.Host, build string) scenario.Behaviour {
+	if w.hidesDefect(w.hostNamed[h.Name], build) {
+		return scenario.Behaviour{Kind: healthy}
+	}
 	return scenario.Behaviour{Kind: w.people.behaviours[build], S: scenario.Seconds(w.between(0, 700*ms).Seconds())}
 }
 

@@ -42,6 +42,16 @@ var Bugs = []Bug{
 		Check: scenario("dead-relays"),
 	},
 	{
+		Name: "skip-the-approval", Promise: "P4", What: "a release enters a stage that needs an approval without one",
+		Edits: []Edit{{"internal/control/state/stages.go", `.Approval && w.ApprovedBy == ""`, ".Approval && false"}},
+		Check: []string{"explore", "--first", "125000000", "--seeds", "10"},
+	},
+	{
+		Name: "keep-the-later-builds", Promise: "P5", What: "a bad build leaves every stage, but the later builds that contain it stay",
+		Edits: []Edit{{"internal/control/state/withdrawal.go", "r.Sequence > bad.Sequence && !older[r.Build]", "false"}},
+		Check: []string{"explore", "--first", "125000000", "--seeds", "40"},
+	},
+	{
 		Name: "candidate-when-cut-off", Promise: "P5", What: "a cut-off host that reboots starts its candidate",
 		Edits: []Edit{{
 			"internal/host/reconcile/choose.go", "m.want, m.withoutPermit = good, true",

@@ -1,0 +1,145 @@
+package explore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// FirstStageSeed is where, in each two hundred and fifty million seeds, those begin in which the service has stages.
+const FirstStageSeed = 125_000_000
+
+func hasStages(seed uint64) bool { return seed%(2*FirstStageSeed) >= FirstStageSeed }
+
+// stageOrder is what the checker has seen of a service's stages. It is empty for a service that has none.
+type stageOrder struct {
+	stages []*api.RolloutStage
+	// succeededAt is when a release first succeeded in a stage, and approved has those that people have approved for one.
+	succeededAt map[releaseInStage]time.Duration
+	approved    map[releaseInStage]bool
+}
+
+type releaseInStage struct {
+	release string
+	stage   int
+}
+
+// drawStages makes a stage of each region. The second follows a soak, and the third an approval.
+func (w *run) drawStages() []*api.RolloutStage {
+	region := func(i int) *api.Selector {
+		return &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{fmt.Sprint("region-", i)}}}}
+	}
+	w.checker.order = stageOrder{
+		stages: []*api.RolloutStage{
+			{Name: "first", Hosts: region(0)},
+			{Name: "second", Hosts: region(1), SoakMs: pick(w, []int64{0, 2000, 10_000})},
+			{Name: "third", Approval: true},
+		},
+		succeededAt: map[releaseInStage]time.Duration{}, approved: map[releaseInStage]bool{},
+	}
+	w.every(4*time.Second, w.tendGates)
+	return w.checker.order.stages
+}
+
+func (h *host) stage() int {
+	if len(h.w.checker.order.stages) == 0 {
+		return 0
+	}
+	return int(h.Region[len(h.Region)-1] - '0')
+}
+
+// tendGates is the operator who approves releases. During a storm that operator is often away, and sometimes rolls a stage
+// back. Afterwards a late verdict can still freeze the train, so that operator also thaws it and merges a fix.
+func (w *run) tendGates() {
+	svc, p := w.service(), w.people
+	switch {
+	case w.storming && w.chance(0.03):
+		stage := pick(w, w.checker.order.stages).Name
+		p.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Stage: stage}}})
+	case w.storming && w.chance(0.4):
+	case len(svc.Stages[2].Waiting) > 0:
+		p.order(&api.Command{Kind: &api.Command_Approve{Approve: &api.ApproveRequest{}}})
+	}
+	if w.converging && svc.FrozenBecause != "" {
+		p.merge(healthy, true)
+		p.order(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
+	}
+}
+
+// hidesDefect makes half of the bad builds fail in one of the later stages only. Canaries would not see such a defect, and
+// their rules assume that they do, so a service with canaries has none.
+func (w *run) hidesDefect(h *host, build string) bool {
+	if len(w.checker.order.stages) == 0 || w.checker.policy.Canary != nil || build[0]%2 == 0 {
+		return false
+	}
+	return h.stage() != 1+int(build[1]%2)
+}
+
+// checkStages follows each command that has been committed.
+func (c *checker) checkStages(cmd *api.Command, rollout string) {
+	w, svc, o := c.w, c.w.service(), &c.order
+	if len(o.stages) == 0 {
+		return
+	}
+	switch cmd.Kind.(type) {
+	case *api.Command_Succeed:
+		r := svc.Latest()
+		key := releaseInStage{r.Release.Id, int(r.StageIndex)}
+		if _, again := o.succeededAt[key]; !again {
+			o.succeededAt[key] = w.now()
+		}
+	case *api.Command_Approve:
+		_, r, _ := w.Log.Truth.FindRollout(rollout)
+		o.approved[releaseInStage{r.Release.Id, int(r.StageIndex) + 1}] = true
+	case *api.Command_EnterStage:
+		w.counts.StageEntries++
+		if r := svc.Running(); r.Release.Sequence <= r.Previous.GetSequence() {
+			w.violate("P4", "build %s entered stage %s after a newer one", fleet.Short(r.Release.Build), r.Stage)
+		}
+	case *api.Command_Fail:
+		if r := svc.Latest(); r.StageIndex > 0 && r.Ending.Cause == api.Cause_CAUSE_VERDICT {
+			w.counts.LateVerdicts++
+			c.checkWithdrawnEverywhere(r)
+		}
+	case *api.Command_Rollback:
+		if _, r, _ := w.Log.Truth.FindRollout(rollout); svc.ChangedIndex == w.Log.Truth.Index() && (r.StageIndex > 0 || r.Withdrawal != nil) {
+			c.checkWithdrawnEverywhere(r)
+		}
+	}
+}
+
+// checkWithdrawnEverywhere requires that the entry which rejects a build leaves no host with it, or with a later build
+// that the fleet had not run before it.
+func (c *checker) checkWithdrawnEverywhere(bad *api.Rollout) {
+	svc := c.w.service()
+	if bad.Ending.Cause == api.Cause_CAUSE_VERDICT && bad.Release.Id == svc.Goal.Stable.GetId() {
+		return // A verdict never bars what the whole fleet has run.
+	}
+	for _, release := range fleet.Releases(svc.Goal) {
+		ranBefore := slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
+			return r.Release.Build == release.Build && r.Release.Sequence < bad.Release.Sequence
+		})
+		if release.Id == bad.Release.Id || release.Sequence > bad.Release.Sequence && !ranBefore {
+			c.w.violate("P5", "the goal keeps build %s, although build %s was rejected in stage %s",
+				fleet.Short(release.Build), fleet.Short(bad.Release.Build), bad.Stage)
+		}
+	}
+}
+
+// checkStageOrder requires that a host activates only what has passed every stage and gate before its own.
+func (c *checker) checkStageOrder(h *host, release *api.Release) {
+	for stage := 1; stage <= h.stage() && !h.isCanary(); stage++ {
+		spec, build := c.order.stages[stage], fleet.Short(release.Build)
+		switch since, succeeded := c.order.succeededAt[releaseInStage{release.Id, stage - 1}]; {
+		case !succeeded:
+			c.w.violate("P4", "%s activated build %s, which has not succeeded in the stage before %s", h.Name, build, spec.Name)
+		case c.w.now()-since < fleet.Millis(spec.SoakMs)*9/10:
+			c.w.violate("P4", "%s activated build %s after a soak of %v", h.Name, build, c.w.now()-since)
+		case spec.Approval && !c.order.approved[releaseInStage{release.Id, stage}]:
+			c.w.violate("P4", "%s activated build %s, which nobody has approved for stage %s", h.Name, build, spec.Name)
+		}
+	}
+}

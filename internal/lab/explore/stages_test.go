@@ -1,0 +1,21 @@
+package explore
+
+import "testing"
+
+func TestNoSeedBreaksAPromiseOfAServiceWithStages(t *testing.T) {
+	t.Parallel()
+	var total Counts
+	for i := range uint64(5) {
+		for _, others := range []uint64{0, FirstRevertSeed, FirstCanarySeed, FirstStopFirstSeed} {
+			seed := FirstStageSeed + others + i
+			report := Run(seed, nil)
+			total.Add(report.Counts)
+			for _, violation := range report.Violations {
+				t.Errorf("%s; replay with `fleetwave-lab explore --seed %d`", violation, seed)
+			}
+		}
+	}
+	if min(total.StageEntries, total.LateVerdicts, total.Withdrawals) == 0 {
+		t.Errorf("the seeds exercised too little: %v", total)
+	}
+}
