@@ -26,11 +26,15 @@ func chaosCommand() *cobra.Command {
 	tasks := c.Flags().StringSlice("chores", nil, "maintenance tasks to perform meanwhile: all, or some of "+strings.Join(chaos.TaskNames(), ","))
 	slowShippers := c.Flags().Bool("slow-shippers", false, "make the shippers read their programs slowly, and kill some meanwhile")
 	canaries := c.Flags().Bool("canaries", false, "add a service with canaries, whose culprits are reverted")
+	stages := c.Flags().Bool("stages", false, "add a service with three stages, a soak and an approval")
 	upgrade := c.Flags().String("upgrade-to", "", "the `binary` that the upgrade task installs (default: the one under test)")
 	c.RunE = func(*cobra.Command, []string) error {
 		s, err := chaos.Scenario(*seed, *hosts, *controllers)
 		if err == nil && *canaries {
 			err = chaos.AddCanaries(s)
+		}
+		if err == nil && *stages {
+			err = chaos.AddStages(s)
 		}
 		if err != nil {
 			return err

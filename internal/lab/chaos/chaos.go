@@ -85,6 +85,9 @@ func act(ctx context.Context, e *play.Experiment, length time.Duration, tasks []
 			o.shippers = bed.Scenario.Rand("shippers", s.Name)
 		}
 		clients.Go(func() {
+			approving, stop := context.WithCancel(ctx)
+			defer stop()
+			clients.Go(func() { o.keepApproving(approving) })
 			err := o.work(ctx, during)
 			<-healed
 			errs[i] = errors.Join(err, o.finish(ctx))

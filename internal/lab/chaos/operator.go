@@ -69,7 +69,7 @@ func (o *operator) work(ctx, during context.Context) (err error) {
 			err = o.rollBack(ctx)
 		case draw < 18:
 			err = o.steer(ctx, during)
-		case draw < 23 && len(o.recipes) > 0 && !o.HasSource():
+		case draw < 23 && len(o.recipes) > 0 && !o.HasSource() && len(o.Stages) == 0:
 			err = o.deliver(pick(o.rng, o.recipes)) // It may be barred, stable, or worth another try.
 		case draw < 26 && o.HasSource():
 			err = o.deliver(o.Next(pick(o.rng, contents), scenario.Behaviour{Kind: scenario.BuildFails}))
@@ -191,7 +191,7 @@ func (o *operator) steer(ctx, during context.Context) error {
 	case action == api.SteerRequest_ACTION_PAUSE:
 		wait.Sleep(during, between(o.rng, 0, 3))
 		order(api.SteerRequest_ACTION_RESUME)
-	case action == api.SteerRequest_ACTION_ABORT && took && o.HasSource():
+	case action == api.SteerRequest_ACTION_ABORT && took && (o.HasSource() || len(o.Stages) > 0):
 		return o.thaw(ctx) // Aborting a train freezes it, as a rollback does.
 	}
 	return nil
@@ -217,7 +217,7 @@ func (o *operator) finish(ctx context.Context) error {
 	err = testbed.Retry(ctx, recoveryTimeout, "a sound build of "+o.Name+" to succeed after the healing", func() error {
 		last := o.Rollouts(0)[len(o.Rollouts(0))-1]
 		isOurs := o.HasSource() && o.isHead(last.Release.Commit) ||
-			!o.HasSource() && last.Id == o.shipments[len(o.shipments)-1].State().Rollout
+			!o.HasSource() && o.endsJourney(last.Rollout)
 		if !isOurs || testbed.Outcome(last.Rollout) != scenario.Succeeded {
 			return fmt.Errorf("the last rollout is %s, and its ending {%v}", last.Id, last.Ending)
 		}

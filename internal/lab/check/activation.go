@@ -48,7 +48,7 @@ func (h *instance) activations() (all []activation) {
 // P4, P5: a host activates only what its goal assigns to it, the goal's fallback, or, cut off, its last good build.
 func (r *record) onlyGoalsAreActivated() {
 	for _, h := range r.instances {
-		rollouts := r.rolloutsOf(h.service)
+		rollouts := r.rolloutsTo(h)
 		for _, a := range h.activations() {
 			promise, why := "P4", "which no rollout had assigned to it"
 			for i, o := range rollouts {
@@ -102,6 +102,9 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 
 // mayBeRecalled reports whether a successful rollout's build may have been withdrawn or rejected by the given moment.
 func (r *record) mayBeRecalled(o *rollout, by moment) bool {
+	if o.Stage != "" && o.Withdrawal != nil {
+		return true // A verdict or an order in any stage can withdraw it, and the lab may learn of that much later.
+	}
 	return o.recalled != never && slices.ContainsFunc(r.rolloutsOf(o.Service), func(same *rollout) bool {
 		if same.build() != o.build() || same.rejected() == never {
 			return false
@@ -214,7 +217,7 @@ func (r *record) rollbacksAreFast() {
 			from = o.withdrawalOrdered()
 		}
 		for _, again := range r.rolloutsOf(o.Service) {
-			if again.build() == o.build() && again.seen > o.seen {
+			if again.build() == o.build() && again.seen > o.seen && again.Stage == o.Stage {
 				until = min(until, again.ordered)
 			}
 			// The build had succeeded before. Unless it is barred, it is the goal once more when its successor is withdrawn.
@@ -224,7 +227,7 @@ func (r *record) rollbacksAreFast() {
 		}
 		for _, h := range r.hostsOf(o.Service) {
 			back := h.leaves(o.build(), until)
-			if back < from || badOn(r.programOf(o.Previous), h) {
+			if !o.reaches(h) || back < from || badOn(r.programOf(o.Previous), h) {
 				continue
 			}
 			needsDownload := r.affected(h.Name, 0, back, damages...) ||
@@ -289,7 +292,7 @@ func (r *record) hostsRecover() {
 // withdrawn.
 func (r *record) hasGoodBuild(h *instance, t moment) bool {
 	var newest *api.Release
-	for _, o := range r.rolloutsOf(h.service) {
+	for _, o := range r.rolloutsTo(h) {
 		if o.succeeded() && o.ordered < t {
 			if newest = o.Release; o.recalled != never || o.ended+propagationTime > t ||
 				r.mayBeCutOff(h, o.ended, o.ended+propagationTime) {

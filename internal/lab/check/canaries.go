@@ -59,10 +59,11 @@ func (r *record) countedHostsOf(service string) []*instance {
 
 // hostsIn lists the hosts that a rollout must count. The lab's first rollout has no rule for canaries, so it counts them too.
 func (r *record) hostsIn(o *rollout) []*instance {
-	if o.Policy.GetCanary() == nil {
-		return r.hostsOf(o.Service)
+	hosts := r.hostsOf(o.Service)
+	if o.Policy.GetCanary() != nil {
+		hosts = r.countedHostsOf(o.Service)
 	}
-	return r.countedHostsOf(o.Service)
+	return slices.DeleteFunc(hosts, func(h *instance) bool { return !o.reaches(h) })
 }
 
 func (r *record) canariesOf(service string) []*instance {

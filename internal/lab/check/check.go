@@ -24,6 +24,8 @@ var rules = []func(*record){
 	(*record).endingsComeInTime,             // P1
 	(*record).canaryRunsEndOnce,             // P1
 	(*record).onlyGoalsAreActivated,         // P4, P5
+	(*record).stagesKeepTheirOrder,          // P4
+	(*record).withdrawalsReachEveryStage,    // P5
 	(*record).hostsDoNotFlip,                // P4
 	(*record).rollbacksAreFast,              // P5
 	(*record).rejectedBuildsStayBarred,      // P5

@@ -63,10 +63,13 @@ func (r *record) orders(method string) (all []*order) {
 // refused order never runs, and that a repeated order runs once.
 func (r *record) onlyOrdersAreCarriedOut() {
 	r.explain("StartRollout", "was started",
-		func(o *rollout) bool { return o.Release.GetCommit() == "" },
+		func(o *rollout) bool { return o.Release.GetCommit() == "" && o.StageIndex == 0 },
 		func(o *rollout, c *call) bool { return c.request.(*api.StartRolloutRequest).Build == o.build() })
 	r.explain("Rollback", "was undone by an operator",
 		func(o *rollout) bool {
+			if r.undoneWithAnother(o) {
+				return false
+			}
 			return o.Withdrawal != nil || o.Ending.GetCause() == api.Cause_CAUSE_OPERATOR &&
 				!slices.ContainsFunc(r.rollouts, o.endedWith)
 		},

@@ -123,6 +123,7 @@ var messages = map[string][2]proto.Message{
 	"ListRollouts": {&api.ListRolloutsRequest{}, &api.ListRolloutsResponse{}},
 	"Rollback":     {&api.RollbackRequest{}, &api.Rollout{}},
 	"LiftBar":      {&api.LiftBarRequest{}, &api.Done{}},
+	"Approve":      {&api.ApproveRequest{}, &api.Rollout{}},
 	"Steer":        {&api.SteerRequest{}, &api.Rollout{}},
 	"ListCommits":  {&api.ListCommitsRequest{}, &api.ListCommitsResponse{}},
 	"ListHosts":    {&api.ListHostsRequest{}, &api.ListHostsResponse{}},

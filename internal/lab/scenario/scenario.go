@@ -100,6 +100,15 @@ type Service struct {
 	OnCulprit string `json:"on_culprit,omitempty"`
 	// Every is the least time between two rollouts.
 	Every Seconds `json:"every_s,omitempty"`
+	// Stages makes the service go region by region. Only chaos knows how to take a build through them.
+	Stages []Stage `json:"stages,omitempty"`
+}
+
+// A Stage is one region of a service, with the gate before it.
+type Stage struct {
+	Region   string  `json:"region"`
+	Soak     Seconds `json:"soak_s,omitempty"`
+	Approval bool    `json:"approval,omitempty"`
 }
 
 // Canary is how many extra hosts a service has, on which each commit's build is tried.

@@ -135,6 +135,12 @@ func (s *Service) Spec() *api.Service {
 	if s.StopFirst {
 		spec.Run.Replace = api.Run_REPLACE_STOP_FIRST
 	}
+	for _, stage := range s.Stages {
+		spec.Stages = append(spec.Stages, &api.RolloutStage{
+			Name: stage.Region, SoakMs: millis(stage.Soak), Approval: stage.Approval,
+			Hosts: &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{stage.Region}}}},
+		})
+	}
 	if s.InContainer() {
 		spec.Run.Runtime, spec.Run.User, spec.Run.Command = api.Run_RUNTIME_CONTAINER, "", nil
 		spec.Run.Mounts = []string{b.lab, b.processLog(), b.procLink()}
@@ -183,6 +189,7 @@ func (s *Service) start(ctx context.Context) error {
 		return err
 	}
 	first = s.Spec()
+	first.Stages = nil
 	first.Policy = &api.Policy{DeadlineMs: firstDeadline.Milliseconds()}
 	recipe := s.Next(scenario.Content{Kind: scenario.Same}, scenario.Behaviour{Kind: scenario.Healthy})
 	began := clock.Boot()
