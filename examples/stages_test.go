@@ -82,7 +82,7 @@ func TestACommitGoesThroughThreeStagesAndABadOneLeavesThemAll(t *testing.T) {
 	mustMatch(t, fleet.Do(t, "where", later), `in first +live\n +in europe +live\n +in everywhere +at gate`)
 	mustMatch(t, fleet.Do(t, "status", "stages"), `Stage everywhere +1 host on .*(\n +at its gate .* waiting for an approval){2}`)
 	mustMatch(t, versions(), `^v3 v3 v1 $`)
-	await(`"heldBuilds": *\[(\s*"\w+",?){3}\s*]`, output("hosts", "--json", "--label", "region=us-east"))
+	await(`"held_builds": *\[(\s*"\w+",?){3}\s*]`, output("hosts", "--json", "--label", "region=us-east"))
 
 	// The older one fails in the last stage, which takes both out of the others.
 	fleet.Do(t, "approve", "stages", "--commit", bad)

@@ -1,0 +1,160 @@
+package rollout_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// stageRegions makes a stage of each of the regions a, b and c, with these gates before b and c.
+func (r *rig) stageRegions(b, c *api.RolloutStage) {
+	spec := proto.CloneOf(r.Svc().Spec)
+	spec.Stages = []*api.RolloutStage{{}, b, c}
+	for i, name := range []string{"a", "b", "c"} {
+		spec.Stages[i].Name = name
+		spec.Stages[i].Hosts = &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{name}}}}
+	}
+	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+}
+
+func newStagesRig(t *testing.T, b, c *api.RolloutStage) *rig {
+	r := newRig(t, 9, &api.Policy{BakeMs: 1000, DeadlineMs: 30_000})
+	r.ending(r.ship("v1"))
+	r.stageRegions(b, c)
+	return r
+}
+
+func (r *rig) stagesRun(builds ...string) bool {
+	for _, h := range r.hosts {
+		if h.serving.GetBuild() != BuildID(builds[h.Region[0]-'a']) {
+			return false
+		}
+	}
+	return r.Svc().Running() == nil
+}
+
+func (r *rig) awaitStages(builds ...string) {
+	r.T.Helper()
+	r.runUntil("the stages running "+strings.Join(builds, ", "), func() bool { return r.stagesRun(builds...) })
+}
+
+func approve(build string) *api.Command {
+	return &api.Command{By: "ann", Kind: &api.Command_Approve{Approve: &api.ApproveRequest{Build: BuildID(build)}}}
+}
+
+func TestAGateUsesNoDeadlineAndAnApprovalSurvivesAnElection(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{}, &api.RolloutStage{SoakMs: 60_000, Approval: true})
+	r.ship("v2")
+	r.awaitStages("v2", "v2", "v1")
+	r.step()
+	if got := r.waitingFor(); !strings.Contains(got, "a soak of 1m0s and an approval") {
+		t.Errorf("the service waits for %q", got)
+	}
+	r.Must(approve("v2"))
+	r.elect()
+	r.runFor(50 * time.Second)
+	if !r.stagesRun("v2", "v2", "v1") {
+		t.Fatal("the approval cut the soak short")
+	}
+	r.awaitStages("v2", "v2", "v2")
+	if last := r.Svc().Latest(); last.ApprovedBy != "ann" || last.HostCount != 3 {
+		t.Errorf("the last rollout is %v", last)
+	}
+}
+
+func TestAStageIsEnteredOnlyInItsWindow(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{Window: &api.Window{FromMinute: 17 * 60, ToMinute: 60}}, &api.RolloutStage{})
+	r.ship("v2")
+	r.runFor(20 * time.Second) // The rig's wall clock starts at 16:00.
+	if got := r.waitingFor(); !r.stagesRun("v2", "v1", "v1") || !strings.Contains(got, "the window 17:00-01:00 UTC") {
+		t.Fatalf("the service waits for %q", got)
+	}
+	r.WallOffset = time.Hour
+	r.awaitStages("v2", "v2", "v2")
+}
+
+func TestANewerReleaseCarriesAnOlderOneAndEveryHostKeepsTheirBuilds(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{}, &api.RolloutStage{Approval: true})
+	for _, build := range []string{"v2", "v3", "v4", "v5"} {
+		r.ship(build)
+		r.awaitStages(build, build, "v1")
+	}
+	staged := map[string]bool{}
+	for _, stage := range r.Svc().Goal.Stage {
+		staged[stage.Build] = true
+	}
+	if want := 4; len(staged) != want || staged[BuildID("v4")] {
+		t.Errorf("hosts keep %d builds, want v1, v2, v3 and v5", len(staged))
+	}
+	r.Must(approve("v3"))
+	r.awaitStages("v5", "v5", "v3")
+	if err := r.Do(approve("v2")).Err; err == nil {
+		t.Error("an older release could be approved after a newer one")
+	}
+}
+
+func TestOneEntryWithdrawsFromEveryStageAfterThePermitsOfAllHaveRunOut(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{Approval: true}, &api.RolloutStage{Approval: true})
+	bad := r.ship("v2")
+	r.awaitStages("v2", "v1", "v1")
+	r.Must(approve("v2"))
+	r.awaitStages("v2", "v2", "v1")
+	later := r.ship("v3")
+	r.awaitStages("v3", "v2", "v1")
+
+	order := &api.Command{Service: ServiceName, By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Stage: "b"}}}
+	revoked := map[fleet.Scope]bool{}
+	for _, scope := range r.Revokes(order) {
+		revoked[scope] = true
+	}
+	if !revoked[fleet.Scope{Group: "stage-a", Release: later.Release.Id}] || !revoked[fleet.Scope{Group: "stage-b", Release: bad.Release.Id}] {
+		t.Errorf("the order waits only for the permits of %v", revoked)
+	}
+	if _, kept, _ := r.FindRollout(bad.Id); kept.Withdrawal != nil {
+		t.Fatal("the dry run changed the state")
+	}
+	r.Must(order)
+	for _, release := range fleet.Releases(r.Svc().Goal) {
+		if release.Build != BuildID("v1") {
+			t.Errorf("the goal still has build %s", release.Build)
+		}
+	}
+	if r.Svc().Barred(BuildID("v2")) == nil || r.Svc().Barred(BuildID("v3")) == nil {
+		t.Errorf("the bars are %v", r.Svc().Bars)
+	}
+	r.awaitStages("v1", "v1", "v1")
+}
+
+func TestSettingsGoThroughTheStagesAndAreWithdrawnWithoutTheirBuild(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{}, &api.RolloutStage{Approval: true})
+	spec := proto.CloneOf(r.Svc().Spec)
+	spec.Run.Env = map[string]string{"CACHE": "off"}
+	r.order(&api.Command{By: "ann", RollOut: true, Kind: &api.Command_ApplyService{ApplyService: spec}})
+	r.runUntil("the settings reaching the last gate", func() bool { return len(r.Svc().Stages[2].Waiting) == 1 })
+	if changed := r.serving(r.Svc().Stable()); changed != 6 {
+		t.Errorf("%d hosts have the new settings, want those of two stages", changed)
+	}
+	r.order(withdraw())
+	r.runUntil("every host being back", func() bool { return r.serving(r.Svc().Goal.Stable) == 9 })
+	if r.Svc().Barred(BuildID("v1")) != nil || r.Svc().PendingSettings().GetWithdrawnWith() == "" {
+		t.Errorf("the bars are %v, and the pending settings %v", r.Svc().Bars, r.Svc().PendingSettings())
+	}
+}
+
+func TestTheBoundOnSwitchingHoldsInEachStageAndInARollbackOfSeveral(t *testing.T) {
+	r, most := newTurnsRig(t, &api.Policy{BakeMs: 1000, MaxUnavailable: &api.Amount{Hosts: 3}})
+	r.stageRegions(&api.RolloutStage{}, &api.RolloutStage{Approval: true})
+	r.ship("next")
+	r.awaitStages("next", "next", "stable")
+	r.order(withdraw())
+	r.awaitStages("stable", "stable", "stable")
+	if total, _ := most(); total != 3 {
+		t.Errorf("up to %d hosts switched at once, want 3", total)
+	}
+}
