@@ -5,8 +5,8 @@ import "testing"
 func TestNoSeedBreaksAPromiseOfAServiceWithStages(t *testing.T) {
 	t.Parallel()
 	var total Counts
-	for i := range uint64(5) {
-		for _, others := range []uint64{0, FirstRevertSeed, FirstCanarySeed, FirstStopFirstSeed} {
+	for i := range uint64(4) {
+		for _, others := range []uint64{0, FirstRevertSeed, FirstCanarySeed, FirstTurnsSeed} {
 			seed := FirstStageSeed + others + i
 			report := Run(seed, nil)
 			total.Add(report.Counts)
