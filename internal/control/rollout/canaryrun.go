@@ -259,6 +259,8 @@ func (r *canaryRun) whyCancel(svc *state.Service) string {
 	switch c := svc.CommitByID(run.Commit); {
 	case c == nil || state.Skipped(c) || cmp.Or(c.Build, c.Storing) != run.Build:
 		return "its commit has left the branch, or is being built again"
+	case run.Opened == nil && fleet.Millis(run.Started.FleetMs) > r.began && !r.builds.BuiltOrUploading(r.now(), svc, c):
+		return "its builder has stopped uploading it"
 	case r.group.live.IsEmpty() && r.hadTimeForReports():
 		return "no host of its group is reporting and able to run the stable build"
 	case r.now() > r.progressedAt+limit:
