@@ -3,10 +3,11 @@ package web
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,37 +15,41 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/distribution/publish"
-	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
-	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 const (
-	maxCallBytes = 64 << 10
-	// frameEvery is the shortest gap between two events of the same name. Statuses that arrive in between are skipped.
-	frameEvery = 200 * time.Millisecond
+	maxCallBytes       = 16 << 10
+	maxProgramLogBytes = 1 << 20
+	readTimeout        = time.Minute
 )
 
 var encode = protojson.MarshalOptions{EmitDefaultValues: true}
 
-// proxy forwards the page's JSON calls to the fleet, with the operator's credentials.
-type proxy struct {
-	id     *identity.Identity
-	client *client.Client
-}
+// mountCalls lists all that a page may ask of the fleet.
+func mountCalls(mux *http.ServeMux) {
+	mux.Handle("POST /api/GetBuild", read((*client.Client).GetBuild))
+	mux.Handle("POST /api/GetCommit", read((*client.Client).GetCommit))
+	mux.Handle("POST /api/GetRollout", read((*client.Client).GetRollout))
+	mux.Handle("POST /api/GetService", read((*client.Client).GetService))
+	mux.Handle("POST /api/ListCommits", read((*client.Client).ListCommits))
+	mux.Handle("POST /api/ListHosts", read((*client.Client).ListHosts))
+	mux.Handle("POST /api/ListRollouts", read((*client.Client).ListRollouts))
+	mux.Handle("POST /api/ListShipped", read(listShipped))
 
-func (p *proxy) mount(mux *http.ServeMux) {
-	mux.Handle("POST /api/GetBuild", call(p.client.GetBuild))
-	mux.Handle("POST /api/GetCommit", call(p.client.GetCommit))
-	mux.Handle("POST /api/GetRollout", call(p.client.GetRollout))
-	mux.Handle("POST /api/ListCommits", call(p.client.ListCommits))
-	mux.Handle("POST /api/ListHosts", call(p.client.ListHosts))
-	mux.Handle("POST /api/ListRollouts", call(p.client.ListRollouts))
-	mux.Handle("POST /api/Rollback", call(p.client.Rollback))
-	mux.Handle("POST /api/WhoAmI", call(func(context.Context, *api.Done) (*api.Node, error) { return p.id.Node(), nil }))
-	mux.HandleFunc("GET /api/status", p.status)
-	mux.HandleFunc("GET /api/log", p.log)
+	mux.Handle("POST /api/Approve", order((*client.Client).Approve))
+	mux.Handle("POST /api/Freeze", order((*client.Client).Freeze))
+	mux.Handle("POST /api/LiftBar", order((*client.Client).LiftBar))
+	mux.Handle("POST /api/Rollback", order((*client.Client).Rollback))
+	mux.Handle("POST /api/Steer", order((*client.Client).Steer))
+	mux.Handle("POST /api/Thaw", order((*client.Client).Thaw))
+
+	mux.HandleFunc("POST /api/WhoAmI", whoAmI)
+	mux.HandleFunc("GET /api/status", streamStatus)
+	mux.HandleFunc("GET /api/log", showLog)
 }
 
 type message[T any] interface {
@@ -52,92 +57,143 @@ type message[T any] interface {
 	proto.Message
 }
 
-func call[T any, Request message[T], Response proto.Message](
-	method func(context.Context, Request) (Response, error),
+// An answer is the outcome of a call, as the page gets it.
+type answer struct {
+	body []byte
+	// signedOut means that the fleet no longer accepts the certificate with which the call was made.
+	signedOut bool
+}
+
+func newAnswer(response proto.Message, err error) answer {
+	var body []byte
+	if err == nil {
+		body, err = encode.Marshal(response)
+	}
+	if err != nil {
+		// Errors such as "not found" are normal here. They are sent with status 200, or the browser would log each one.
+		body, _ = json.Marshal(map[string]any{"error": map[string]any{
+			"code": connect.CodeOf(err), "message": client.Message(err), "refused": client.Refused(err),
+		}})
+	}
+	return answer{body: body, signedOut: connect.CodeOf(err) == connect.CodeUnauthenticated}
+}
+
+func (a answer) send(w http.ResponseWriter, to *session) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Write(a.body)
+	if a.signedOut && to.id.Node().Session != nil {
+		to.end()
+	}
+}
+
+// decode reads a call's request. If it cannot, it answers the call and returns false.
+func decode(w http.ResponseWriter, r *http.Request, request proto.Message) (body []byte, ok bool) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxCallBytes))
+	if err == nil {
+		err = protojson.Unmarshal(body, request)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	}
+	return body, err == nil
+}
+
+// read serves a call whose answer the caller's audience shares.
+func read[T any, Request message[T], Response proto.Message](
+	method func(*client.Client, context.Context, Request) (Response, error),
 ) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		request := Request(new(T))
-		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxCallBytes))
-		if err == nil {
-			err = protojson.Unmarshal(body, request)
-		}
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
+		caller, request := sessionOf(r.Context()), Request(new(T))
+		body, ok := decode(w, r, request)
+		if !ok {
 			return
 		}
-		response, err := method(r.Context(), request)
-		if err == nil {
-			body, err = encode.Marshal(response)
+		ask := func(as *session) answer {
+			// Others may be waiting for the answer, so the call goes on if this browser leaves.
+			ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
+			defer cancel()
+			response, err := method(as.client, ctx, request)
+			if connect.CodeOf(err) == connect.CodePermissionDenied {
+				// The fleet's own words would name whoever's certificate was used.
+				err = connect.NewError(connect.CodePermissionDenied, errNotYours)
+			}
+			return newAnswer(response, err)
 		}
-		if err != nil {
-			// Errors such as "not found" are normal here. Send them with status 200, or the browser would log each one.
-			body, _ = json.Marshal(map[string]any{"error": map[string]any{
-				"code": connect.CodeOf(err), "message": client.Message(err), "refused": client.Refused(err),
-			}})
-		}
-		w.Header().Set("Content-Type", "application/json")
-		w.Write(body)
+		caller.audience.share(r.URL.Path+string(body), ask).send(w, caller)
 	}
 }
 
-// status streams server-sent events: "all" has every service in brief, and "one" the chosen service with its racks.
-// They share a connection because a browser opens at most six to one server.
-func (p *proxy) status(w http.ResponseWriter, r *http.Request) {
-	var watching sync.WaitGroup
-	defer watching.Wait()
-	ctx, cancel := context.WithCancel(r.Context())
-	defer cancel()
+var errNotYours = errors.New("you have no role for that service: ask an admin")
 
-	type event struct {
-		name     string
-		status   *api.StatusResponse
-		received time.Time
-	}
-	events := make(chan event)
-	watch := func(name string, request *api.StatusRequest) {
-		latest := make(chan event, 1)
-		watching.Go(func() {
-			p.client.Watch(ctx, request, func(status *api.StatusResponse) {
-				wait.SendLatest(latest, event{name, status, time.Now()})
-			})
-			close(latest)
-		})
-		watching.Go(func() {
-			for e := range latest {
-				if wait.Send(ctx, events, e) {
-					time.Sleep(frameEvery)
-				}
-			}
-		})
-	}
-	watch("all", &api.StatusRequest{})
-	if service := r.URL.Query().Get("service"); service != "" {
-		watch("one", &api.StatusRequest{Service: service, WithRacks: true})
-	}
-
-	w.Header().Set("Content-Type", "text/event-stream")
-	for http.NewResponseController(w).Flush() == nil {
-		select {
-		case <-ctx.Done():
+// order serves a call that changes the fleet. It is made with the caller's own identity.
+func order[T any, Request interface {
+	message[T]
+	GetReason() string
+}, Response proto.Message](method func(*client.Client, context.Context, Request) (Response, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		caller, request := sessionOf(r.Context()), Request(new(T))
+		if _, ok := decode(w, r, request); !ok {
 			return
-		case e := <-events:
-			held := time.Since(e.received).Milliseconds()
-			now := &api.StatusResponse{
-				Services: e.status.Services, AgeMs: e.status.AgeMs + held, FleetMs: e.status.FleetMs + held,
-			}
-			if data, err := encode.Marshal(now); err == nil {
-				fmt.Fprintf(w, "event: %s\ndata: %s\n\n", e.name, data)
-			}
 		}
+		if strings.TrimSpace(request.GetReason()) == "" {
+			newAnswer(nil, wire.Refusal(connect.CodeInvalidArgument, errors.New("an order needs a reason"))).send(w, caller)
+			return
+		}
+		result := newAnswer(method(caller.client, r.Context(), request))
+		caller.audience.forgetAnswers()
+		result.send(w, caller)
 	}
 }
 
-// log shows what a commit's build command has printed.
-func (p *proxy) log(w http.ResponseWriter, r *http.Request) {
+func whoAmI(w http.ResponseWriter, r *http.Request) {
+	caller := sessionOf(r.Context())
+	newAnswer(caller.id.Node(), nil).send(w, caller)
+}
+
+// listShipped is ListCommits with only the commits that have shipped, and only the fields that a plot of them needs.
+func listShipped(c *client.Client, ctx context.Context, request *api.ListCommitsRequest) (*api.ListCommitsResponse, error) {
+	all, err := c.ListCommits(ctx, request)
+	shipped := &api.ListCommitsResponse{}
+	for _, commit := range all.GetCommits() {
+		if commit.Shipped != nil && !commit.Ignored && commit.RevertedBy == "" {
+			shipped.Commits = append(shipped.Commits, &api.Commit{Id: commit.Id, Seen: commit.Seen, Shipped: commit.Shipped})
+		}
+	}
+	return shipped, err
+}
+
+// showLog sends what a service's program has printed on one host, or else what a commit's build has printed.
+func showLog(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	query := r.URL.Query()
-	fmt.Fprintf(w, "The build of %s at %s printed:\n\n", query.Get("service"), query.Get("commit"))
-	if err := publish.ReadLog(r.Context(), p.id, query.Get("service"), query.Get("commit"), false, w); err != nil {
-		fmt.Fprintf(w, "\n[%v]\n", err)
+	ctx, cancel := context.WithTimeout(r.Context(), readTimeout)
+	defer cancel()
+	caller, query := sessionOf(ctx), r.URL.Query()
+	var err error
+	if query.Has("host") {
+		err = copyProgramLog(ctx, w, caller, query.Get("service"), query.Get("host"))
+	} else {
+		err = publish.ReadLog(ctx, caller.id, query.Get("service"), query.Get("commit"), false, w)
 	}
+	if err != nil {
+		fmt.Fprintf(w, "[The log cannot be read: %s]\n", client.Message(err))
+	}
+}
+
+func copyProgramLog(ctx context.Context, w io.Writer, caller *session, service, host string) error {
+	named := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{host}}}}
+	found, err := caller.client.ListHosts(ctx, &api.ListHostsRequest{Service: service, Selector: named})
+	if err != nil {
+		return err
+	}
+	if len(found.Hosts) == 0 {
+		return fmt.Errorf("%s has no host called %s", service, host)
+	}
+	httpClient := wire.HTTPClient(caller.id, api.Role_ROLE_HOST)
+	defer httpClient.CloseIdleConnections()
+	agent := apiconnect.NewHostClient(httpClient, "https://"+found.Hosts[0].Node.Address, connect.WithReadMaxBytes(maxProgramLogBytes))
+	log, err := agent.GetProgramLog(ctx, &api.ProgramLogRequest{Service: service})
+	if err == nil {
+		_, err = w.Write(log.Text)
+	}
+	return err
 }

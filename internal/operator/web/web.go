@@ -1,33 +1,19 @@
 // Package web is the dashboard: plain files for a browser, and a proxy that calls the fleet for them.
 //
-// Browsers cannot present the fleet's Ed25519 certificates, so the dashboard runs on the operator's own machine and
-// calls with the operator's own identity. It can do only what that role can. The connection from the browser to this
-// process is guarded against other users of the machine and other sites in the browser:
-//
-//   - It listens on loopback only, and answers only to a loopback Host, which defeats DNS rebinding.
-//   - A browser gets in with a link that works once, and is then known by a cookie.
-//   - Cookies ignore ports, so the cookie is confined to a secret path, and the browser sends it to no other local server.
-//   - Calls must come from the dashboard's own origin, and no other page may frame it.
+// Browsers cannot present the fleet's Ed25519 certificates, so the proxy holds each person's identity, and the fleet
+// enforces that person's roles. Run serves one operator, with the identity on their own machine. Serve serves everybody
+// who signs in through the fleet's identity provider, and has no identity of its own.
 package web
 
 import (
 	"context"
-	"crypto/rand"
-	"crypto/subtle"
+	"crypto/tls"
 	"embed"
 	"errors"
-	"fmt"
 	"io/fs"
 	"net"
 	"net/http"
-	"net/netip"
-	"net/url"
-	"strings"
-	"sync"
 	"time"
-
-	"github.com/fleetwave/fleetwave/internal/transport/client"
-	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 //go:embed static
@@ -36,104 +22,42 @@ var static embed.FS
 const (
 	cookieName    = "fleetwave"
 	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
 	policy        = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 )
 
-// Config is how the dashboard is served.
-type Config struct {
-	Identity *identity.Identity
-	// Listen is a loopback address.
-	Listen string
-	// Invite is given a link that lets one browser in: at the start, and again whenever one has been used.
-	Invite func(link string)
-}
-
-// Run serves the dashboard until ctx ends.
-func Run(ctx context.Context, cfg Config) error {
-	if host, _, err := net.SplitHostPort(cfg.Listen); err != nil || !isLoopback(host) {
-		return fmt.Errorf("the dashboard acts with your credentials, so it listens only on loopback, such as "+
-			"127.0.0.1:7070, and not on %q; to see it from another machine, use ssh -L", cfg.Listen)
-	}
-	listener, err := net.Listen("tcp", cfg.Listen)
-	if err != nil {
-		return fmt.Errorf("starting the dashboard: %w; choose another port with --listen", err)
-	}
-	calls := client.New(cfg.Identity)
-	defer calls.Close()
-	// The member list names the relays and stores. Without it the controllers still answer, so failing is no reason to stop.
-	go calls.RefreshMemberList(ctx)
-	files, err := fs.Sub(static, "static")
-	if err != nil {
-		return err
-	}
+// pages serves the files and the calls that they make. Each request must carry a session.
+func pages() http.Handler {
+	files, _ := fs.Sub(static, "static") // The name is valid.
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
-	(&proxy{id: cfg.Identity, client: calls}).mount(mux)
+	mountCalls(mux)
+	return mux
+}
 
-	g := &guard{path: "/" + strings.ToLower(rand.Text()[:12]), cookie: rand.Text()}
-	g.next = http.StripPrefix(g.path, mux)
-	g.invite = func(token string) { cfg.Invite("http://" + listener.Addr().String() + "/?token=" + token) }
-	g.newToken()
-	server := &http.Server{Handler: g, ReadHeaderTimeout: headerTimeout}
+// serve answers requests until ctx ends. It speaks HTTPS if it has a TLS configuration.
+func serve(ctx context.Context, listener net.Listener, handler http.Handler, config *tls.Config) (err error) {
+	server := &http.Server{
+		Handler: withSecurityHeaders(handler), TLSConfig: config, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
+	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	if config == nil {
+		err = server.Serve(listener)
+	} else {
+		err = server.ServeTLS(listener, "", "")
 	}
-	return nil
-}
-
-func isLoopback(host string) bool {
-	ip, err := netip.ParseAddr(host)
-	return host == "localhost" || err == nil && ip.IsLoopback()
-}
-
-// A guard lets through only the browsers that were invited.
-type guard struct {
-	next         http.Handler
-	path, cookie string
-	invite       func(token string)
-
-	mu    sync.Mutex
-	token string
-}
-
-func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Content-Security-Policy", policy)
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Referrer-Policy", "same-origin")
-	w.Header().Set("Cache-Control", "no-store")
-	cookie, err := r.Cookie(cookieName)
-	switch {
-	case !isLoopback((&url.URL{Host: r.Host}).Hostname()):
-		http.Error(w, "The dashboard answers only to localhost.", http.StatusForbidden)
-	case r.Method != http.MethodGet && r.Header.Get("Origin") != "http://"+r.Host:
-		http.Error(w, "The dashboard takes calls only from its own pages.", http.StatusForbidden)
-	case r.URL.Path == "/" && g.redeem(r.URL.Query().Get("token")):
-		http.SetCookie(w, &http.Cookie{
-			Name: cookieName, Value: g.cookie, Path: g.path + "/", HttpOnly: true, SameSite: http.SameSiteStrictMode,
-		})
-		http.Redirect(w, r, g.path+"/", http.StatusSeeOther)
-	case err != nil || !same(cookie.Value, g.cookie):
-		http.Error(w, "Each link works once. Open the newest that `fleetwave dashboard` has printed.", http.StatusUnauthorized)
-	default:
-		g.next.ServeHTTP(w, r)
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
 	}
+	return err
 }
 
-// redeem reports whether this is the current one-time token and, if it is, replaces it.
-func (g *guard) redeem(token string) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if !same(token, g.token) {
-		return false
-	}
-	g.newToken()
-	return true
+func withSecurityHeaders(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Referrer-Policy", "same-origin")
+		w.Header().Set("Cache-Control", "no-store")
+		next.ServeHTTP(w, r)
+	})
 }
-
-func (g *guard) newToken() {
-	g.token = rand.Text()
-	g.invite(g.token)
-}
-
-func same(a, b string) bool { return subtle.ConstantTimeCompare([]byte(a), []byte(b)) == 1 }

@@ -1,0 +1,157 @@
+package web
+
+import (
+	"bytes"
+	"compress/flate"
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+const (
+	// After each event a feed rests for longer the larger the event was, within these bounds. It skips the statuses that
+	// arrive meanwhile.
+	minEventGap, maxEventGap = 200 * time.Millisecond, time.Second
+	eventGapPerByte          = time.Microsecond
+	// An event says how old its status is, so it is not sent once that has become too much of an understatement.
+	maxEventDelay = 1500 * time.Millisecond
+	// A browser that takes no bytes for this long is dropped.
+	writeTimeout = 30 * time.Second
+)
+
+// gzipHeader begins a gzip stream, which may go on with any sequence of deflate blocks.
+var gzipHeader = []byte{0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff}
+
+// A feed is one status stream from the fleet. Each status is encoded and compressed once, for all who watch it.
+type feed struct {
+	latest  atomic.Pointer[event]
+	changed wait.Signal
+
+	watchers int // guarded by the audience's lock
+	stop     context.CancelFunc
+}
+
+// An event is a server-sent event. Its deflated form refers to no earlier bytes, so it can join any browser's stream.
+type event struct {
+	plain, deflated []byte
+	made            time.Time
+}
+
+// follow returns the feed of one service with its racks or, for "", of all services in brief. The feed runs until the last
+// of its watchers has left.
+func (a *audience) follow(service string) (f *feed, leave func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if f = a.feeds[service]; f == nil {
+		ctx, stop := context.WithCancel(context.Background())
+		f = &feed{stop: stop}
+		a.feeds[service] = f
+		statuses := make(chan receivedStatus, 1)
+		go a.watch(ctx, service, statuses)
+		go f.publish(ctx, service, statuses)
+	}
+	f.watchers++
+	return f, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if f.watchers--; f.watchers == 0 {
+			f.stop()
+			delete(a.feeds, service)
+		}
+	}
+}
+
+type receivedStatus struct {
+	*api.StatusResponse
+	at time.Time
+}
+
+// watch keeps the newest status in the channel. When the certificate that it uses expires, it goes on with a later one.
+func (a *audience) watch(ctx context.Context, service string, statuses chan receivedStatus) {
+	request := &api.StatusRequest{Service: service, WithRacks: service != ""}
+	for again := true; again; again = wait.Sleep(ctx, minEventGap) {
+		reader := a.reader()
+		valid, cancel := context.WithDeadline(ctx, reader.id.Expires())
+		reader.client.Watch(valid, request, func(s *api.StatusResponse) { wait.SendLatest(statuses, receivedStatus{s, time.Now()}) })
+		cancel()
+	}
+}
+
+func (f *feed) publish(ctx context.Context, service string, statuses <-chan receivedStatus) {
+	name := "one"
+	if service == "" {
+		name = "all"
+	}
+	compressor, _ := flate.NewWriter(nil, flate.DefaultCompression) // The level is valid.
+	for {
+		status, ok := wait.Receive(ctx, statuses)
+		if !ok {
+			return
+		}
+		held := time.Since(status.at).Milliseconds()
+		data, err := encode.Marshal(
+			&api.StatusResponse{Services: status.Services, AgeMs: status.AgeMs + held, FleetMs: status.FleetMs + held})
+		if err != nil {
+			continue
+		}
+		plain := fmt.Appendf(nil, "event: %s\ndata: %s\n\n", name, data)
+		var deflated bytes.Buffer
+		compressor.Reset(&deflated)
+		compressor.Write(plain)
+		compressor.Flush()
+		f.latest.Store(&event{plain: plain, deflated: deflated.Bytes(), made: time.Now()})
+		f.changed.Fire()
+		wait.Sleep(ctx, min(max(time.Duration(len(plain))*eventGapPerByte, minEventGap), maxEventGap))
+	}
+}
+
+// streamStatus sends server-sent events: "all" has every service in brief, and "one" the chosen service with its racks.
+// They share a connection because a browser opens at most six to one server.
+func streamStatus(w http.ResponseWriter, r *http.Request) {
+	audience := sessionOf(r.Context()).audience
+	all, leaveAll := audience.follow("")
+	defer leaveAll()
+	one, leaveOne := audience.follow(r.URL.Query().Get("service"))
+	defer leaveOne()
+
+	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds the events back.
+	compress := strings.Contains(r.Header.Get("Accept-Encoding"), "gzip")
+	if compress {
+		w.Header().Set("Content-Encoding", "gzip")
+		w.Write(gzipHeader)
+	}
+	stream, sent := http.NewResponseController(w), map[*feed]*event{}
+	for {
+		allChanged, oneChanged := all.changed.Next(), one.changed.Next()
+		stream.SetWriteDeadline(time.Now().Add(writeTimeout))
+		for _, f := range []*feed{all, one} {
+			e := f.latest.Load()
+			if e == sent[f] || time.Since(e.made) > maxEventDelay {
+				continue
+			}
+			sent[f] = e
+			if compress {
+				w.Write(e.deflated)
+			} else {
+				w.Write(e.plain)
+			}
+		}
+		if stream.Flush() != nil {
+			return
+		}
+		stream.SetWriteDeadline(time.Time{})
+		select {
+		case <-r.Context().Done():
+			return
+		case <-allChanged:
+		case <-oneChanged:
+		}
+	}
+}

@@ -1,0 +1,262 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"html/template"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/oidc"
+)
+
+const (
+	// Anybody can start a sign-in, so their rate and their life bound what strangers can cost this process, the leader and
+	// the provider.
+	signInsPerSecond, signInBurst = 50, 2000
+	signInLife                    = 10 * time.Minute
+	maxPlaceBytes                 = 1000
+)
+
+// SharedConfig is how the shared dashboard is served.
+type SharedConfig struct {
+	// Fleet says where the controllers are, and how to recognise them. It holds no secret.
+	Fleet identity.Token
+	// URL is where browsers reach the dashboard, as ParseURL returns it.
+	URL *url.URL
+	// Provider names the identity provider. It may be empty if the fleet has only one for people.
+	Provider string
+	// TLS is nil if a proxy in front provides HTTPS.
+	TLS *tls.Config
+	Log *slog.Logger
+}
+
+// ParseURL checks the address at which browsers are to reach a shared dashboard.
+func ParseURL(text string) (*url.URL, error) {
+	u, err := url.Parse(strings.ToLower(strings.TrimSuffix(text, "/")))
+	if err != nil || u.Host == "" || u.String() != u.Scheme+"://"+u.Host {
+		return nil, fmt.Errorf("%q is not an address such as https://fleetwave.example.com, with no path", text)
+	}
+	if u.Scheme != "https" && (u.Scheme != "http" || !isLoopback(u.Hostname())) {
+		return nil, fmt.Errorf("%s must use https, because whoever can read a browser's cookie can act as its user", text)
+	}
+	if u.Scheme == "https" {
+		u.Host = strings.TrimSuffix(u.Host, ":443") // as browsers write an origin
+	}
+	return u, nil
+}
+
+// Serve serves the dashboard to everybody who signs in, until ctx ends. Sessions are kept in memory only.
+func Serve(ctx context.Context, listener net.Listener, cfg SharedConfig) error {
+	g := &gate{
+		SharedConfig: cfg, fleet: client.NewAnonymous(cfg.Fleet), pages: pages(), pace: rate.NewLimiter(signInsPerSecond, signInBurst),
+		signIns: map[string]*signIn{}, sessions: map[string]*session{}, audiences: map[string]*audience{},
+	}
+	defer g.fleet.Close()
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", g.admit)
+	mux.HandleFunc("GET /callback", g.finishSignIn)
+	mux.HandleFunc("POST /api/SignOut", g.signOut)
+	mux.HandleFunc("GET /signed-out", func(w http.ResponseWriter, _ *http.Request) {
+		showNotice(w, http.StatusOK, "You have signed out of the dashboard.", "")
+	})
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.Handle("GET /style.css", g.pages)
+	mux.Handle("GET /icon.svg", g.pages)
+	return serve(ctx, listener, g.ownOriginOnly(mux), cfg.TLS)
+}
+
+// A gate lets through the browsers that have signed in, and sends the others to the identity provider.
+type gate struct {
+	SharedConfig
+	fleet *client.Anonymous
+	pages http.Handler
+	pace  *rate.Limiter
+
+	mu        sync.Mutex
+	signIns   map[string]*signIn   // by the state that the provider returns
+	sessions  map[string]*session  // by cookie
+	audiences map[string]*audience // by audienceKey
+}
+
+// A signIn is a browser's visit to the provider.
+type signIn struct {
+	flow *oidc.Flow
+	// browser is a cookie of the browser that began it. No other may finish it, or a link could sign its reader in as
+	// somebody else.
+	browser string
+	// place is the query of the link that the person had followed.
+	place string
+}
+
+func (g *gate) ownOriginOnly(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet && r.Method != http.MethodHead && r.Header.Get("Origin") != g.URL.String() {
+			http.Error(w, "The dashboard takes calls only from its own pages, at "+g.URL.String()+".", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// cookie returns a cookie that scripts cannot read. It is Lax, so that it goes with a link from a chat. With HTTPS, its
+// prefix keeps the other sites of the company's domain from setting it.
+func (g *gate) cookie(purpose, value string) *http.Cookie {
+	c := &http.Cookie{Name: cookieName + "-" + purpose, Value: value, Path: "/", HttpOnly: true, SameSite: http.SameSiteLaxMode}
+	if g.URL.Scheme == "https" {
+		c.Name, c.Secure = "__Host-"+c.Name, true
+	}
+	return c
+}
+
+func (g *gate) cookieIn(r *http.Request, purpose string) string {
+	c, err := r.Cookie(g.cookie(purpose, "").Name)
+	if err != nil || len(c.Value) > 100 {
+		return ""
+	}
+	return strings.Clone(c.Value)
+}
+
+// sessionIn returns the request's session, or nil if it has none that is alive.
+func (g *gate) sessionIn(r *http.Request) *session {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if s := g.sessions[g.cookieIn(r, "session")]; s != nil && s.alive.Err() == nil {
+		return s
+	}
+	return nil
+}
+
+func (g *gate) admit(w http.ResponseWriter, r *http.Request) {
+	switch s := g.sessionIn(r); {
+	case s != nil:
+		s.serving(g.pages).ServeHTTP(w, r)
+	case r.URL.Path != "/":
+		http.Error(w, "Your session has ended. Reload the page to sign in.", http.StatusUnauthorized)
+	case !g.pace.Allow():
+		showNotice(w, http.StatusTooManyRequests, "Too many people are signing in at once. Try again in a moment.", r.URL.RawQuery)
+	default:
+		g.beginSignIn(w, r)
+	}
+}
+
+func (g *gate) beginSignIn(w http.ResponseWriter, r *http.Request) {
+	flow, err := g.newFlow(r.Context())
+	if err != nil {
+		showNotice(w, http.StatusServiceUnavailable, "You cannot sign in now: "+client.Message(err), r.URL.RawQuery)
+		return
+	}
+	// The browser keeps its cookie, so that several tabs can sign in at once.
+	begun := &signIn{flow: flow, browser: cmp.Or(g.cookieIn(r, "browser"), rand.Text())}
+	if len(r.URL.RawQuery) <= maxPlaceBytes {
+		begun.place = strings.Clone(r.URL.RawQuery)
+	}
+	g.mu.Lock()
+	g.signIns[flow.State] = begun
+	g.mu.Unlock()
+	time.AfterFunc(signInLife, func() { g.takeSignIn(flow.State) })
+	http.SetCookie(w, g.cookie("browser", begun.browser))
+	http.Redirect(w, r, flow.Link, http.StatusSeeOther)
+}
+
+func (g *gate) newFlow(ctx context.Context) (*oidc.Flow, error) {
+	list, err := g.fleet.ListProviders(ctx, &api.ListProvidersRequest{})
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(list.Providers, func(p *api.Provider) bool { return p.ClientId != "" && cmp.Or(g.Provider, p.Name) == p.Name })
+	if i < 0 {
+		return nil, errors.New("the fleet has no such identity provider for people: an admin can add one with `fleetwave access apply`")
+	}
+	return oidc.Begin(ctx, list.Providers[i], g.URL.String()+"/callback")
+}
+
+func (g *gate) takeSignIn(state string) *signIn {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	begun := g.signIns[state]
+	delete(g.signIns, state)
+	return begun
+}
+
+func (g *gate) finishSignIn(w http.ResponseWriter, r *http.Request) {
+	begun := g.takeSignIn(r.URL.Query().Get("state"))
+	if begun == nil || !same(begun.browser, g.cookieIn(r, "browser")) {
+		showNotice(w, http.StatusForbidden, "This sign-in is too old, or was begun in another browser or on another server.", "")
+		return
+	}
+	var id *identity.Identity
+	idToken, err := begun.flow.Finish(r.Context(), r.URL.Query())
+	if err == nil {
+		id, err = g.fleet.StartSession(r.Context(), idToken)
+	}
+	if err != nil {
+		g.Log.Warn("a sign-in failed", "err", err)
+		showNotice(w, http.StatusForbidden, "You are not signed in: "+client.Message(err), begun.place)
+		return
+	}
+	g.Log.Info("signed in", "name", id.Node().Name, "until", id.Expires())
+	http.SetCookie(w, g.cookie("session", g.keep(newSession(id))))
+	http.Redirect(w, r, link(begun.place), http.StatusSeeOther)
+}
+
+// keep gives a session its audience, remembers it until it ends, and returns its cookie.
+func (g *gate) keep(s *session) (cookie string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	maps.DeleteFunc(g.audiences, func(_ string, a *audience) bool { return time.Now().After(a.reader().id.Expires()) })
+	key := audienceKey(s.id.Node())
+	if g.audiences[key] == nil {
+		g.audiences[key] = newAudience(s)
+	}
+	s.audience = g.audiences[key]
+	s.audience.admit(s)
+
+	cookie = rand.Text()
+	g.sessions[cookie] = s
+	context.AfterFunc(s.alive, func() {
+		s.client.Close()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.sessions, cookie)
+	})
+	return cookie
+}
+
+func (g *gate) signOut(w http.ResponseWriter, r *http.Request) {
+	if s := g.sessionIn(r); s != nil {
+		s.end()
+	}
+	fmt.Fprint(w, "{}")
+}
+
+// link returns the address of a place. It cannot lead to another site, whatever the place is.
+func link(place string) string { return strings.TrimSuffix("/?"+place, "?") }
+
+var noticePage = template.Must(template.New("").Parse(`<!doctype html>
+<html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1"><title>Fleetwave</title>
+<link rel="icon" href="/icon.svg"><link rel="stylesheet" href="/style.css">
+<section class="card notice"><h1>Fleetwave</h1><p>{{.Text}}</p><p><a href="{{.Link}}">Sign in</a></p></section>
+`))
+
+func showNotice(w http.ResponseWriter, status int, text, place string) {
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.WriteHeader(status)
+	noticePage.Execute(w, struct{ Text, Link string }{text, link(place)})
+}
