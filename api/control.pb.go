@@ -82,7 +82,7 @@ func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SteerRequest_Action.Descriptor instead.
 func (SteerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29, 0}
+	return file_control_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -148,7 +148,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40, 0}
+	return file_control_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -204,7 +204,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51, 0}
+	return file_control_proto_rawDescGZIP(), []int{52, 0}
 }
 
 type Done struct {
@@ -998,7 +998,9 @@ type GetServiceResponse struct {
 	HostCount       uint32           `protobuf:"varint,6,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	PendingSettings *PendingSettings `protobuf:"bytes,20,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
 	// Empty for a service that has no stages. The goal's stable and fallback are those of the first stage.
-	Stages        []*StageStatus `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
+	Stages []*StageStatus `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
+	// The newest 50 bars, oldest first. ListServices leaves them out.
+	Barred        []*BarredBuild `protobuf:"bytes,180,rep,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,6 +1091,74 @@ func (x *GetServiceResponse) GetStages() []*StageStatus {
 	return nil
 }
 
+func (x *GetServiceResponse) GetBarred() []*BarredBuild {
+	if x != nil {
+		return x.Barred
+	}
+	return nil
+}
+
+type BarredBuild struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Build  string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The build is barred only with the settings that it failed with.
+	OnlyWithItsSettings bool `protobuf:"varint,3,opt,name=only_with_its_settings,json=onlyWithItsSettings,proto3" json:"only_with_its_settings,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *BarredBuild) Reset() {
+	*x = BarredBuild{}
+	mi := &file_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BarredBuild) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BarredBuild) ProtoMessage() {}
+
+func (x *BarredBuild) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BarredBuild.ProtoReflect.Descriptor instead.
+func (*BarredBuild) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *BarredBuild) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *BarredBuild) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *BarredBuild) GetOnlyWithItsSettings() bool {
+	if x != nil {
+		return x.OnlyWithItsSettings
+	}
+	return false
+}
+
 // A service's goal as the API shows it, in terms of the running rollout and its waves.
 type GoalView struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1115,7 +1185,7 @@ type GoalView struct {
 
 func (x *GoalView) Reset() {
 	*x = GoalView{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1197,7 @@ func (x *GoalView) String() string {
 func (*GoalView) ProtoMessage() {}
 
 func (x *GoalView) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1210,7 @@ func (x *GoalView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoalView.ProtoReflect.Descriptor instead.
 func (*GoalView) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GoalView) GetService() string {
@@ -1237,7 +1307,7 @@ type PendingSettings struct {
 
 func (x *PendingSettings) Reset() {
 	*x = PendingSettings{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1319,7 @@ func (x *PendingSettings) String() string {
 func (*PendingSettings) ProtoMessage() {}
 
 func (x *PendingSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1332,7 @@ func (x *PendingSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSettings.ProtoReflect.Descriptor instead.
 func (*PendingSettings) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PendingSettings) GetRevision() uint32 {
@@ -1301,7 +1371,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1383,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1396,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 type ListServicesResponse struct {
@@ -1338,7 +1408,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1420,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1433,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListServicesResponse) GetServices() []*GetServiceResponse {
@@ -1388,7 +1458,7 @@ type RegisterBuildRequest struct {
 
 func (x *RegisterBuildRequest) Reset() {
 	*x = RegisterBuildRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1470,7 @@ func (x *RegisterBuildRequest) String() string {
 func (*RegisterBuildRequest) ProtoMessage() {}
 
 func (x *RegisterBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1483,7 @@ func (x *RegisterBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterBuildRequest.ProtoReflect.Descriptor instead.
 func (*RegisterBuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegisterBuildRequest) GetService() string {
@@ -1465,7 +1535,7 @@ type RegisterBuildResponse struct {
 
 func (x *RegisterBuildResponse) Reset() {
 	*x = RegisterBuildResponse{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1547,7 @@ func (x *RegisterBuildResponse) String() string {
 func (*RegisterBuildResponse) ProtoMessage() {}
 
 func (x *RegisterBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1560,7 @@ func (x *RegisterBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterBuildResponse.ProtoReflect.Descriptor instead.
 func (*RegisterBuildResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegisterBuildResponse) GetSignature() *Signed {
@@ -1524,7 +1594,7 @@ type BuildSignature struct {
 
 func (x *BuildSignature) Reset() {
 	*x = BuildSignature{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1606,7 @@ func (x *BuildSignature) String() string {
 func (*BuildSignature) ProtoMessage() {}
 
 func (x *BuildSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1619,7 @@ func (x *BuildSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSignature.ProtoReflect.Descriptor instead.
 func (*BuildSignature) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BuildSignature) GetBuild() string {
@@ -1569,7 +1639,7 @@ type GetBuildRequest struct {
 
 func (x *GetBuildRequest) Reset() {
 	*x = GetBuildRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1651,7 @@ func (x *GetBuildRequest) String() string {
 func (*GetBuildRequest) ProtoMessage() {}
 
 func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1664,7 @@ func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBuildRequest.ProtoReflect.Descriptor instead.
 func (*GetBuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetBuildRequest) GetBuild() string {
@@ -1621,7 +1691,7 @@ type StartRolloutRequest struct {
 
 func (x *StartRolloutRequest) Reset() {
 	*x = StartRolloutRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1703,7 @@ func (x *StartRolloutRequest) String() string {
 func (*StartRolloutRequest) ProtoMessage() {}
 
 func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1716,7 @@ func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRolloutRequest.ProtoReflect.Descriptor instead.
 func (*StartRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StartRolloutRequest) GetKey() string {
@@ -1702,7 +1772,7 @@ type GetRolloutRequest struct {
 
 func (x *GetRolloutRequest) Reset() {
 	*x = GetRolloutRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1784,7 @@ func (x *GetRolloutRequest) String() string {
 func (*GetRolloutRequest) ProtoMessage() {}
 
 func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1797,7 @@ func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRolloutRequest.ProtoReflect.Descriptor instead.
 func (*GetRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRolloutRequest) GetRollout() string {
@@ -1755,7 +1825,7 @@ type ListRolloutsRequest struct {
 
 func (x *ListRolloutsRequest) Reset() {
 	*x = ListRolloutsRequest{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1837,7 @@ func (x *ListRolloutsRequest) String() string {
 func (*ListRolloutsRequest) ProtoMessage() {}
 
 func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1850,7 @@ func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsRequest.ProtoReflect.Descriptor instead.
 func (*ListRolloutsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRolloutsRequest) GetService() string {
@@ -1807,7 +1877,7 @@ type ListRolloutsResponse struct {
 
 func (x *ListRolloutsResponse) Reset() {
 	*x = ListRolloutsResponse{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1889,7 @@ func (x *ListRolloutsResponse) String() string {
 func (*ListRolloutsResponse) ProtoMessage() {}
 
 func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1902,7 @@ func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsResponse.ProtoReflect.Descriptor instead.
 func (*ListRolloutsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRolloutsResponse) GetRollouts() []*Rollout {
@@ -1858,7 +1928,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1940,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1953,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RollbackRequest) GetKey() string {
@@ -1939,7 +2009,7 @@ type ApproveRequest struct {
 
 func (x *ApproveRequest) Reset() {
 	*x = ApproveRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2021,7 @@ func (x *ApproveRequest) String() string {
 func (*ApproveRequest) ProtoMessage() {}
 
 func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2034,7 @@ func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ApproveRequest) GetKey() string {
@@ -2029,7 +2099,7 @@ type LiftBarRequest struct {
 
 func (x *LiftBarRequest) Reset() {
 	*x = LiftBarRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2111,7 @@ func (x *LiftBarRequest) String() string {
 func (*LiftBarRequest) ProtoMessage() {}
 
 func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2124,7 @@ func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftBarRequest.ProtoReflect.Descriptor instead.
 func (*LiftBarRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LiftBarRequest) GetKey() string {
@@ -2097,7 +2167,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2179,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2192,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SteerRequest) GetKey() string {
@@ -2164,7 +2234,7 @@ type GetCommitRequest struct {
 
 func (x *GetCommitRequest) Reset() {
 	*x = GetCommitRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2246,7 @@ func (x *GetCommitRequest) String() string {
 func (*GetCommitRequest) ProtoMessage() {}
 
 func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2259,7 @@ func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetCommitRequest) GetService() string {
@@ -2233,7 +2303,7 @@ type GetCommitResponse struct {
 
 func (x *GetCommitResponse) Reset() {
 	*x = GetCommitResponse{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2315,7 @@ func (x *GetCommitResponse) String() string {
 func (*GetCommitResponse) ProtoMessage() {}
 
 func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2328,7 @@ func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetCommitResponse) GetService() string {
@@ -2375,7 +2445,7 @@ type CommitInStage struct {
 
 func (x *CommitInStage) Reset() {
 	*x = CommitInStage{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2457,7 @@ func (x *CommitInStage) String() string {
 func (*CommitInStage) ProtoMessage() {}
 
 func (x *CommitInStage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2470,7 @@ func (x *CommitInStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitInStage.ProtoReflect.Descriptor instead.
 func (*CommitInStage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CommitInStage) GetName() string {
@@ -2449,7 +2519,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2531,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2544,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -2511,7 +2581,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2593,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2606,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -2577,7 +2647,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2659,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2672,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -2623,14 +2693,16 @@ type ListHostsRequest struct {
 	// Only hosts that report, and on which the newest rollout has failed or that are not healthy on their goal.
 	OnlyFailing bool `protobuf:"varint,6,opt,name=only_failing,json=onlyFailing,proto3" json:"only_failing,omitempty"`
 	// Only hosts that are assigned the release of a running rollout.
-	OnlyInWaves   bool `protobuf:"varint,7,opt,name=only_in_waves,json=onlyInWaves,proto3" json:"only_in_waves,omitempty"`
+	OnlyInWaves bool `protobuf:"varint,7,opt,name=only_in_waves,json=onlyInWaves,proto3" json:"only_in_waves,omitempty"`
+	// Only hosts on which the release of their goal has failed at least once, whether or not it is healthy now.
+	OnlyFailed    bool `protobuf:"varint,180,opt,name=only_failed,json=onlyFailed,proto3" json:"only_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2714,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2727,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -2707,6 +2779,13 @@ func (x *ListHostsRequest) GetOnlyInWaves() bool {
 	return false
 }
 
+func (x *ListHostsRequest) GetOnlyFailed() bool {
+	if x != nil {
+		return x.OnlyFailed
+	}
+	return false
+}
+
 type ListHostsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hosts []*HostStatus          `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
@@ -2718,7 +2797,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2809,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2822,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -2771,7 +2850,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2862,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2875,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -2838,7 +2917,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2929,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2942,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HostService) GetService() string {
@@ -2937,7 +3016,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3028,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3041,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -3016,7 +3095,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3107,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3120,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -3070,7 +3149,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3161,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3174,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -3157,7 +3236,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3248,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3261,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -3209,7 +3288,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3300,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3313,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -3260,7 +3339,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3351,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3364,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -3305,7 +3384,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3396,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3409,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -3351,7 +3430,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3442,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3455,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -3408,7 +3487,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3499,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3512,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 type DescribeResponse struct {
@@ -3461,7 +3540,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3552,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3565,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -3589,7 +3668,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3680,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3693,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -3636,7 +3715,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3648,7 +3727,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3661,7 +3740,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -3694,7 +3773,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3785,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3798,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -3737,7 +3816,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3828,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3841,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 type BackupPart struct {
@@ -3776,7 +3855,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3867,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3880,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -3828,7 +3907,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +3919,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +3932,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -3874,7 +3953,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +3965,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +3978,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -3934,7 +4013,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +4025,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4038,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -3989,7 +4068,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4080,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4093,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -4081,7 +4160,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4093,7 +4172,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4106,7 +4185,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -4286,7 +4365,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4298,7 +4377,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4311,7 +4390,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StageStatus) GetName() string {
@@ -4374,7 +4453,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4465,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4478,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -4471,7 +4550,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4483,7 +4562,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4496,7 +4575,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -4542,7 +4621,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4554,7 +4633,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4567,7 +4646,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -4614,7 +4693,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4705,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4718,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -4703,7 +4782,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4715,7 +4794,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4728,7 +4807,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -4769,7 +4848,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4860,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +4873,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -4829,7 +4908,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4841,7 +4920,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4854,7 +4933,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Flow) GetBuild() string {
@@ -4919,7 +4998,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4931,7 +5010,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4944,7 +5023,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -4978,7 +5057,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4990,7 +5069,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5003,7 +5082,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -5026,7 +5105,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5038,7 +5117,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5051,7 +5130,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -5083,7 +5162,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5095,7 +5174,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5108,7 +5187,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 type GetRosterRequest struct {
@@ -5119,7 +5198,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5131,7 +5210,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5144,7 +5223,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 type ObserveCommitsRequest struct {
@@ -5162,7 +5241,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5174,7 +5253,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5187,7 +5266,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -5235,7 +5314,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5247,7 +5326,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5260,7 +5339,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -5285,7 +5364,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5297,7 +5376,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5310,7 +5389,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -5353,7 +5432,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5365,7 +5444,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5378,7 +5457,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Change) GetCommit() string {
@@ -5403,7 +5482,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5415,7 +5494,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5428,7 +5507,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 // A culprit to revert. It is empty if there is none.
@@ -5444,7 +5523,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5456,7 +5535,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5469,7 +5548,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -5513,7 +5592,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5525,7 +5604,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5538,7 +5617,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -5583,7 +5662,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5595,7 +5674,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5608,7 +5687,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -5651,7 +5730,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5663,7 +5742,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5676,7 +5755,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -5712,7 +5791,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5724,7 +5803,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5737,7 +5816,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -5852,7 +5931,7 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"-\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\"\xf0\x02\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"\xa4\x03\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -5862,7 +5941,12 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"host_count\x18\x06 \x01(\rR\thostCount\x12H\n" +
 	"\x10pending_settings\x18\x14 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x122\n" +
-	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\"\x9e\x03\n" +
+	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\x122\n" +
+	"\x06barred\x18\xb4\x01 \x03(\v2\x19.fleetwave.v1.BarredBuildR\x06barred\"p\n" +
+	"\vBarredBuild\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x123\n" +
+	"\x16only_with_its_settings\x18\x03 \x01(\bR\x13onlyWithItsSettings\"\x9e\x03\n" +
 	"\bGoalView\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -5984,7 +6068,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\bR\x06newest\"E\n" +
 	"\x13ListCommitsResponse\x12.\n" +
-	"\acommits\x18\x01 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\"\x85\x02\n" +
+	"\acommits\x18\x01 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\"\xa7\x02\n" +
 	"\x10ListHostsRequest\x122\n" +
 	"\bselector\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\bselector\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12#\n" +
@@ -5992,7 +6076,9 @@ const file_control_proto_rawDesc = "" +
 	"\fafter_number\x18\x04 \x01(\rR\vafterNumber\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12!\n" +
 	"\fonly_failing\x18\x06 \x01(\bR\vonlyFailing\x12\"\n" +
-	"\ronly_in_waves\x18\a \x01(\bR\vonlyInWaves\"Y\n" +
+	"\ronly_in_waves\x18\a \x01(\bR\vonlyInWaves\x12 \n" +
+	"\vonly_failed\x18\xb4\x01 \x01(\bR\n" +
+	"onlyFailed\"Y\n" +
 	"\x11ListHostsResponse\x12.\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x18.fleetwave.v1.HostStatusR\x05hosts\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\rR\x05total\"\x85\x01\n" +
@@ -6329,7 +6415,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -6348,273 +6434,275 @@ var file_control_proto_goTypes = []any{
 	(*ServiceOrder)(nil),                // 14: fleetwave.v1.ServiceOrder
 	(*GetServiceRequest)(nil),           // 15: fleetwave.v1.GetServiceRequest
 	(*GetServiceResponse)(nil),          // 16: fleetwave.v1.GetServiceResponse
-	(*GoalView)(nil),                    // 17: fleetwave.v1.GoalView
-	(*PendingSettings)(nil),             // 18: fleetwave.v1.PendingSettings
-	(*ListServicesRequest)(nil),         // 19: fleetwave.v1.ListServicesRequest
-	(*ListServicesResponse)(nil),        // 20: fleetwave.v1.ListServicesResponse
-	(*RegisterBuildRequest)(nil),        // 21: fleetwave.v1.RegisterBuildRequest
-	(*RegisterBuildResponse)(nil),       // 22: fleetwave.v1.RegisterBuildResponse
-	(*BuildSignature)(nil),              // 23: fleetwave.v1.BuildSignature
-	(*GetBuildRequest)(nil),             // 24: fleetwave.v1.GetBuildRequest
-	(*StartRolloutRequest)(nil),         // 25: fleetwave.v1.StartRolloutRequest
-	(*GetRolloutRequest)(nil),           // 26: fleetwave.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),         // 27: fleetwave.v1.ListRolloutsRequest
-	(*ListRolloutsResponse)(nil),        // 28: fleetwave.v1.ListRolloutsResponse
-	(*RollbackRequest)(nil),             // 29: fleetwave.v1.RollbackRequest
-	(*ApproveRequest)(nil),              // 30: fleetwave.v1.ApproveRequest
-	(*LiftBarRequest)(nil),              // 31: fleetwave.v1.LiftBarRequest
-	(*SteerRequest)(nil),                // 32: fleetwave.v1.SteerRequest
-	(*GetCommitRequest)(nil),            // 33: fleetwave.v1.GetCommitRequest
-	(*GetCommitResponse)(nil),           // 34: fleetwave.v1.GetCommitResponse
-	(*CommitInStage)(nil),               // 35: fleetwave.v1.CommitInStage
-	(*RebuildRequest)(nil),              // 36: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 37: fleetwave.v1.ListCommitsRequest
-	(*ListCommitsResponse)(nil),         // 38: fleetwave.v1.ListCommitsResponse
-	(*ListHostsRequest)(nil),            // 39: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 40: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 41: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 42: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 43: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 44: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 45: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 46: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 47: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 48: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 49: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 50: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 51: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 52: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 53: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 54: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 55: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 56: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 57: fleetwave.v1.BackupPart
-	(*RestoreResponse)(nil),             // 58: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 59: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 60: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 61: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 62: fleetwave.v1.ServiceStatus
-	(*StageStatus)(nil),                 // 63: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 64: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 65: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 66: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 67: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 68: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 69: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 70: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 71: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 72: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 73: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 74: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 75: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 76: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 77: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 78: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 79: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 80: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 81: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 82: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 83: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 84: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 85: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 86: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 87: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 88: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	(*Service)(nil),                     // 89: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 90: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 91: fleetwave.v1.Selector
-	(*Release)(nil),                     // 92: fleetwave.v1.Release
-	(*Stage)(nil),                       // 93: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 94: fleetwave.v1.Signed
-	(*Node)(nil),                        // 95: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 96: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 97: fleetwave.v1.Commit
-	(Role)(0),                           // 98: fleetwave.v1.Role
-	(*Limits)(nil),                      // 99: fleetwave.v1.Limits
-	(*CanaryRun)(nil),                   // 100: fleetwave.v1.CanaryRun
-	(*SetAccessRequest)(nil),            // 101: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 102: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 103: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 104: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 105: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 106: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 107: fleetwave.v1.ListProvidersResponse
+	(*BarredBuild)(nil),                 // 17: fleetwave.v1.BarredBuild
+	(*GoalView)(nil),                    // 18: fleetwave.v1.GoalView
+	(*PendingSettings)(nil),             // 19: fleetwave.v1.PendingSettings
+	(*ListServicesRequest)(nil),         // 20: fleetwave.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),        // 21: fleetwave.v1.ListServicesResponse
+	(*RegisterBuildRequest)(nil),        // 22: fleetwave.v1.RegisterBuildRequest
+	(*RegisterBuildResponse)(nil),       // 23: fleetwave.v1.RegisterBuildResponse
+	(*BuildSignature)(nil),              // 24: fleetwave.v1.BuildSignature
+	(*GetBuildRequest)(nil),             // 25: fleetwave.v1.GetBuildRequest
+	(*StartRolloutRequest)(nil),         // 26: fleetwave.v1.StartRolloutRequest
+	(*GetRolloutRequest)(nil),           // 27: fleetwave.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),         // 28: fleetwave.v1.ListRolloutsRequest
+	(*ListRolloutsResponse)(nil),        // 29: fleetwave.v1.ListRolloutsResponse
+	(*RollbackRequest)(nil),             // 30: fleetwave.v1.RollbackRequest
+	(*ApproveRequest)(nil),              // 31: fleetwave.v1.ApproveRequest
+	(*LiftBarRequest)(nil),              // 32: fleetwave.v1.LiftBarRequest
+	(*SteerRequest)(nil),                // 33: fleetwave.v1.SteerRequest
+	(*GetCommitRequest)(nil),            // 34: fleetwave.v1.GetCommitRequest
+	(*GetCommitResponse)(nil),           // 35: fleetwave.v1.GetCommitResponse
+	(*CommitInStage)(nil),               // 36: fleetwave.v1.CommitInStage
+	(*RebuildRequest)(nil),              // 37: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 38: fleetwave.v1.ListCommitsRequest
+	(*ListCommitsResponse)(nil),         // 39: fleetwave.v1.ListCommitsResponse
+	(*ListHostsRequest)(nil),            // 40: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 41: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 42: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 43: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 44: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 45: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 46: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 47: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 48: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 49: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 50: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 51: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 52: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 53: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 54: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 55: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 56: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 57: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 58: fleetwave.v1.BackupPart
+	(*RestoreResponse)(nil),             // 59: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 60: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 61: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 62: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 63: fleetwave.v1.ServiceStatus
+	(*StageStatus)(nil),                 // 64: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 65: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 66: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 67: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 68: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 69: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 70: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 71: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 72: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 73: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 74: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 75: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 76: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 77: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 78: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 79: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 80: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 81: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 82: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 83: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 84: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 85: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 86: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 87: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 88: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 89: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	(*Service)(nil),                     // 90: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 91: fleetwave.v1.Stamp
+	(*Selector)(nil),                    // 92: fleetwave.v1.Selector
+	(*Release)(nil),                     // 93: fleetwave.v1.Release
+	(*Stage)(nil),                       // 94: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 95: fleetwave.v1.Signed
+	(*Node)(nil),                        // 96: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 97: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 98: fleetwave.v1.Commit
+	(Role)(0),                           // 99: fleetwave.v1.Role
+	(*Limits)(nil),                      // 100: fleetwave.v1.Limits
+	(*CanaryRun)(nil),                   // 101: fleetwave.v1.CanaryRun
+	(*SetAccessRequest)(nil),            // 102: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 103: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 104: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 105: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 106: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 107: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 108: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	89,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	18,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	18,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	90,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	90,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	91,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	86,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	89,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	17,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
-	18,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	63,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
-	91,  // 10: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	92,  // 11: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	92,  // 12: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	92,  // 13: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	93,  // 14: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
-	16,  // 15: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	94,  // 16: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	95,  // 17: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	96,  // 18: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	0,   // 19: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	97,  // 20: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	34,  // 21: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	35,  // 22: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	97,  // 23: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	91,  // 24: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	41,  // 25: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	95,  // 26: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	42,  // 27: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 28: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	87,  // 29: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	98,  // 30: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	91,  // 31: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	99,  // 32: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	50,  // 33: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	90,  // 34: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	95,  // 35: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	2,   // 36: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	95,  // 37: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	62,  // 38: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	90,  // 39: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	96,  // 40: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	67,  // 41: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	68,  // 42: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	70,  // 43: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	18,  // 44: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	66,  // 45: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	65,  // 46: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	97,  // 47: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	63,  // 48: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	64,  // 49: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	90,  // 50: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	100, // 51: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	67,  // 52: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	70,  // 53: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	69,  // 54: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	67,  // 55: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	95,  // 56: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	94,  // 57: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	97,  // 58: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	88,  // 59: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	89,  // 60: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	97,  // 61: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	79,  // 62: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	89,  // 63: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	79,  // 64: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	4,   // 65: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 66: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 67: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	19,  // 68: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 69: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 70: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 71: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 72: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 73: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	21,  // 74: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	24,  // 75: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	25,  // 76: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	26,  // 77: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	27,  // 78: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	29,  // 79: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	31,  // 80: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	32,  // 81: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	30,  // 82: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	33,  // 83: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	37,  // 84: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	36,  // 85: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	39,  // 86: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	43,  // 87: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	45,  // 88: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	44,  // 89: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	101, // 90: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	102, // 91: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	47,  // 92: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	48,  // 93: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	54,  // 94: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	56,  // 95: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	55,  // 96: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	55,  // 97: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	51,  // 98: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	53,  // 99: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	57,  // 100: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	59,  // 101: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	60,  // 102: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	60,  // 103: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	71,  // 104: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	103, // 105: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	104, // 106: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	72,  // 107: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	75,  // 108: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 109: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	74,  // 110: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	76,  // 111: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	77,  // 112: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	83,  // 113: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	85,  // 114: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	80,  // 115: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	82,  // 116: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 117: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 118: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 119: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	20,  // 120: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 121: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 122: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 123: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 124: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 125: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	22,  // 126: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	105, // 127: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	96,  // 128: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	96,  // 129: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	28,  // 130: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	96,  // 131: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 132: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	96,  // 133: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	96,  // 134: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	34,  // 135: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	38,  // 136: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,   // 137: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	40,  // 138: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	95,  // 139: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	46,  // 140: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 141: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 142: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	106, // 143: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 144: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	49,  // 145: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 146: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	57,  // 147: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 148: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 149: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	52,  // 150: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 151: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	58,  // 152: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 153: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	61,  // 154: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	61,  // 155: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	73,  // 156: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	107, // 157: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	73,  // 158: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	73,  // 159: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	94,  // 160: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 161: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 162: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 163: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	78,  // 164: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	84,  // 165: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 166: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	81,  // 167: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 168: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	117, // [117:169] is the sub-list for method output_type
-	65,  // [65:117] is the sub-list for method input_type
-	65,  // [65:65] is the sub-list for extension type_name
-	65,  // [65:65] is the sub-list for extension extendee
-	0,   // [0:65] is the sub-list for field type_name
+	87,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	90,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
+	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	64,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
+	92,  // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	93,  // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	93,  // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	93,  // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	94,  // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	16,  // 16: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	95,  // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	96,  // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	97,  // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	0,   // 20: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	98,  // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	35,  // 22: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	36,  // 23: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	98,  // 24: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	92,  // 25: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	42,  // 26: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	96,  // 27: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	43,  // 28: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 29: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	88,  // 30: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	99,  // 31: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	92,  // 32: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	100, // 33: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	51,  // 34: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	91,  // 35: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	96,  // 36: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	2,   // 37: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	96,  // 38: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	63,  // 39: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	91,  // 40: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	97,  // 41: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	68,  // 42: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	69,  // 43: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	71,  // 44: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	19,  // 45: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	67,  // 46: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	66,  // 47: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	98,  // 48: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	64,  // 49: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	65,  // 50: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	91,  // 51: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	101, // 52: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	68,  // 53: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	71,  // 54: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	70,  // 55: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	68,  // 56: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	96,  // 57: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	95,  // 58: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	98,  // 59: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	89,  // 60: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	90,  // 61: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	98,  // 62: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	80,  // 63: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	90,  // 64: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	80,  // 65: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	4,   // 66: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 67: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 68: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 69: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 70: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 71: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 72: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 73: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 74: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 75: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 76: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 77: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 78: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 79: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 80: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 81: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 82: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 83: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 84: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	38,  // 85: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	37,  // 86: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	40,  // 87: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	44,  // 88: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	46,  // 89: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	45,  // 90: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	102, // 91: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	103, // 92: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	48,  // 93: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	49,  // 94: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	55,  // 95: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	57,  // 96: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	56,  // 97: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	56,  // 98: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	52,  // 99: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	54,  // 100: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	58,  // 101: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	60,  // 102: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	61,  // 103: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	61,  // 104: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	72,  // 105: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	104, // 106: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	105, // 107: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	73,  // 108: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	76,  // 109: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 110: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	75,  // 111: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	77,  // 112: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	78,  // 113: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	84,  // 114: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	86,  // 115: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	81,  // 116: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	83,  // 117: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 118: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 119: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 120: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 121: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 122: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 123: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 124: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 125: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 126: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 127: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	106, // 128: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	97,  // 129: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	97,  // 130: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 131: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	97,  // 132: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 133: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	97,  // 134: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	97,  // 135: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 136: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	39,  // 137: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,   // 138: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	41,  // 139: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	96,  // 140: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	47,  // 141: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 142: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 143: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	107, // 144: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 145: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	50,  // 146: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 147: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	58,  // 148: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 149: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 150: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	53,  // 151: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 152: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	59,  // 153: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 154: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	62,  // 155: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	62,  // 156: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	74,  // 157: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	108, // 158: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	74,  // 159: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	74,  // 160: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	95,  // 161: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 162: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 163: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 164: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	79,  // 165: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	85,  // 166: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 167: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	82,  // 168: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 169: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	118, // [118:170] is the sub-list for method output_type
+	66,  // [66:118] is the sub-list for method input_type
+	66,  // [66:66] is the sub-list for extension type_name
+	66,  // [66:66] is the sub-list for extension extendee
+	0,   // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -6630,7 +6718,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   86,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

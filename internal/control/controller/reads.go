@@ -19,6 +19,7 @@ const (
 	maxRolloutWait = 30 * time.Second
 	defaultLimit   = 1000
 	maxLimit       = 10_000
+	barsListed     = 50
 )
 
 func limit(asked uint32) int { return int(min(cmp.Or(asked, defaultLimit), maxLimit)) }
@@ -67,7 +68,14 @@ func describeService(t *term, svc *state.Service) *api.GetServiceResponse {
 }
 
 func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api.GetServiceResponse, error) {
-	return read(ctx, readService(req.Service, describeService))
+	return read(ctx, readService(req.Service, func(t *term, svc *state.Service) *api.GetServiceResponse {
+		described := describeService(t, svc)
+		for _, bar := range svc.Bars[max(0, len(svc.Bars)-barsListed):] {
+			described.Barred = append(described.Barred,
+				&api.BarredBuild{Build: bar.Build, Reason: bar.Reason, OnlyWithItsSettings: bar.OnlyRelease != ""})
+		}
+		return described
+	}))
 }
 
 func (control) ListServices(ctx context.Context, _ *api.ListServicesRequest) (*api.ListServicesResponse, error) {
@@ -185,6 +193,13 @@ func (control) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.L
 		}
 		if req.OnlyInWaves {
 			hosts.And(inAnyService(services, t.leader.InWaves))
+		}
+		if req.OnlyFailed {
+			failed := roaring.New()
+			for _, svc := range services {
+				failed.Or(t.leader.Failed(svc))
+			}
+			hosts.And(failed)
 		}
 
 		list := &api.ListHostsResponse{}

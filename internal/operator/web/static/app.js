@@ -1,37 +1,43 @@
 // The dashboard's state, and what changes it: the status stream, slower reads beside it, and the operator.
 
-import {call, watch} from './api.js';
+import {call, signOut, watch} from './api.js';
 import {$, h, show} from './dom.js';
 import {duration, sentence} from './format.js';
 import {drawMap, listenToMap} from './map.js';
-import * as views from './views.js';
+import {actAs, askForReason, giveOrder} from './orders.js';
+import {overview, serviceList} from './overview.js';
+import {panelAt} from './panels.js';
+import {go, here, link, over} from './place.js';
+import {servicePage} from './service.js';
 
 const staleAfterMs = 3000;
 // Details come from the leader and not from a relay, so they are read sparingly: every detailEveryMs or, when the status
-// changes, at most every detailGapMs.
-const detailEveryMs = 10_000, detailGapMs = 1000;
-const maxCommits = 50, maxRollouts = 12, maxHosts = 100;
+// changes, at most every detailGapMs. The day's commits are many, and are read at most every shippedGapMs.
+const detailEveryMs = 5000, detailGapMs = 1500, shippedGapMs = 10_000, panelEveryMs = 2000, sessionCheckMs = 5000;
+const maxCommits = 50, maxRollouts = 30, maxHosts = 100, maxShipped = 2000;
 
-const noDetail = {history: [], commits: []};
+const noDetail = {history: [], commits: [], barred: []};
 const state = {
-  service: '', rollout: '', // from the URL; no rollout means the latest
-  services: null, status: null, detail: noDetail, mayOrder: false,
+  service: null, rollout: '', // from the address; no rollout means the latest
+  services: null, status: null, detail: noDetail, shipped: [],
   currentAt: performance.now(), // when what is shown was last known to be current
   clock: null, // the fleet's clock, and the value of performance.now() when it was read
 };
+
+const isStale = () => performance.now() - state.currentAt > staleAfterMs;
 
 let frame = 0;
 function render() {
   frame ||= requestAnimationFrame(() => {
     frame = 0;
-    const began = performance.now(), age = began - state.currentAt, stale = age > staleAfterMs;
+    const began = performance.now(), stale = isStale();
     document.body.classList.toggle('stale', stale);
     show($('liveness'), stale ? 'Stale' : state.services ? 'Live' : 'Connecting');
     $('stale').hidden = !stale;
     show($('stale'), stale && (state.services
-      ? `No update from the fleet's leader for ${duration(age)}. This page may be out of date.`
+      ? `No update from the fleet's leader for ${duration(began - state.currentAt)}. This page may be out of date.`
       : 'No relay or controller has answered yet. `fleetwave doctor` can say why.'));
-    show($('services'), views.serviceList(state.services ?? [], state.service));
+    show($('services'), serviceList(state.services ?? [], state.service));
     show($('main'), page(stale ? state.currentAt : began));
     drawMap();
     performance.clearMeasures('render');
@@ -40,45 +46,52 @@ function render() {
 }
 
 function page(moment) {
-  const {services, status, detail, clock} = state;
-  if (services?.length === 0) {
-    return h('p.empty', 'This fleet has no service yet. Describe one with ', h('code', 'fleetwave init'), '.');
-  }
+  const {services, status, detail, shipped, clock} = state;
   if (services && state.service && !services.some(s => s.service === state.service)) {
-    return h('p.empty', `There is no service called ${state.service}.`);
+    return h('p.empty', `There is no service called ${state.service}, or you have no role for it.`);
   }
-  const rollout = shownRollout();
+  if (services?.length === 0) {
+    return h('p.empty', 'This fleet has no service that you may view. Describe one with ', h('code', 'fleetwave init'), '.');
+  }
+  if (services && !state.service) return overview(services);
+  const rollout = [status?.rollout, detail.rollout].find(r => r && (!state.rollout || r.id === state.rollout));
   if (!status || state.rollout && !rollout) return h('p.empty', detail.error ?? 'Loading…');
-  return views.servicePage({status, rollout, detail, now: clock.fleetMs + moment - clock.at, mayOrder: state.mayOrder});
+  return servicePage({status, rollout, detail, shipped, now: clock.fleetMs + moment - clock.at});
 }
 
-const shownRollout = () =>
-  [state.status?.rollout, state.detail.rollout].find(r => r && (!state.rollout || r.id === state.rollout));
+function navigate() {
+  const {service = '', rollout = ''} = here(), otherService = service !== state.service;
+  if (otherService || rollout !== state.rollout) {
+    Object.assign(state, {service, rollout, detail: noDetail});
+    detailRead.about = '';
+    scrollTo(0, 0);
+  }
+  if (otherService) {
+    Object.assign(state, {status: null, clock: null, shipped: []});
+    Object.assign(shippedRead, {about: '', at: -Infinity});
+    watchWhileVisible();
+  }
+  document.title = service ? `${service} · Fleetwave` : 'Fleetwave';
+  showPanel();
+  render();
+}
 
 let stopWatching = () => {};
-function navigate() {
-  const place = new URLSearchParams(location.hash.slice(1)), service = place.get('service') ?? '';
-  if (service !== state.service) Object.assign(state, {status: null, clock: null});
-  Object.assign(state, {service, rollout: place.get('rollout') ?? '', detail: noDetail});
-  document.title = service ? `${service} · Fleetwave` : 'Fleetwave';
-  $('found').close();
+function watchWhileVisible() {
   stopWatching();
-  if (!document.hidden) stopWatching = watch(service, {all: seeAll, one: seeOne});
-  detailRead.about = '';
-  render();
+  if (!document.hidden) stopWatching = watch(state.service, {all: seeAll, one: seeOne});
 }
 
 function seeAll({services, ageMs}) {
   state.services = services;
   if (!state.status) state.currentAt = performance.now() - ageMs;
-  const busiest = services.find(s => s.rollout && !s.rollout.ending) ?? services[0];
-  if (!state.service && busiest) location.replace(views.link(busiest.service));
   render();
 }
 
 function seeOne({services: [status], ageMs, fleetMs}) {
   Object.assign(state, {status, currentAt: performance.now() - ageMs, clock: {fleetMs: +fleetMs, at: performance.now()}});
   readDetail();
+  readShipped();
   render();
 }
 
@@ -86,7 +99,7 @@ const detailRead = {about: '', at: -Infinity, busy: false};
 async function readDetail() {
   const {service, status, rollout: chosen} = state, c = status.counts;
   const about = JSON.stringify([chosen, status.epoch, status.rollout?.id, status.queuedCommits, status.waitingFor,
-    c?.faltered, c?.present]);
+    status.canaries, c?.faltered, c?.present]);
   const since = performance.now() - detailRead.at;
   if (detailRead.busy || detailRead.about && since < (about === detailRead.about ? detailEveryMs : detailGapMs)) return;
   Object.assign(detailRead, {about, at: performance.now(), busy: true});
@@ -95,14 +108,16 @@ async function readDetail() {
     const rollout = chosen && chosen !== status.rollout?.id ? await call('GetRollout', {rollout: chosen}) : status.rollout;
     const live = rollout?.id === status.rollout?.id;
     const carried = live ? 0 : Math.min(rollout.toSeq - rollout.fromSeq, maxCommits);
-    const [{rollouts}, {commits}, troubled, build] = await Promise.all([
+    const [{rollouts}, {commits}, {barred}, troubled, failed, build] = await Promise.all([
       call('ListRollouts', {service, limit: maxRollouts}),
       live ? call('ListCommits', {service, newest: true, limit: maxCommits})
         : carried > 0 ? call('ListCommits', {service, afterSeq: rollout.toSeq - carried, limit: carried}) : {commits: []},
+      call('GetService', {service}),
       live && call('ListHosts', {service, onlyTroubled: true, limit: maxHosts}),
+      live && call('ListHosts', {service, onlyFailed: true, limit: maxHosts}),
       rollout && call('GetBuild', {build: rollout.release.build}).catch(() => null), // an old one may have been collected
     ]);
-    detail = {rollout, history: rollouts, commits, troubled, build};
+    detail = {rollout, history: rollouts, commits, barred, troubled, failed, build};
   } catch (error) {
     detail = {...state.detail, error: sentence(error.message)};
   }
@@ -111,57 +126,36 @@ async function readDetail() {
   render();
 }
 
-// find looks for a commit and for hosts at once, since a name such as "beef01" could be either.
-async function find(query) {
-  const dialog = $('found'), present = (...body) => show(dialog, h('button.close', {'data-action': 'close'}, 'Close'), body);
-  dialog.dataset.query = query;
+const shippedRead = {about: '', at: -Infinity};
+async function readShipped() {
+  // It follows the details, so that a shared answer from before the latest commit shipped is not kept for good.
+  const {service, detail} = state, about = detail.commits.findLast(c => c.shipped)?.id;
+  if (!about || state.rollout || about === shippedRead.about || performance.now() - shippedRead.at < shippedGapMs) return;
+  shippedRead.at = performance.now();
+  const {commits} = await call('ListShipped', {service, newest: true, limit: maxShipped}).catch(() => ({}));
+  if (!commits || state.service !== service) return;
+  state.shipped = commits;
+  if (commits.some(c => c.id === about)) shippedRead.about = about;
+}
+
+let panel = null;
+async function showPanel() {
+  const dialog = $('found'), mine = panel = panelAt(here());
+  const present = body => show(dialog, h('button.close', {'data-action': 'close'}, 'Close'), body);
+  if (!mine) return dialog.close();
+  dialog.replaceChildren();
   present(h('p.quiet', 'Looking…'));
   if (!dialog.open) dialog.showModal();
-  const pairs = query.includes('=') ? query.split(/\s+/).map(word => word.split('=')) : [['name', query]];
-  const labels = Object.fromEntries(pairs.map(([key, value]) => [key, {anyOf: [value ?? '']}]));
-  const [commit, hosts] = await Promise.allSettled([
-    /^[0-9a-f]{4,64}$/i.test(query) && call('GetCommit', {commit: query.toLowerCase()}),
-    call('ListHosts', {selector: {labels}, limit: maxHosts}),
-  ]);
-  if (dialog.dataset.query !== query) return;
-  const results = [commit.value && views.commitFound(commit.value),
-    hosts.value?.total > 0 && views.hostsFound(query, hosts.value)];
-  const failure = [commit.reason, hosts.reason].find(error => error && error.code !== 'not_found');
-  present(results, !results.some(Boolean) && h('p', failure ? sentence(failure.message)
-    : `No commit begins with “${query}”, and no host has that name. Labels work too, as in region=eu-west rack=r4.`));
-}
-
-// order is fixed when the dialog opens. It names the rollout, so the fleet refuses it if another has begun since, and
-// it keeps its key, so that trying again cannot roll back twice.
-let order;
-let orderInDoubt; // the order, if the outcome of any attempt at it is unknown
-function askToRollBack() {
-  const target = state.status && views.undoable(state.status, state.detail.history);
-  if (!target || $('rollback')?.disabled !== false) return;
-  order = {key: crypto.randomUUID(), service: state.service, rollout: target.id};
-  show($('confirm-title'), `Roll back ${state.service}?`);
-  show($('confirm-text'), views.rollbackWarning(target));
-  show($('confirm-error'));
-  $('reason').value = '';
-  $('confirm').showModal();
-}
-
-async function rollBack() {
-  $('really').disabled = true;
-  try {
-    await call('Rollback', {...order, reason: $('reason').value});
-    $('confirm').close();
-  } catch (error) {
-    orderInDoubt = error.refused ? orderInDoubt : order;
-    show($('confirm-error'), orderInDoubt === order
-      ? `It is not known whether this was carried out: ${error.message}. Trying again is safe.` : `Refused: ${error.message}`);
-  }
-  $('really').disabled = false;
+  do {
+    const body = await mine.read().catch(error => h('p', sentence(error.message)));
+    if (panel === mine) present(body);
+    do await new Promise(done => setTimeout(done, panelEveryMs)); while (document.hidden);
+  } while (mine.follows && panel === mine);
 }
 
 function stepService(by) {
-  const names = (state.services ?? []).map(s => s.service), next = names[names.indexOf(state.service) + by];
-  if (next) location.hash = views.link(next);
+  const names = ['', ...(state.services ?? []).map(s => s.service)], next = names[names.indexOf(state.service) + by];
+  if (next !== undefined) go(link({service: next}));
 }
 
 const keys = {
@@ -169,12 +163,12 @@ const keys = {
   j: () => stepService(1),
   k: () => stepService(-1),
   m: () => document.querySelector('canvas')?.focus(),
-  r: askToRollBack,
+  r: () => $('rollback')?.click(),
 };
 const actions = {
-  search: button => find(button.dataset.query),
-  rollback: askToRollBack,
-  close: button => button.closest('dialog').close(),
+  order: askForReason,
+  close: button => button.closest('#found') ? go(over()) : $('confirm').close(),
+  'sign-out': signOut,
 };
 
 addEventListener('keydown', e => {
@@ -184,21 +178,31 @@ addEventListener('keydown', e => {
   keys[e.key]();
 });
 addEventListener('click', e => {
-  const button = e.target.closest('[data-action]');
+  const button = e.target.closest('[data-action]'), anchor = e.target.closest('a[href]');
   actions[button?.dataset.action]?.(button);
-});
-addEventListener('submit', e => {
+  if (!anchor || e.ctrlKey || e.metaKey || e.shiftKey) return;
   e.preventDefault();
-  if (e.target !== $('search')) rollBack();
-  else if ($('query').value.trim()) find($('query').value.trim());
+  go(anchor.href);
 });
-addEventListener('hashchange', navigate);
-addEventListener('visibilitychange', navigate);
+addEventListener('submit', async e => {
+  e.preventDefault();
+  if (e.target === $('search')) return $('query').value.trim() && go(over({find: $('query').value.trim()}));
+  await giveOrder();
+  detailRead.about = '';
+});
+addEventListener('change', e => e.target.dataset.end && go(link({...here(), [e.target.dataset.end]: e.target.value})));
+$('found').addEventListener('cancel', () => go(over()));
+$('found').addEventListener('close', () => panel && !$('found').open && go(over()));
+addEventListener('popstate', navigate);
+addEventListener('visibilitychange', watchWhileVisible);
 addEventListener('resize', render);
-listenToMap($('main'), render, (region, rack) => find(`region=${region} rack=${rack}`));
+listenToMap($('main'), render, (region, rack) => go(over({find: `region=${region} rack=${rack}`})));
 setInterval(render, 500);
+// A stream that has stopped does not say why. If the session has ended, a call finds that out and signs in again.
+setInterval(() => isStale() && !document.hidden && call('ListRollouts', {limit: 1}).catch(() => {}), sessionCheckMs);
 navigate();
 
 const me = await call('WhoAmI'), role = me.role.replace('ROLE_', '').toLowerCase();
-state.mayOrder = role === 'deploy' || role === 'admin';
-show($('operator'), me.name, me.name !== role && h('small', role));
+actAs(me);
+show($('operator'), me.name, me.name !== role && h('small', role),
+  location.pathname === '/' && h('button.link', {'data-action': 'sign-out'}, 'Sign out'));

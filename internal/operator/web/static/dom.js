@@ -53,6 +53,3 @@ export const badge = ([tone, text]) => h('span.badge.' + tone, text);
 // bar is a stacked bar of [class, amount] pairs.
 export const bar = (parts, total) => h('div.bar', {'aria-hidden': true},
   parts.map(([name, amount]) => h('i.' + name, {style: `width: ${total ? 100 * amount / total : 0}%`})));
-
-// search is a button that looks something up.
-export const search = (query, label = query) => h('button.link', {'data-action': 'search', 'data-query': query}, label);

@@ -1,7 +1,7 @@
 // Numbers and times in words. The API's 64-bit integers arrive as strings.
 
 const grouped = new Intl.NumberFormat('en');
-const timeOfDay = new Intl.DateTimeFormat('en-GB', {timeStyle: 'medium'});
+const withSeconds = new Intl.DateTimeFormat('en-GB', {timeStyle: 'medium'});
 const dayAndTime = new Intl.DateTimeFormat('en-GB', {dateStyle: 'medium', timeStyle: 'short'});
 
 export const number = n => grouped.format(n);
@@ -31,7 +31,9 @@ export function duration(ms) {
 
 export function clock(stamp) {
   const when = new Date(+stamp.wallUnixMs);
-  return (when.toDateString() === new Date().toDateString() ? timeOfDay : dayAndTime).format(when);
+  return (when.toDateString() === new Date().toDateString() ? withSeconds : dayAndTime).format(when);
 }
+
+export const timeOfDay = unixMs => withSeconds.format(unixMs).slice(0, 5);
 
 export const sentence = text => text.charAt(0).toUpperCase() + text.slice(1);

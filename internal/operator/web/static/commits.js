@@ -1,0 +1,81 @@
+// A service's commits on their way from merge to fleet, and the plot of how long that has taken.
+
+import {h, badge, card, table} from './dom.js';
+import {clock, count, duration, number, sentence, timeOfDay} from './format.js';
+import {commitLink, over} from './place.js';
+
+export const canaryResults = {
+  RESULT_UNSPECIFIED: ['busy', 'Running'], RESULT_PASSED: ['good', 'Passed'], RESULT_FAILED: ['bad', 'Failed'],
+  RESULT_CANCELLED: ['idle', 'Cancelled'],
+};
+
+function commitState(c, rollout) {
+  if (c.revertedBy) return ['bad', c.culpritBecause ? 'Culprit, reverted' : 'Reverted'];
+  if (c.culpritBecause) return ['bad', 'Culprit'];
+  if (c.dropped) return ['idle', 'Dropped'];
+  if (c.ignored) return ['idle', 'Not this service\'s'];
+  if (c.shipped) return ['good', 'Shipped'];
+  if (c.buildFailure) return ['bad', 'Build failed'];
+  if (rollout && +c.seq <= +rollout.toSeq) return rollout.ending ? ['warn', 'Held'] : ['busy', 'Rolling out'];
+  if (c.canary?.result === 'RESULT_FAILED') return ['warn', 'Failed on canaries'];
+  if (c.canary && !c.canary.ended) return ['busy', 'On canaries'];
+  return ['idle', c.build ? 'Built, queued' : 'Queued'];
+}
+
+function remark(c) {
+  if (c.revertedBy) return ['Reverted by ', commitLink(c.revertedBy), c.culpritBecause && `: ${c.culpritBecause}`];
+  return sentence(c.revert?.refusal || c.culpritBecause || c.buildFailure);
+}
+
+// steps returns the time that a commit spent on each step. A step that is under way counts up, and one that the commit
+// skipped is empty, as when a later commit's build carried it.
+function steps(c, shown, history, now) {
+  const travelling = !c.shipped && !c.dropped && !c.ignored && !c.revertedBy && !c.culpritBecause;
+  const span = (from, to) => from && (to ? duration(to.fleetMs - from.fleetMs) : travelling && h('b.open', duration(now - from.fleetMs)));
+  const carrier = c.shipped ? [shown, ...history].find(r => r?.id === c.shippedIn)
+    : shown && !shown.ending && +c.seq <= +shown.toSeq && shown;
+  const ready = [c.canary?.ended, c.built, c.seen].find(stamp => stamp && !(carrier && +stamp.fleetMs > +carrier.accepted.fleetMs));
+  return [
+    c.built ? span(c.seen, c.built) : !carrier && span(c.seen),
+    c.canary && h('span.toned.' + canaryResults[c.canary.result][0], {title: c.canary.reason}, span(c.canary.started, c.canary.ended)),
+    carrier ? span(ready, carrier.accepted) : c.build && !(c.canary && !c.canary.ended) && span(ready),
+    carrier && span(carrier.accepted, c.shipped),
+    span(c.seen, c.shipped),
+  ];
+}
+
+export function commitsCard(status, rollout, {commits, history}, now) {
+  if (!commits.length) return null;
+  const carried = rollout ? Math.max(0, rollout.toSeq - rollout.fromSeq) : 0;
+  const queued = rollout?.id === status.rollout?.id ? status.queuedCommits - (rollout?.ending ? 0 : carried) : 0;
+  return h('div.commits', {id: 'commits'},
+    card('Commits, from merge to fleet', `${number(carried)} in this rollout` + (queued > 0 ? `, ${number(queued)} waiting` : ''),
+      table(['Commit', 'Subject', 'Merged', 'Build', 'Canary', 'Queue', 'Rollout', 'In all', 'State'], commits.toReversed().map(c => [
+        commitLink(c.id), [c.subject, h('span.quiet', ` · ${c.author}`), h('span.why.clipped', remark(c))], c.seen && clock(c.seen),
+        ...steps(c, rollout, history, now), badge(commitState(c, rollout))]))));
+}
+
+const hourMs = 3600_000, dayMs = 24 * hourMs;
+
+// plotCard has a dot for each commit that shipped in the last day. The time axis covers as much of the day as has dots.
+export function plotCard(shipped) {
+  const now = Date.now();
+  const dots = shipped.filter(c => now - c.shipped.wallUnixMs < dayMs)
+    .map(c => ({id: c.id, at: +c.seen.wallUnixMs, ms: c.shipped.fleetMs - c.seen.fleetMs}));
+  if (!dots.length) return null;
+  const times = dots.map(dot => dot.ms).sort((a, b) => a - b), quantile = q => times[Math.ceil(q * times.length) - 1];
+  const unit = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800].map(s => 1000 * s).find(ms => 4 * ms >= times.at(-1)) ?? hourMs;
+  const top = Math.max(1, Math.ceil(times.at(-1) / unit / 2)) * unit * 2;
+  const oldest = now - Math.min(...dots.map(dot => dot.at));
+  const width = [hourMs / 15, hourMs / 3, hourMs, 4 * hourMs, 12 * hourMs].find(ms => ms > oldest) ?? dayMs;
+  const label = ms => ms >= 120_000 && ms % 60_000 === 0 ? `${ms / 60_000} min` : `${ms / 1000} s`;
+  return card('Merge to healthy, over the last day',
+    `${count(dots.length, 'commit')}; median ${duration(quantile(.5))}, 95th percentile ${duration(quantile(.95))}`,
+    h('div.plot', {id: 'plot'},
+      [0, .5, 1].map(y => h('span.level', {style: `bottom: ${100 * y}%`}, h('span', label(y * top)))),
+      [0, .25, .5, .75, 1].map(x => h('span.tick', {style: `left: ${100 * x}%`}, timeOfDay(now - (1 - x) * width))),
+      dots.map(dot => h('a', {
+        href: over({commit: dot.id}), title: `${dot.id.slice(0, 8)}: ${duration(dot.ms)}`, tabindex: -1,
+        style: `left: ${Math.max(0, 100 - 100 * (now - dot.at) / width).toFixed(1)}%; bottom: ${100 * dot.ms / top}%`,
+      }))));
+}

@@ -1,0 +1,106 @@
+// The orders that a person can give, their buttons, and the dialog that asks for a reason.
+
+import {call} from './api.js';
+import {$, h, show} from './dom.js';
+import {count, short} from './format.js';
+
+const build = id => h('code', short(id));
+const steer = action => r => ({rollout: r.id, action});
+
+// Each order is about a subject, which always has a service. Its role is deploy unless it says otherwise.
+const orders = {
+  pause: {
+    label: 'Pause', method: 'Steer', request: steer('ACTION_PAUSE'),
+    explain: r => [['No further wave opens for build ', build(r.release.build), '. The rollout\'s deadline still runs.']],
+  },
+  resume: {
+    label: 'Resume', method: 'Steer', request: steer('ACTION_RESUME'),
+    explain: r => [['The rollout of build ', build(r.release.build), ' goes on to its next wave.']],
+  },
+  promote: {
+    label: 'Promote', method: 'Steer', request: steer('ACTION_PROMOTE'),
+    explain: r => [['This cuts the present bake of build ', build(r.release.build), ' short, and opens the next wave.']],
+  },
+  abort: {
+    label: 'Abort', method: 'Steer', request: steer('ACTION_ABORT'), dangerous: true,
+    explain: r => [['This rolls build ', build(r.release.build), ' back without barring it, so it can be shipped again.']],
+  },
+  rollback: {
+    label: 'Roll back', method: 'Rollback', dangerous: true,
+    request: r => ({service: r.service, rollout: r.id, stage: r.stage}),
+    explain: r => [
+      [r.ending ? 'This withdraws build ' : 'This ends the running rollout of build ', build(r.release.build),
+        r.settingsOnly || r.release.build === r.previous?.build ? ' with its new settings.' : ', and bars it from running again.'],
+      [r.previous
+        ? [`All ${count(r.hostCount, 'host')}${r.stage && ` of ${r.stage}`} go back to `, build(r.previous.build), ' at once, with no waves.']
+        : h('b', 'There is no earlier build, so the hosts will run nothing.'),
+      r.stage && ' So does any other stage that has this release.',
+      r.ending && ' The service stays frozen until someone thaws it.'],
+    ],
+  },
+  approve: {
+    label: 'Approve', method: 'Approve', request: ({service, stage, gate}) => ({service, stage, rollout: gate.rollout}),
+    explain: ({stage, gate}) => [['This lets build ', build(gate.build), ` into ${stage}, once any soak and window allow it.`]],
+  },
+  freeze: {
+    label: 'Freeze', method: 'Freeze', request: ({service}) => ({service}),
+    explain: () => ['No rollout starts until someone thaws the service. Commits are still built.'],
+  },
+  thaw: {
+    label: 'Thaw', method: 'Thaw', request: ({service}) => ({service}),
+    explain: () => ['Rollouts may start again, and commits that have been waiting will ship.'],
+  },
+  unbar: {
+    label: 'Lift the bar', method: 'LiftBar', role: 'ROLE_ADMIN', request: ({service, build}) => ({service, build}),
+    explain: bar => [['Build ', build(bar.build), ' may be rolled out again. Say what was at fault, if the build was not.']],
+  },
+};
+
+let me = null;
+export const actAs = operator => { me = operator; };
+
+// may only decides which buttons are enabled. The fleet checks each order for itself.
+function may(role, service) {
+  const ranks = ['ROLE_VIEW', 'ROLE_DEPLOY', 'ROLE_ADMIN'];
+  const held = me?.scope ? [me.scope.everywhere, me.scope.services[service]] : [me?.role];
+  return held.some(r => ranks.indexOf(r) >= ranks.indexOf(role));
+}
+
+// orderButton is disabled if there is no subject, or if the person's role does not allow the order.
+export function orderButton(name, subject, {label = orders[name].label, id} = {}) {
+  const {role = 'ROLE_DEPLOY', dangerous} = orders[name], allowed = subject && may(role, subject.service);
+  return h(dangerous ? 'button.danger' : 'button', {
+    id, 'data-action': 'order', 'data-order': name, 'data-subject': JSON.stringify(subject), disabled: !allowed,
+    title: Boolean(subject) && !allowed && `This needs the role ${role.slice(5).toLowerCase()} for ${subject.service}`,
+  }, `${label}…`);
+}
+
+// pending is fixed when the dialog opens. It names the rollout or the build, so the fleet refuses it if another has taken
+// its place, and it keeps its key, so that trying again cannot carry it out twice.
+let pending;
+
+export function askForReason(button) {
+  const order = orders[button.dataset.order], subject = JSON.parse(button.dataset.subject);
+  pending = {method: order.method, request: {key: crypto.randomUUID(), ...order.request(subject)}, inDoubt: false};
+  show($('confirm-title'), `${order.label}${order.method === 'LiftBar' || order.method === 'Approve' ? ' for' : ''} ${subject.service}?`);
+  show($('confirm-text'), order.explain(subject).map(paragraph => h('p', paragraph)));
+  show($('confirm-error'));
+  show($('really'), order.label);
+  $('really').className = order.dangerous ? 'danger solid' : 'solid';
+  $('reason').value = '';
+  $('confirm').showModal();
+}
+
+export async function giveOrder() {
+  const order = pending;
+  $('really').disabled = true;
+  try {
+    await call(order.method, {...order.request, reason: $('reason').value});
+    $('confirm').close();
+  } catch (error) {
+    order.inDoubt ||= !error.refused;
+    show($('confirm-error'), order.inDoubt
+      ? `It is not known whether this was carried out: ${error.message}. Trying again is safe.` : `Refused: ${error.message}`);
+  }
+  $('really').disabled = false;
+}

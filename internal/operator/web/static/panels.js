@@ -1,0 +1,112 @@
+// The panels that open over a page. Each reads what it needs, and returns its elements.
+
+import {call, readLog} from './api.js';
+import {canaryResults} from './commits.js';
+import {h, badge, bar, table} from './dom.js';
+import {bytes, clock, count, duration, number, sentence, short} from './format.js';
+import {hostsFound} from './hosts.js';
+import {commitLink, link} from './place.js';
+import {rolloutState} from './rollouts.js';
+
+const maxHosts = 100, maxCommits = 500, maxRollouts = 50, maxLogCharacters = 200_000;
+
+// panelAt returns the function that reads a place's panel, if it has one, and whether to call it again and again.
+export function panelAt(place) {
+  if (place.find) return {read: () => find(place.find)};
+  if (place.host) return {read: () => programLog(place), follows: true};
+  if (place.commit) return {read: () => commitWithLog(place), follows: true};
+  return place.from && place.to ? {read: () => difference(place)} : null;
+}
+
+// find looks for a commit and for hosts at once, since a name such as "beef01" could be either.
+async function find(query) {
+  const pairs = query.includes('=') ? query.split(/\s+/).map(word => word.split('=')) : [['name', query]];
+  const labels = Object.fromEntries(pairs.map(([key, value]) => [key, {anyOf: [value ?? '']}]));
+  const [commit, hosts] = await Promise.allSettled([
+    /^[0-9a-f]{4,64}$/i.test(query) && call('GetCommit', {commit: query.toLowerCase()}),
+    call('ListHosts', {selector: {labels}, limit: maxHosts}),
+  ]);
+  const results = [
+    commit.value && [commit.value, ...commit.value.others].map(found => commitFound(found,
+      h('a', {href: link({service: found.service, commit: found.commit.id})}, 'Build log'))),
+    hosts.value?.total > 0 && hostsFound(query, hosts.value)];
+  const failure = [commit.reason, hosts.reason].find(error => error && error.code !== 'not_found');
+  return [results, !results.some(Boolean) && h('p', failure ? sentence(failure.message)
+    : `No commit begins with “${query}”, and no host has that name. Labels work too, as in region=eu-west rack=r4.`)];
+}
+
+const logView = text => h('pre.log', {tabindex: 0},
+  h('span', text.slice(-maxLogCharacters).replace(/\x1b\[[0-9;]*[A-Za-z]/g, '') || 'Nothing has been printed.'));
+
+const programLog = async ({service, host}) =>
+  h('section', h('h2', `${service} on ${host}`, h('small', 'the end of its output, kept up to date')), logView(await readLog({service, host})));
+
+async function commitWithLog({service, commit}) {
+  const found = await call('GetCommit', {service, commit});
+  const log = await readLog({service: found.service, commit: found.commit.id});
+  return h('section', commitFound(found), h('h3', 'Build log'), logView(log));
+}
+
+const words = name => sentence(name.replaceAll('_', ' '));
+
+function commitFound(found, moreLinks) {
+  const {commit, service} = found, {canary} = commit;
+  const times = [['Queue', 'queue', 'fetching'], ['Build', 'build', 'stored'], ['Transfer', 'transfer', 'staged'],
+    ['Start-up', 'start', 'starting'], ['Bake', 'bake', 'healthy']]
+    .map(([name, field, colour]) => ({name, colour, ms: +found[field + 'Ms']}));
+  const tones = {live: 'good', failed: 'bad', held: 'warn', dropped: 'idle', reverted: 'bad', ignored: 'idle', not_reached: 'idle'};
+  const state = name => badge([tones[name] ?? 'busy', words(name)]);
+  return h('section', h('h2', 'Commit ', h('code', short(commit.id)), state(found.stage)),
+    h('p', h('b', commit.subject), h('br'), h('span.quiet', `${commit.author}, in ${service}`)),
+    h('p.lines', sentence(found.explanation), found.hostCount > 0 && h('span.quiet',
+      ` (live on ${number(found.liveHosts)} of ${count(found.hostCount, 'host')})`)),
+    canary && h('p.lines', `Canary run on group ${canary.group} `, badge(canaryResults[canary.result]), ' ',
+      !found.explanation.includes(canary.reason) && sentence(canary.reason)),
+    found.stages.length > 0 && h('p.links', found.stages.map(s => h('span', {title: s.waitingFor}, `${s.name} `, state(s.state)))),
+    bar(times.map(t => [t.colour, t.ms]), times.reduce((sum, t) => sum + t.ms, 0)),
+    h('div.figures', times.map(t => h('div', h('b', duration(t.ms)), h('span', h('i.swatch.' + t.colour), t.name)))),
+    h('p.links', found.rollout && h('a', {href: link({service, rollout: found.rollout})}, 'Its rollout'), moreLinks));
+}
+
+// difference compares the releases of two rollouts.
+async function difference({service, from, to}) {
+  const [a, b, {rollouts}] = await Promise.all([
+    call('GetRollout', {rollout: from}), call('GetRollout', {rollout: to}), call('ListRollouts', {service, limit: maxRollouts})]);
+  const [low, high] = await Promise.all([a, b].map(async ({release: {commit}}) => commit && +(await call('GetCommit', {service, commit})).commit.seq))
+    .then(seqs => seqs.every(Boolean) ? seqs : [], () => []);
+  const between = Math.abs(high - low) || 0;
+  const {commits} = between
+    ? await call('ListCommits', {service, afterSeq: Math.min(low, high), limit: Math.min(between, maxCommits)}) : {commits: []};
+
+  const choice = (end, chosen) => h('select', {'data-end': end, 'aria-label': end},
+    [...rollouts, ...rollouts.some(r => r.id === chosen.id) ? [] : [chosen]].map(r => h('option', {value: r.id, selected: r.id === chosen.id},
+      [clock(r.accepted), r.release.build.slice(0, 8), r.stage, rolloutState(r)[1]].filter(Boolean).join(' · '))));
+  const both = (name, of) => [name, of(a.release), of(b.release)];
+  const growth = b.release.sizeBytes - a.release.sizeBytes, [before, after] = [a, b].map(r => settings(r.release.run));
+  const changed = [...new Set([...before.keys(), ...after.keys()])].sort().filter(key => before.get(key) !== after.get(key));
+  const value = text => text === undefined ? h('span.quiet', 'not set') : h('code', text);
+  return h('section.difference', h('h2', `Two releases of ${service}`),
+    table(['', 'From', 'To'], [
+      ['Rollout', choice('from', a), choice('to', b)],
+      both('Build', r => h('code', short(r.build))),
+      both('Commit', r => r.commit ? commitLink(r.commit) : 'shipped by hand'),
+      both('Size', r => [bytes(r.sizeBytes), r === b.release && growth !== 0 &&
+        h('span.quiet', ` (${bytes(Math.abs(growth))} ${growth > 0 ? 'larger' : 'smaller'})`)])]),
+    h('h3', 'Settings'),
+    changed.length ? table(['Key', 'From', 'To'], changed.map(key => [h('code', key), value(before.get(key)), value(after.get(key))]))
+      : h('p.quiet', 'They are the same.'),
+    h('h3', between ? `${count(between, 'commit')} ${high > low ? 'added' : 'taken away'}` : 'Commits'),
+    between ? table(['Commit', 'Subject', 'Author'], commits.toReversed().map(c => [commitLink(c.id), c.subject, c.author]))
+      : h('p.quiet', low ? 'They are built from the same commit.' : 'The fleet does not know the commits of both.'));
+}
+
+// settings maps each key of a run section, such as env.PORT, to its value as text. A secret has only a name and a version.
+function settings(value, path = '', into = new Map()) {
+  if (typeof value === 'object' && !(Array.isArray(value) && typeof value[0] === 'string')) {
+    const named = /(^|\.)(env|secrets)$/.test(path);
+    for (const [key, inner] of Object.entries(value ?? {})) {
+      settings(inner, (path && `${path}.`) + (named ? key : key.replace(/[A-Z]/g, letter => `_${letter.toLowerCase()}`)), into);
+    }
+  } else if (!/secrets\.[^.]+\.id$/.test(path)) into.set(path, Array.isArray(value) ? JSON.stringify(value) : String(value));
+  return into;
+}

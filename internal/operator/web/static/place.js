@@ -1,0 +1,26 @@
+// Where the reader is. All of it is in the address's query, so a link shows others the same, and survives their sign-in.
+//
+//   service, rollout   the page; with neither it is the overview, and with no rollout it is what is happening now
+//   find, host, commit, from and to   a panel over the page: a search, a program's log, a commit, or two releases
+
+import {h} from './dom.js';
+
+export const here = () => Object.fromEntries(new URLSearchParams(location.search));
+
+export function link(place) {
+  const query = new URLSearchParams(Object.entries(place).filter(([, value]) => value));
+  return query.size ? `?${query}` : './';
+}
+
+// over is the present page with a panel over it, or with none.
+export const over = (panel = {}) => link({service: here().service, rollout: here().rollout, ...panel});
+
+export function go(address) {
+  history.pushState(null, '', address);
+  dispatchEvent(new PopStateEvent('popstate'));
+}
+
+export const commitLink = (id, service = here().service) =>
+  h('a', {href: service === here().service ? over({commit: id}) : link({service, commit: id})}, h('code', id.slice(0, 8)));
+export const hostLink = name => h('a', {href: over({find: name})}, name);
+export const logLink = (service, host) => h('a', {href: link({service, host})}, 'Log');

@@ -1,0 +1,24 @@
+// What the fields of a rollout mean.
+
+export const succeeded = r => r.ending?.outcome === 'OUTCOME_SUCCEEDED';
+
+export function rolloutState(r) {
+  if (!r) return ['idle', 'No build'];
+  if (r.withdrawal) return ['bad', 'Withdrawn'];
+  if (r.ending) return succeeded(r) ? ['good', 'Succeeded'] : ['bad', 'Rolled back'];
+  if (r.pausedBy) return ['warn', 'Paused'];
+  return ['busy', r.waves.length ? `Wave ${r.waves.length} of ${r.policy.wavesPercent.length}` : 'Staging'];
+}
+
+export const causes = {
+  CAUSE_VERDICT: 'by its health verdict', CAUSE_OPERATOR: 'by an operator', CAUSE_DEADLINE: 'at the deadline',
+  CAUSE_OVERTAKEN: 'for a newer rollout', CAUSE_ABORTED: 'on an abort', CAUSE_STALLED: 'when it had stalled',
+};
+
+// undoable is the rollout that a rollback would undo, if any: the running one, or else the success that is in force.
+// A running rollout that only repeats that success is undone with it.
+const repeats = r => r.release.id && r.release.id === r.previous?.id;
+export const undoable = (status, history) => [status.rollout, ...history].find(r => r && !r.withdrawal &&
+  (r.ending ? succeeded(r) && r.release.build === status.stableBuild : r === status.rollout && !repeats(r)));
+
+export const inEarlyBake = r => Boolean(r.waves.at(-1)?.reached) && r.waves.length < r.policy.wavesPercent.length;

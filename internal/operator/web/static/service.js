@@ -1,0 +1,166 @@
+// A service's page, as functions from the fleet's messages to elements.
+
+import {canaryResults, commitsCard, plotCard} from './commits.js';
+import {concernNote, concerns} from './concerns.js';
+import {h, badge, bar, card, table} from './dom.js';
+import {bytes, clock, count, duration, number, percent, sentence, short} from './format.js';
+import {missingCard, troubledCard} from './hosts.js';
+import {mapCard, phases, sizeOf, split} from './map.js';
+import {orderButton} from './orders.js';
+import {commitLink, link, over} from './place.js';
+import {causes, inEarlyBake, rolloutState, succeeded, undoable} from './rollouts.js';
+
+export function servicePage({status, rollout, detail, shipped, now}) {
+  const live = rollout?.id === status.rollout?.id, {service} = status;
+  const top = h('div.title', h('h1', service), badge(rolloutState(rollout)),
+    h('span.about', rollout && [rollout.stage && `in ${rollout.stage} · `, 'build ', h('code', short(rollout.release.build)),
+      ` · ${bytes(rollout.release.sizeBytes)}`, rollout.release.commit && [' · commit ', commitLink(rollout.release.commit)],
+      ` · ordered by ${rollout.orderedBy}`, rollout.previous && [' · ', differenceLink(rollout, 'What changed')]]),
+    live ? buttons(status, detail.history) : h('a', {href: link({service})}, 'Back to what is happening now'));
+  const notes = h('div.notes', live && liveNotes(status, now), rollout && verdict(rollout));
+  const story = rollout && timelineCard(rollout, detail.build, now), history = historyCard(detail.history, rollout);
+  // A status names only a few of the missing hosts, whereas the history has them all.
+  const missing = rollout && missingCard(detail.history.find(r => r.id === rollout.id && r.ending) ?? rollout);
+  const commits = commitsCard(status, rollout, detail, now);
+  if (!live) return [top, notes, commits, h('div.columns', h('div', story, missing), h('div', history))];
+  return [top, notes, progressCard(status), stagesCard(status, detail.history, now), commits, h('div.columns',
+    h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped), missing, barsCard(service, detail.barred)),
+    h('div', story, canariesCard(status.canaries, now), history, bytesCard(status)))];
+}
+
+const differenceLink = (r, label) => h('a', {href: over({from: r.previous.rollout, to: r.id})}, label);
+
+function buttons(status, history) {
+  const r = status.rollout, running = r && !r.ending, target = undoable(status, history);
+  return h('div.buttons', {id: 'orders'},
+    running && [!r.pausedBy && orderButton('pause', r), orderButton('promote', inEarlyBake(r) && r), orderButton('abort', r)],
+    !status.frozenBecause && orderButton('freeze', {service: status.service}),
+    orderButton('rollback', target,
+      {id: 'rollback', label: target && target !== r ? `Withdraw ${short(target.release.build)}` : 'Roll back'}));
+}
+
+const trafficTones = {good: 'good', bad: 'bad', undecided: 'idle'};
+
+function liveNotes(status, now) {
+  const left = status.waitingUntilFleetMs - now, {frozenBecause, waitingFor, pendingSettings: settings} = status;
+  const [, what = waitingFor, why] = waitingFor.match(/^([^:(]*): (.*)$/s) ?? [];
+  const [, traffic, evidence] = status.traffic.match(/^(good|bad|undecided): (.*)$/s) ?? [];
+  return [
+    concerns(status).filter(concern => !concern.isEnding).map(concern => concernNote(concern)),
+    waitingFor && !(frozenBecause && waitingFor.includes(frozenBecause)) && h('div.note.busy',
+      h('span', h('b', 'Waiting for '), what, h('span.why', why)),
+      left > 0 && h('small', `${duration(left)} at most`)),
+    traffic && concernNote({tone: trafficTones[traffic], title: `The verdict from the traffic is ${traffic}`, why: evidence}),
+    settings && !settings.withdrawnWith && concernNote({
+      tone: 'busy', title: `Revision ${settings.revision} of the settings is pending`,
+      why: `It changes ${settings.changes.join(', ')}, and goes out ${settings.rollOut ? 'by itself' : 'with the next rollout'}.`}),
+  ];
+}
+
+function verdict(r) {
+  const {ending, withdrawal} = r;
+  return [
+    withdrawal && h('div.note.bad', h('span', h('b', `Withdrawn by ${withdrawal.orderedBy}`), h('span.why', sentence(withdrawal.reason)))),
+    ending && !withdrawal && h('div.note.' + (succeeded(r) ? 'good' : 'bad'), {id: 'verdict'},
+      h('span', h('b', succeeded(r) ? 'Succeeded' : `Rolled back ${causes[ending.cause] ?? ''}`),
+        h('span.why', sentence(ending.reason))),
+      h('small', `after ${duration(ending.ended.fleetMs - r.accepted.fleetMs)}`)),
+  ];
+}
+
+function progressCard(status) {
+  const parts = split(status.counts), hosts = status.counts?.hosts ?? 0;
+  if (!status.build) return h('section.card', `${count(hosts, 'host')}, and no build yet. Merge a commit, or run `,
+    h('code', 'fleetwave ship'), '.');
+  return h('section.card.progress', {id: 'progress'},
+    h('div.figures',
+      h('div.total', h('b', percent(status.counts.healthy, hosts)), h('span', `of ${count(hosts, 'host')} healthy on `,
+        status.stages.length > 0 && status.rollout?.ending ? 'the builds of their stages'
+          : [h('code', short(status.build)), status.build !== status.rollout?.release.build && ', the last good build'])),
+      parts.map(([phase, n]) =>
+        h(n ? 'div' : 'div.none', h('b', number(n)), h('span', h('i.swatch.' + phase), phases[phase])))),
+    bar(parts, hosts));
+}
+
+function timelineCard(r, build, now) {
+  const start = +r.accepted.fleetMs, end = +(r.ending?.ended.fleetMs ?? Math.max(now, start)), total = Math.max(end - start, 1);
+  const at = stamp => stamp ? +stamp.fleetMs : end;
+  const steps = [];
+  const step = (phase, name, from, to, note) => steps.push({phase, name, from: Math.max(start, at(from)),
+    to: Math.max(start, at(to)), open: !to && !r.ending, note});
+  const first = r.waves[0]?.opened, decided = r.ending?.decided ?? r.ending?.ended;
+  if (build && (build.ready ? build.ready.fleetMs > start : !first)) {
+    step('stored', 'Store in two regions', r.accepted, build.ready ?? decided);
+  }
+  step('staged', 'Stage', r.accepted, first ?? decided);
+  r.policy.wavesPercent.forEach((share, i) => {
+    const wave = r.waves[i], name = `Wave ${i + 1} · ${wave ? count(wave.size, 'host') : `${share}%`}`;
+    if (!wave) return steps.push({name});
+    step('starting', name, wave.opened, wave.reached ?? r.waves[i + 1]?.opened ?? decided);
+    if (wave.reached && +r.policy.bakeMs) {
+      const name = wave.promotedBy ? `Bake, cut short by ${wave.promotedBy}` : 'Bake';
+      step('healthy', name, wave.reached, r.waves[i + 1]?.opened ?? decided);
+    }
+  });
+  if (r.ending && !succeeded(r)) step('failing', 'Roll back', decided, r.ending.ended);
+  return card('Timeline',
+    `from ${clock(r.accepted)}` + (r.ending ? '' : `, deadline in ${duration(start + +r.policy.deadlineMs - now)}`),
+    h('ol.timeline', steps.map(s => s.phase
+      ? h(s.open ? 'li.open' : 'li', h('span', s.name),
+        h('div', h('i.' + s.phase, {style: `margin-left: ${Math.min(99, 100 * (s.from - start) / total)}%; width: ${100 * (s.to - s.from) / total}%`})),
+        h('span', duration(s.to - s.from)))
+      : h('li.none', h('span', s.name), h('div'), h('span', r.ending ? 'never' : 'next')))),
+    r.waves.flatMap((wave, i) => wave.findings.map(finding => h('p.quiet', h('b', `Wave ${i + 1}: `), finding))));
+}
+
+const sources = {rack: 'Same rack', region: 'Same region', wan: 'Other regions', store: 'Stores'};
+
+function bytesCard(status) {
+  const parts = Object.keys(sources).map(source => [source, +(status.flow?.[source + 'Bytes'] ?? 0)]);
+  const moved = parts.reduce((sum, [, n]) => sum + n, 0), done = +(status.flow?.doneBytes ?? 0),
+    saved = Math.max(0, done - moved);
+  if (!done) return card('Bytes by source', null, h('p.quiet', 'No host has fetched any of this build.'));
+  const wan = status.regions.length > 1 && sizeOf(status) &&
+    (+status.flow.wanBytes + +status.flow.storeBytes) / sizeOf(status) / status.regions.length;
+  return card('Bytes by source', `${bytes(moved)} moved`, bar(parts, moved),
+    h('ul.sources', parts.map(([source, n]) => h('li', h('span', h('i.swatch.' + source), sources[source]),
+      h('span', bytes(n)), h('span', percent(n, moved))))),
+    h('p.quiet', {id: 'saved'},
+      saved ? ['Deltas, compression and reuse saved ', h('b', `${bytes(saved)} (${percent(saved, done)})`), '.']
+        : 'Deltas and compression saved nothing.',
+      wan > 0 && [' Each region took in ', h('b', `${wan.toFixed(2)}×`), ' the build.']));
+}
+
+function stagesCard({service, stages, rollout}, history, now) {
+  const release = (build, commit) => [h('code', build.slice(0, 8)), commit && [h('span.quiet', ' from '), commitLink(commit)]];
+  const inForce = stage => history.find(r => r.stage === stage.name && succeeded(r) && !r.withdrawal && r.release.build === stage.stableBuild);
+  const atGate = (stage, gate) => h('div.gate',
+    h('span', release(gate.build, gate.commit), h('span.why', sentence(gate.waitingFor),
+      gate.soakEndsFleetMs > now && ` (${duration(gate.soakEndsFleetMs - now)} of soak left)`,
+      gate.approvedBy && ` Approved by ${gate.approvedBy}.`)),
+    gate.needsApproval && !gate.approvedBy && orderButton('approve', {service, stage: stage.name, gate}));
+  return stages.length > 0 && card('Stages', null, h('ol.stages', {id: 'stages'}, stages.map(stage => h('li',
+    h('h3', stage.name, stage.rollout && stage.rollout === rollout?.id && badge(rolloutState(rollout)), h('small', count(stage.hosts, 'host'))),
+    h('div.gate', h('span', stage.stableBuild ? ['Runs ', release(stage.stableBuild, stage.stableCommit)] : 'Runs nothing yet'),
+      !stage.rollout && inForce(stage) && orderButton('rollback', inForce(stage))),
+    stage.waiting.length > 0 && h('div.scroll', h('p.quiet', 'At its gate'), stage.waiting.map(gate => atGate(stage, gate)))))));
+}
+
+const canariesCard = (canaries, now) => canaries && card('Canaries',
+  `${count(canaries.hosts, 'host')}; ${number(canaries.liveGroups)} of ${count(canaries.groups, 'group')} reporting`,
+  canaries.running.length ? table(['Group', 'Commit', 'For', 'State'], canaries.running.map(run => [
+    run.group, commitLink(run.commit), duration(now - run.started.fleetMs),
+    badge(run.opened ? canaryResults[run.result] : ['idle', 'Fetching'])])) : h('p.quiet', 'No build is on trial.'));
+
+const barsCard = (service, barred) => barred.length > 0 && h('div', {id: 'bars'}, card('Barred builds', null,
+  table(['Build', 'Why', ''], barred.toReversed().map(({build, reason, onlyWithItsSettings}) => [
+    h('code', short(build)), h('span.clipped', onlyWithItsSettings && 'Only with the settings that it had. ', sentence(reason)),
+    orderButton('unbar', {service, build})]))));
+
+function historyCard(history, shown) {
+  return history.length > 0 && card('Rollouts', null, table(['Accepted', 'Build', 'Took', 'Ending', ''],
+    history.map(r => r.id === shown?.id ? shown : r).map(r => [
+      h('a', {href: link({service: r.service, rollout: r.id}), 'aria-current': r === shown && 'true'}, clock(r.accepted)),
+      [h('code', r.release.build.slice(0, 8)), h('span.why.quiet', r.stage, r.settingsOnly && ' settings')],
+      r.ending && duration(r.ending.ended.fleetMs - r.accepted.fleetMs), badge(rolloutState(r)), r.previous && differenceLink(r, 'Diff')])));
+}
