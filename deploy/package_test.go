@@ -118,7 +118,7 @@ func TestThePackageMakesAFleet(t *testing.T) {
 	}
 
 	units, _ := filepath.Glob(root + "/usr/lib/systemd/system/*.service")
-	if len(units) != 5 || !strings.Contains(read(t, units[0]), "\nKillMode=process\n") {
+	if len(units) != 6 || !strings.Contains(read(t, units[0]), "\nKillMode=process\n") {
 		t.Errorf("of %v, the agent's must leave its programs running", units)
 	}
 	for _, unit := range units {

@@ -168,10 +168,10 @@ func (s *State) freeze(svc *Service, by, reason string) error {
 	return nil
 }
 
-func (s *State) thaw(svc *Service, by string) {
+func (s *State) thaw(svc *Service, by, reason string) {
 	if svc.FrozenBecause != "" {
 		svc.ThawedSeq = at(svc.Commits, len(svc.Commits)-1).GetSeq()
 	}
 	svc.FrozenBecause = ""
-	s.record(by, "thawed %s", svc.Name())
+	s.record(by, "thawed %s%s", svc.Name(), suffix(": ", reason))
 }

@@ -221,7 +221,7 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_Freeze:
 		return nil, s.freeze(svc, cmd.By, kind.Freeze.GetReason())
 	case *api.Command_Thaw:
-		s.thaw(svc, cmd.By)
+		s.thaw(svc, cmd.By, kind.Thaw.GetReason())
 		return nil, nil
 	case *api.Command_RegisterBuild:
 		return nil, s.registerBuild(svc, cmd.By, kind.RegisterBuild)

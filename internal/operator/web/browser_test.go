@@ -31,32 +31,45 @@ type browser struct {
 	ctx context.Context
 }
 
-// open shows the dashboard in Chromium. Anything that the page writes to the console fails the test.
+// open shows the scripted fleet's first service in Chromium.
 func open(t *testing.T, role api.Role) (*scriptedFleet, browser) {
+	t.Parallel()
+	b, f := newBrowser(t), startDashboard(t, role)
+	b.do(chromedp.Navigate(<-f.links))
+	b.sees("#main", "All services", "2 services, 1 rolling out", "of 119,880")
+	b.types("j")
+	b.sees("#main", "9 regions, 2,997 racks", "Rank fresh pages higher")
+	return f, b
+}
+
+// newBrowser starts Chromium, in which dashboard.test is this machine and no other name is known. Anything that the
+// dashboard writes to the console fails the test.
+func newBrowser(t *testing.T) browser {
 	program, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("needs chromium on PATH")
 	}
-	t.Parallel()
-	f := startDashboard(t, role)
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.NoSandbox,
-		chromedp.WSURLReadTimeout(patience))
+		chromedp.WSURLReadTimeout(patience), chromedp.IgnoreCertErrors,
+		chromedp.Flag("host-resolver-rules", "MAP dashboard.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, _ = chromedp.NewContext(ctx)
 	console, quiet := chromedp.Console(ctx), make(chan struct{})
 	go func() {
 		defer close(quiet)
 		for m, err := range console {
-			if err == nil && t.Context().Err() == nil {
+			// The provider's pages are not ours, and a page learns of an ended session by being refused.
+			expected := m.Source == "recommendation" || m.Source == "network" &&
+				(strings.Contains(m.Text, "401") || strings.HasSuffix(m.URL, "/favicon.ico") || strings.Contains(m.URL, "fonts."))
+			if err == nil && t.Context().Err() == nil && !expected {
 				t.Error("the page said:", m)
 			}
 		}
 	}()
 	t.Cleanup(func() { stop(); <-quiet })
 	b := browser{t, ctx}
-	b.do(chromedp.EmulateViewport(1440, 1000), chromedp.Navigate(<-f.links))
-	b.sees("#main", "9 regions, 2,997 racks", "Rank fresh pages higher")
-	return f, b
+	b.do(chromedp.EmulateViewport(1440, 1000))
+	return b
 }
 
 func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
@@ -96,13 +109,26 @@ func evaluate[T any](b browser, expression string) T {
 func (b browser) sees(selector string, texts ...string) {
 	b.t.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
-		shown := evaluate[string](b,
-			fmt.Sprintf(`(e => e?.checkVisibility() ? e.innerText : '')(document.querySelector(%q))`, selector))
-		if !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(shown, text) }) {
+		// This fails while the browser is between two pages.
+		shown, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](
+			fmt.Sprintf(`(e => e?.checkVisibility() ? e.innerText : '')(document.querySelector(%q))`, selector)))
+		if err == nil && !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(shown, text) }) {
 			return
 		}
 		if time.Now().After(deadline) {
-			b.t.Fatalf("%s never showed %q. It shows:\n%s", selector, texts, shown)
+			b.t.Fatalf("%s never showed %q. The page shows:\n%s", selector, texts, evaluate[string](b, `document.body.innerText`))
+		}
+	}
+}
+
+// clicks waits until there is such an element with this text, and clicks on it.
+func (b browser) clicks(selector, text string) {
+	b.t.Helper()
+	click := fmt.Sprintf(`(e => Boolean(e) && (e.click(), true))([...document.querySelectorAll(%q)]
+		.find(e => e.checkVisibility() && !e.disabled && e.innerText.includes(%q)))`, selector, text)
+	for deadline := time.Now().Add(patience); !evaluate[bool](b, click); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			b.t.Fatalf("there is no %s with %q to click on:\n%s", selector, text, evaluate[string](b, `document.body.innerText`))
 		}
 	}
 }
@@ -111,7 +137,7 @@ func (b browser) photograph(name string) {
 	if *screenshots == "" {
 		return
 	}
-	image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+	image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
 	if err == nil {
 		err = os.WriteFile(filepath.Join(*screenshots, name+".png"), image, 0o644)
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,7 +37,8 @@ type scriptedFleet struct {
 	server    *wire.Server
 	links     chan string
 	rollbacks chan *api.RollbackRequest
-	answers   chan error // what the next Rollback call returns
+	answers   chan error   // what the next Rollback call returns
+	streams   atomic.Int32 // how many status streams are open
 }
 
 func startDashboard(t *testing.T, role api.Role) *scriptedFleet {
@@ -55,7 +57,13 @@ func startDashboard(t *testing.T, role api.Role) *scriptedFleet {
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewControlHandler(f))
 	mux.Handle(apiconnect.NewStatusHandler(f.board))
-	f.server.HTTP(mux)
+	f.server.HTTP(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == apiconnect.StatusWatchStatusProcedure {
+			f.streams.Add(1)
+			defer f.streams.Add(-1)
+		}
+		mux.ServeHTTP(w, r)
+	}))
 	f.board.Reset([]*api.ServiceStatus{corvane(0.6), {Service: "spelling", At: stamp(0), Counts: &api.Counts{}}})
 	go func() {
 		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
@@ -133,6 +141,10 @@ func earlier() *api.Rollout {
 
 func (f *scriptedFleet) GetRollout(context.Context, *api.GetRolloutRequest) (*api.Rollout, error) {
 	return earlier(), nil
+}
+
+func (f *scriptedFleet) GetService(context.Context, *api.GetServiceRequest) (*api.GetServiceResponse, error) {
+	return &api.GetServiceResponse{}, nil
 }
 
 func (f *scriptedFleet) GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error) {

@@ -12,8 +12,8 @@ import {servicePage} from './service.js';
 
 const staleAfterMs = 3000;
 // Details come from the leader and not from a relay, so they are read sparingly: every detailEveryMs or, when the status
-// changes, at most every detailGapMs. The day's commits are many, and are read at most every shippedGapMs.
-const detailEveryMs = 5000, detailGapMs = 1500, shippedGapMs = 10_000, panelEveryMs = 2000, sessionCheckMs = 5000;
+// changes, at most every detailGapMs. The day's commits are many, and are read every shippedEveryMs.
+const detailEveryMs = 5000, detailGapMs = 1500, shippedEveryMs = 60_000, panelEveryMs = 2000, sessionCheckMs = 5000;
 const maxCommits = 50, maxRollouts = 30, maxHosts = 100, maxShipped = 2000;
 
 const noDetail = {history: [], commits: [], barred: []};
@@ -68,7 +68,7 @@ function navigate() {
   }
   if (otherService) {
     Object.assign(state, {status: null, clock: null, shipped: []});
-    Object.assign(shippedRead, {about: '', at: -Infinity});
+    shippedReadAt = -Infinity;
     watchWhileVisible();
   }
   document.title = service ? `${service} · Fleetwave` : 'Fleetwave';
@@ -126,16 +126,13 @@ async function readDetail() {
   render();
 }
 
-const shippedRead = {about: '', at: -Infinity};
+let shippedReadAt;
 async function readShipped() {
-  // It follows the details, so that a shared answer from before the latest commit shipped is not kept for good.
-  const {service, detail} = state, about = detail.commits.findLast(c => c.shipped)?.id;
-  if (!about || state.rollout || about === shippedRead.about || performance.now() - shippedRead.at < shippedGapMs) return;
-  shippedRead.at = performance.now();
+  const {service, rollout} = state;
+  if (rollout || performance.now() - shippedReadAt < shippedEveryMs) return;
+  shippedReadAt = performance.now();
   const {commits} = await call('ListShipped', {service, newest: true, limit: maxShipped}).catch(() => ({}));
-  if (!commits || state.service !== service) return;
-  state.shipped = commits;
-  if (commits.some(c => c.id === about)) shippedRead.about = about;
+  if (commits && state.service === service) state.shipped = commits;
 }
 
 let panel = null;

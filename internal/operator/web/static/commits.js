@@ -9,12 +9,13 @@ export const canaryResults = {
   RESULT_CANCELLED: ['idle', 'Cancelled'],
 };
 
-function commitState(c, rollout) {
+function commitState(c, rollout, barred) {
   if (c.revertedBy) return ['bad', c.culpritBecause ? 'Culprit, reverted' : 'Reverted'];
   if (c.culpritBecause) return ['bad', 'Culprit'];
   if (c.dropped) return ['idle', 'Dropped'];
   if (c.ignored) return ['idle', 'Not this service\'s'];
   if (c.shipped) return ['good', 'Shipped'];
+  if (barred && !c.canary) return ['bad', 'Barred'];
   if (c.buildFailure) return ['bad', 'Build failed'];
   if (rollout && +c.seq <= +rollout.toSeq) return rollout.ending ? ['warn', 'Held'] : ['busy', 'Rolling out'];
   if (c.canary?.result === 'RESULT_FAILED') return ['warn', 'Failed on canaries'];
@@ -44,7 +45,7 @@ function steps(c, shown, history, now) {
   ];
 }
 
-export function commitsCard(status, rollout, {commits, history}, now) {
+export function commitsCard(status, rollout, {commits, history, barred}, now) {
   if (!commits.length) return null;
   const carried = rollout ? Math.max(0, rollout.toSeq - rollout.fromSeq) : 0;
   const queued = rollout?.id === status.rollout?.id ? status.queuedCommits - (rollout?.ending ? 0 : carried) : 0;
@@ -52,15 +53,16 @@ export function commitsCard(status, rollout, {commits, history}, now) {
     card('Commits, from merge to fleet', `${number(carried)} in this rollout` + (queued > 0 ? `, ${number(queued)} waiting` : ''),
       table(['Commit', 'Subject', 'Merged', 'Build', 'Canary', 'Queue', 'Rollout', 'In all', 'State'], commits.toReversed().map(c => [
         commitLink(c.id), [c.subject, h('span.quiet', ` · ${c.author}`), h('span.why.clipped', remark(c))], c.seen && clock(c.seen),
-        ...steps(c, rollout, history, now), badge(commitState(c, rollout))]))));
+        ...steps(c, rollout, history, now), badge(commitState(c, rollout, barred.some(bar => bar.build === c.build)))]))));
 }
 
 const hourMs = 3600_000, dayMs = 24 * hourMs;
 
 // plotCard has a dot for each commit that shipped in the last day. The time axis covers as much of the day as has dots.
-export function plotCard(shipped) {
-  const now = Date.now();
-  const dots = shipped.filter(c => now - c.shipped.wallUnixMs < dayMs)
+// The newest commits are read more often than the day's, and so take precedence.
+export function plotCard(ofTheDay, newest) {
+  const now = Date.now(), commits = new Map([...ofTheDay, ...newest].map(c => [c.id, c]));
+  const dots = [...commits.values()].filter(c => c.shipped && !c.ignored && !c.revertedBy && now - c.shipped.wallUnixMs < dayMs)
     .map(c => ({id: c.id, at: +c.seen.wallUnixMs, ms: c.shipped.fleetMs - c.seen.fleetMs}));
   if (!dots.length) return null;
   const times = dots.map(dot => dot.ms).sort((a, b) => a - b), quantile = q => times[Math.ceil(q * times.length) - 1];

@@ -6,6 +6,9 @@ import {orderButton} from './orders.js';
 import {commitLink, link} from './place.js';
 import {causes, succeeded} from './rollouts.js';
 
+// In a large fleet a program has always failed on a few hosts.
+const worryingShare = 0.01;
+
 const concern = (tone, title, why, action) => ({tone, title, why, action});
 const listed = (names, n) => names.join(', ') + (n > names.length ? ` and ${number(n - names.length)} more` : '');
 
@@ -32,8 +35,9 @@ export function concerns(s) {
       `It changed ${settings.changes.join(', ')}. Rollouts leave it out until it is applied again.`),
     canaries?.groups > 0 && !canaries.liveGroups && concern('warn', 'No group of canaries is reporting',
       'Commits ship by their waves alone.'),
-    !running && s.counts?.faltered > 0 && s.counts.healthy < s.counts.present &&
-      concern('warn', `The stable build has failed on ${count(s.counts.faltered, 'host')}`, ''),
+    !running && s.counts?.faltered > worryingShare * s.counts?.hosts &&
+      concern('warn', `The stable build has failed on ${number(s.counts.faltered)} of ${count(s.counts.hosts, 'host')}`,
+        `Healthy now: ${number(s.counts.healthy)}.`),
   ].flat().filter(Boolean);
 }
 

@@ -5,7 +5,7 @@ import {h, bar, card} from './dom.js';
 import {count, number, percent} from './format.js';
 
 export const phases = {
-  healthy: 'Healthy', starting: 'Switching', staged: 'Staged', fetching: 'Fetching', failing: 'Failing', silent: 'Silent',
+  healthy: 'Healthy', starting: 'Switching', staged: 'Staged', fetching: 'Fetching', failing: 'Has failed', silent: 'Silent',
 };
 
 // split puts each host in one phase. The fleet's counts overlap (a healthy host also holds the build), so each phase
@@ -26,7 +26,7 @@ export function split(c) {
 }
 
 const describe = counts =>
-  split(counts).filter(([, n]) => n).map(([phase, n]) => `${number(n)} ${phases[phase].toLowerCase()}`).join(', ');
+  split(counts).filter(([, n]) => n).map(([phase, n]) => `${number(n)} ${phase === 'failing' ? 'with failures' : phases[phase].toLowerCase()}`).join(', ');
 
 let regions = [];
 let cursor = null; // the rack under the pointer or the keys, as {region, index}

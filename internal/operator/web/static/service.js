@@ -24,7 +24,7 @@ export function servicePage({status, rollout, detail, shipped, now}) {
   const commits = commitsCard(status, rollout, detail, now);
   if (!live) return [top, notes, commits, h('div.columns', h('div', story, missing), h('div', history))];
   return [top, notes, progressCard(status), stagesCard(status, detail.history, now), commits, h('div.columns',
-    h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped), missing, barsCard(service, detail.barred)),
+    h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped, detail.commits), missing, barsCard(service, detail.barred)),
     h('div', story, canariesCard(status.canaries, now), history, bytesCard(status)))];
 }
 

@@ -84,7 +84,11 @@ var (
 // Browse does what a person would: it opens the link, and submits each form as that user until there are no more.
 func (p *Provider) Browse(link, user string) {
 	jar, _ := cookiejar.New(nil)
-	browser := &http.Client{Jar: jar}
+	p.BrowseWith(&http.Client{Jar: jar}, link, user)
+}
+
+// BrowseWith is Browse for a caller that needs the cookies afterwards.
+func (p *Provider) BrowseWith(browser *http.Client, link, user string) {
 	response, err := browser.Get(link)
 	for range 10 {
 		if err != nil {

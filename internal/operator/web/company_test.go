@@ -1,0 +1,115 @@
+package web_test
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
+	"github.com/fleetwave/fleetwave/internal/transport/oidc/oidctest"
+)
+
+// A company is a real fleet with a real identity provider, and `fleetwave dashboard serve`.
+type company struct {
+	devtest.Fleet
+	t        *testing.T
+	provider *oidctest.Provider
+	url      string // the dashboard's
+	access   string // the text of the access file
+}
+
+// newCompany serves the dashboard at a site such as http://127.0.0.1, on a free port.
+func newCompany(t *testing.T, site string) *company {
+	t.Parallel()
+	c := &company{t: t, Fleet: devtest.Start(t)}
+	// The port is held until the dashboard starts.
+	reserved, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reserved.Close()
+	c.url = fmt.Sprint(site, ":", reserved.Addr().(*net.TCPAddr).Port)
+	c.provider = oidctest.Start(t, c.url+"/callback")
+	example, err := os.ReadFile("../../../examples/sign-in/access.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.access = strings.Replace(string(example), "http://127.0.0.1:9400", c.provider.Issuer, 1)
+	address := regexp.MustCompile(`--fleet (\S+)`).FindStringSubmatch(c.Do(t, "access", "apply", c.file(c.access)))[1]
+
+	server := exec.Command(c.Program, "dashboard", "serve", "--fleet", address, "--url", c.url, "--listen", reserved.Addr().String())
+	if strings.HasPrefix(site, "https") {
+		server.Args = append(server.Args, c.certificateFlags()...)
+	}
+	server.Stderr = t.Output()
+	reserved.Close()
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { server.Process.Kill(); server.Wait() })
+	waittest.Poller(50*time.Millisecond, patience)(t, "the dashboard to listen", func() bool {
+		response, err := http.Get("http://" + reserved.Addr().String() + "/healthz")
+		return err == nil && response.Body.Close() == nil
+	})
+	return c
+}
+
+// certificateFlags borrows the certificate of Go's test servers.
+func (c *company) certificateFlags() []string {
+	lender := httptest.NewTLSServer(nil)
+	defer lender.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(lender.TLS.Certificates[0].PrivateKey)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	file := func(kind string, der []byte) string {
+		return c.file(string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})))
+	}
+	return []string{"--tls-cert", file("CERTIFICATE", lender.Certificate().Raw), "--tls-key", file("PRIVATE KEY", key)}
+}
+
+func (c *company) file(text string) string {
+	path := filepath.Join(c.t.TempDir(), "run")
+	if err := os.WriteFile(path, []byte(text), 0o755); err != nil {
+		c.t.Fatal(err)
+	}
+	return path
+}
+
+func script(line string) string { return "#!/bin/sh\n" + line + "\nexec sleep 600\n" }
+
+func (c *company) apply(serviceFile string, flags ...string) {
+	c.Do(c.t, append([]string{"apply", c.file(serviceFile)}, flags...)...)
+}
+
+// repository returns a new git repository, and a function that merges a new version of its program.
+func (c *company) repository() (dir string, merge func(subject, line string)) {
+	dir = filepath.Join(filepath.Dir(c.Program), "repository")
+	devtest.Run(c.t, "git", "init", "-q", "-b", "main", dir)
+	return dir, func(subject, line string) {
+		if err := os.WriteFile(filepath.Join(dir, "program"), []byte(script(line)), 0o755); err != nil {
+			c.t.Fatal(err)
+		}
+		devtest.Run(c.t, "git", "-C", dir, "add", ".")
+		devtest.Run(c.t, "git", "-C", dir, "-c", "user.name=Grace", "-c", "user.email=grace@example.com", "commit", "-qm", subject)
+	}
+}
+
+// wantOnRecord waits for a line of the audit record.
+func (c *company) wantOnRecord(pattern string) {
+	c.t.Helper()
+	waittest.Poller(100*time.Millisecond, patience)(c.t, "the audit record to have "+pattern, func() bool {
+		return regexp.MustCompile(pattern).MatchString(c.Do(c.t, "audit", "--json"))
+	})
+}
