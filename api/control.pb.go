@@ -2695,7 +2695,7 @@ type ListHostsRequest struct {
 	// Only hosts that are assigned the release of a running rollout.
 	OnlyInWaves bool `protobuf:"varint,7,opt,name=only_in_waves,json=onlyInWaves,proto3" json:"only_in_waves,omitempty"`
 	// Only hosts on which the release of their goal has failed at least once, whether or not it is healthy now.
-	OnlyFailed    bool `protobuf:"varint,180,opt,name=only_failed,json=onlyFailed,proto3" json:"only_failed,omitempty"`
+	OnlyRestarted bool `protobuf:"varint,180,opt,name=only_restarted,json=onlyRestarted,proto3" json:"only_restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2779,9 +2779,9 @@ func (x *ListHostsRequest) GetOnlyInWaves() bool {
 	return false
 }
 
-func (x *ListHostsRequest) GetOnlyFailed() bool {
+func (x *ListHostsRequest) GetOnlyRestarted() bool {
 	if x != nil {
-		return x.OnlyFailed
+		return x.OnlyRestarted
 	}
 	return false
 }
@@ -6068,7 +6068,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\bR\x06newest\"E\n" +
 	"\x13ListCommitsResponse\x12.\n" +
-	"\acommits\x18\x01 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\"\xa7\x02\n" +
+	"\acommits\x18\x01 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\"\xad\x02\n" +
 	"\x10ListHostsRequest\x122\n" +
 	"\bselector\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\bselector\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12#\n" +
@@ -6076,9 +6076,8 @@ const file_control_proto_rawDesc = "" +
 	"\fafter_number\x18\x04 \x01(\rR\vafterNumber\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12!\n" +
 	"\fonly_failing\x18\x06 \x01(\bR\vonlyFailing\x12\"\n" +
-	"\ronly_in_waves\x18\a \x01(\bR\vonlyInWaves\x12 \n" +
-	"\vonly_failed\x18\xb4\x01 \x01(\bR\n" +
-	"onlyFailed\"Y\n" +
+	"\ronly_in_waves\x18\a \x01(\bR\vonlyInWaves\x12&\n" +
+	"\x0eonly_restarted\x18\xb4\x01 \x01(\bR\ronlyRestarted\"Y\n" +
 	"\x11ListHostsResponse\x12.\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x18.fleetwave.v1.HostStatusR\x05hosts\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\rR\x05total\"\x85\x01\n" +

@@ -194,10 +194,10 @@ func (control) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.L
 		if req.OnlyInWaves {
 			hosts.And(inAnyService(services, t.leader.InWaves))
 		}
-		if req.OnlyFailed {
+		if req.OnlyRestarted {
 			failed := roaring.New()
 			for _, svc := range services {
-				failed.Or(t.leader.Failed(svc))
+				failed.Or(t.leader.Restarted(svc))
 			}
 			hosts.And(failed)
 		}

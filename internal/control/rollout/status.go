@@ -179,8 +179,8 @@ func (s statusReader) InWaves(svc *state.Service) *roaring.Bitmap {
 	return hosts
 }
 
-// Failed returns the hosts on which the release that the goal assigns has failed at least once.
-func (s statusReader) Failed(svc *state.Service) *roaring.Bitmap {
+// Restarted returns the hosts on which the release that the goal assigns has failed at least once.
+func (s statusReader) Restarted(svc *state.Service) *roaring.Bitmap {
 	failed := roaring.New()
 	for _, share := range fleet.Partition(svc.Goal) {
 		failed.Or(share.Followers(s.reports.failures(svc.Name(), share.Release.GetRollout()).atLeast(1)))

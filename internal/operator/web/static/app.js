@@ -114,7 +114,7 @@ async function readDetail() {
         : carried > 0 ? call('ListCommits', {service, afterSeq: rollout.toSeq - carried, limit: carried}) : {commits: []},
       call('GetService', {service}),
       live && call('ListHosts', {service, onlyTroubled: true, limit: maxHosts}),
-      live && call('ListHosts', {service, onlyFailed: true, limit: maxHosts}),
+      live && call('ListHosts', {service, onlyRestarted: true, limit: maxHosts}),
       rollout && call('GetBuild', {build: rollout.release.build}).catch(() => null), // an old one may have been collected
     ]);
     detail = {rollout, history: rollouts, commits, barred, troubled, failed, build};
