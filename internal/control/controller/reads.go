@@ -195,11 +195,7 @@ func (control) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.L
 			hosts.And(inAnyService(services, t.leader.InWaves))
 		}
 		if req.OnlyRestarted {
-			failed := roaring.New()
-			for _, svc := range services {
-				failed.Or(t.leader.Restarted(svc))
-			}
-			hosts.And(failed)
+			hosts.And(inAnyService(services, t.leader.Restarted))
 		}
 
 		list := &api.ListHostsResponse{}

@@ -103,6 +103,8 @@ func TestFindingAndUndoingABadRelease(t *testing.T) {
 
 	t.Log("when her roles are taken away, ann's open page returns to the provider")
 	c.Do(t, "access", "apply", c.file(strings.Replace(c.access, "services: [search]", "services: [shop]", 1)))
+	b.sees("body", "Authorize")
+	b.clicks("button", "Continue")
 	b.sees("#main", "shop", "1 service")
 	b.clicks("button", "Sign out")
 	b.sees("body", "You have signed out")
