@@ -145,10 +145,14 @@ func (r *record) mayHaveFailed(h *instance, o *rollout, by moment) bool {
 }
 
 // mayStillFetch reports whether a host may have stopped waiting for a rollout's build to arrive: it had never started that
-// build, and had served nobody for fetchPatience.
+// build, and had been up and served nobody for fetchPatience.
 func (r *record) mayStillFetch(h *instance, o *rollout, a activation) bool {
 	started := slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == o.build() && p.started < a.forked })
-	return !started && !r.ever(a.forked-fetchPatience, a.forked, func(t moment) bool {
+	booted := slices.ContainsFunc(r.faults, func(f *fault) bool {
+		return f.on(h.Name) && f.is(restarts) && f.Spec.StopsHost() && !f.ofSupervisors() &&
+			a.forked-fetchPatience < f.lifting && f.lifting < a.forked
+	})
+	return !started && !booted && !r.ever(a.forked-fetchPatience, a.forked, func(t moment) bool {
 		seen := h.seenAt(t)
 		return seen.by != nil && seen.Error == ""
 	})
