@@ -18,16 +18,17 @@ const (
 // P2: every program that starts is the one that its build names, with every byte right.
 func (r *record) bytesAreRight() {
 	made := map[string]string{}
+	for _, c := range r.commits {
+		if i := r.position(c.Id); i >= 0 && c.Build != "" && len(c.Without) == 0 {
+			made[c.Build] = r.merges[i].Program
+		}
+	}
+	// Rollouts come last, so that one which has another commit's build is not excused by that commit.
 	for _, o := range r.rollouts {
 		if p := r.programOf(o.Release); p != nil {
 			made[o.build()] = p.ID
 		} else {
 			r.violation("P2", "rollout %s is of build %s, which nobody made", o.Id, short(o.build()))
-		}
-	}
-	for _, c := range r.commits {
-		if i := r.position(c.Id); i >= 0 && c.Build != "" && len(c.Without) == 0 {
-			made[c.Build] = r.merges[i].Program
 		}
 	}
 	for _, h := range r.instances {
