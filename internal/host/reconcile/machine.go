@@ -83,6 +83,9 @@ type Machine struct {
 	assigned *api.Assignment // what the goal asks of this host; never nil
 	memory   *api.HostMemory // what the host keeps on disk about the service
 	disk     struct {
+		// saved is the memory that is durable, and pending is the one in the Save that is under way.
+		saved, pending *api.HostMemory
+
 		dirty       bool   // memory has changed since the last Save began
 		saving      bool   // a Save is under way
 		epoch       uint64 // of the goal that is durable
@@ -122,7 +125,7 @@ func New(now time.Duration, config Config, memory *api.HostMemory, goal *api.Goa
 	m := &Machine{Config: config, startedAt: now, now: now, memory: &api.HostMemory{}, failedAt: map[string]time.Duration{}}
 	m.assigned = fleet.Assign(goal, config.Host)
 	if goal != nil {
-		m.memory = proto.CloneOf(memory)
+		m.memory, m.disk.saved = proto.CloneOf(memory), memory
 		m.goal, m.disk.epoch = goal, goal.Epoch
 	}
 	return m
@@ -165,7 +168,7 @@ func (m *Machine) Saved(now time.Duration, err error) {
 		m.disk.dirty, m.disk.retryAt = true, now+diskRetry
 		return
 	}
-	m.disk.epoch = m.disk.savingEpoch
+	m.disk.epoch, m.disk.saved = m.disk.savingEpoch, m.disk.pending
 }
 
 // Step returns what is to be done now, and when to step again if nothing happens first. Zero means never.
@@ -198,8 +201,8 @@ func (m *Machine) save() {
 		return
 	}
 	m.disk.dirty, m.disk.saving = false, true
-	m.disk.savingEpoch = m.goal.Epoch
-	m.act(Action{Save: proto.CloneOf(m.memory), Why: "the goal or the record has changed"})
+	m.disk.savingEpoch, m.disk.pending = m.goal.Epoch, proto.CloneOf(m.memory)
+	m.act(Action{Save: m.disk.pending, Why: "the goal or the record has changed"})
 }
 
 // goalIsDurable reports whether the machine may act on its goal: the goal is on disk, and no save is under way. A failed save

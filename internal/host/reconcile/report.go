@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -34,7 +35,7 @@ func (m *Machine) Report() *api.ServiceReport {
 	for _, r := range m.memory.Records {
 		addFact(r.Started, api.Fact_KIND_STARTED, r.Rollout)
 		addFact(r.Failed, api.Fact_KIND_FAILED, r.Rollout)
-		addFact(r.GaveUp, api.Fact_KIND_GAVE_UP, r.Rollout)
+		addFact(r.GaveUp && m.mayReportGivingUp(r.Rollout), api.Fact_KIND_GAVE_UP, r.Rollout)
 		addFact(r.Strikes > 1, api.Fact_KIND_KEEPS_FAILING, r.Rollout)
 		if r.Failures > 0 {
 			report.Facts = append(report.Facts, &api.Fact{
@@ -44,6 +45,13 @@ func (m *Machine) Report() *api.ServiceReport {
 	}
 	report.Trouble = fleet.Clip(m.trouble(), fleet.MaxTroubleBytes)
 	return report
+}
+
+// mayReportGivingUp reports whether the disk has it that the host gave up on a rollout, or cannot be made to. A host that said
+// so earlier, and then lost power, would start the release again.
+func (m *Machine) mayReportGivingUp(rollout string) bool {
+	return m.disk.err != nil ||
+		slices.ContainsFunc(m.disk.saved.GetRecords(), func(r *api.Record) bool { return r.Rollout == rollout && r.GaveUp })
 }
 
 // trouble says why the host is not healthy on its goal, or recently was not. It gives the most important reason.
