@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/rights"
 )
 
 const (
@@ -47,10 +48,18 @@ func restsOn(t *term, services ...*state.Service) uint64 {
 	return index
 }
 
-// servicesNamed returns one service, or all that exist if the name is empty.
-func servicesNamed(t *term, name string) ([]*state.Service, error) {
+// visibleServices returns the services that the caller may view, deleted ones included. A search must look only at these:
+// whether a prefix matches would otherwise spell out the ids of another service's builds and commits.
+func visibleServices(ctx context.Context, t *term) []*state.Service {
+	return slices.DeleteFunc(t.state.Services(), func(svc *state.Service) bool {
+		return rights.Require(caller(ctx), api.Role_ROLE_VIEW, svc.Name()) != nil
+	})
+}
+
+// servicesNamed returns one service or, if the name is empty, all that exist and that the caller may view.
+func servicesNamed(ctx context.Context, t *term, name string) ([]*state.Service, error) {
 	if name == "" {
-		return slices.DeleteFunc(t.state.Services(), (*state.Service).GetDeleted), nil
+		return slices.DeleteFunc(visibleServices(ctx, t), (*state.Service).GetDeleted), nil
 	}
 	svc, err := t.state.Service(name)
 	if err != nil {
@@ -92,7 +101,7 @@ func (control) ListServices(ctx context.Context, _ *api.ListServicesRequest) (*a
 
 func (control) GetBuild(ctx context.Context, req *api.GetBuildRequest) (*api.Build, error) {
 	return read(ctx, func(t *term) (*api.Build, uint64, error) {
-		build, err := t.state.FindBuild(req.Build)
+		build, err := state.FindBuild(req.Build, visibleServices(ctx, t)...)
 		return proto.CloneOf(build), t.state.DecidedIndex(), err
 	})
 }
@@ -132,7 +141,7 @@ func (control) GetRollout(ctx context.Context, req *api.GetRolloutRequest) (*api
 
 func (control) ListRollouts(ctx context.Context, req *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error) {
 	return read(ctx, func(t *term) (*api.ListRolloutsResponse, uint64, error) {
-		services, err := servicesNamed(t, req.Service)
+		services, err := servicesNamed(ctx, t, req.Service)
 		var rollouts []*api.Rollout
 		for _, svc := range services {
 			rollouts = append(rollouts, svc.Rollouts[max(0, len(svc.Rollouts)-limit(req.Limit)):]...)
@@ -147,7 +156,7 @@ func (control) ListRollouts(ctx context.Context, req *api.ListRolloutsRequest) (
 
 func (control) GetCommit(ctx context.Context, req *api.GetCommitRequest) (*api.GetCommitResponse, error) {
 	return read(ctx, func(t *term) (*api.GetCommitResponse, uint64, error) {
-		services, err := servicesNamed(t, req.Service)
+		services, err := servicesNamed(ctx, t, req.Service)
 		if err != nil {
 			return nil, t.state.DecidedIndex(), err
 		}
@@ -177,7 +186,7 @@ func (control) ListCommits(ctx context.Context, req *api.ListCommitsRequest) (*a
 
 func (control) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
 	return read(ctx, func(t *term) (*api.ListHostsResponse, uint64, error) {
-		services, err := servicesNamed(t, req.Service)
+		services, err := servicesNamed(ctx, t, req.Service)
 		if err != nil {
 			return nil, t.state.DecidedIndex(), err
 		}

@@ -23,12 +23,8 @@ func (svc *Service) Build(id string) *api.Build {
 	return nil
 }
 
-// FindBuild returns the build whose id starts with prefix.
-func (s *State) FindBuild(prefix string) (*api.Build, error) {
-	return findBuild(prefix, s.Services()...)
-}
-
-func findBuild(prefix string, services ...*Service) (*api.Build, error) {
+// FindBuild returns the build of these services whose id starts with prefix.
+func FindBuild(prefix string, services ...*Service) (*api.Build, error) {
 	search := search[*api.Build]{what: "build", prefix: prefix}
 	for _, svc := range services {
 		for _, b := range svc.Builds {

@@ -112,7 +112,7 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 		return nil, nil, reject(Invalid, "name either a build or a commit")
 	}
 	if req.Build != "" {
-		build, err := findBuild(req.Build, svc)
+		build, err := FindBuild(req.Build, svc)
 		if err == nil && svc.onlyForTrial(build.Id) {
 			err = reject(Conflict, "build %s leaves out a reverted commit, and is not on the branch: ship the revert", fleet.Short(build.Id))
 		}
