@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 // ErrSignedOut means that the certificate from a sign-in is no longer good.
@@ -47,4 +49,18 @@ func (id *Identity) CheckSession(cert *x509.Certificate) error {
 			cert.Subject.CommonName, ErrSignedOut)
 	}
 	return nil
+}
+
+// AwaitSessionEnd waits until the session of a certificate has expired or been ended. It returns false if ctx ends first.
+func (id *Identity) AwaitSessionEnd(ctx context.Context, cert *x509.Certificate) bool {
+	for {
+		changed := id.MemberListChanged()
+		if id.CheckSession(cert) != nil {
+			return true
+		}
+		// The wall clock may be set meanwhile, so it is read again every minute.
+		if !wait.SleepUnless(ctx, min(cert.NotAfter.Sub(clock.Wall())+time.Millisecond, time.Minute), changed) {
+			return false
+		}
+	}
 }

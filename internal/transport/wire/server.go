@@ -225,6 +225,9 @@ func (s *Server) acceptHandshake(ctx context.Context, sock *socket, leaveAdmissi
 	if peer != nil {
 		sock.admit(s.id, peer)
 		s.usage.addConnection(sock)
+		if peer.Session != nil {
+			go sock.closeAfterSession(s.id, conn.ConnectionState().PeerCertificates[0])
+		}
 	}
 	if l.http {
 		return l.offer(conn)

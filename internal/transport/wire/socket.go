@@ -1,15 +1,22 @@
 package wire
 
 import (
+	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
+
+// sessionGrace is how long a connection outlasts its session. It lets the admin who ended every session have the answer.
+const sessionGrace = 5 * time.Second
 
 // A socket is the TCP connection under TLS. It carries the verified peer, and runs cleanup functions when it closes.
 type socket struct {
@@ -33,6 +40,16 @@ func socketOf(conn *tls.Conn) *socket { return conn.NetConn().(*socket) }
 func (s *socket) admit(id *identity.Identity, peer *api.Node) {
 	s.peer = peer
 	s.onClose(id.AfterRevoked(peer, func() { s.Close() }))
+}
+
+// closeAfterSession closes the socket once the certificate's session is over. New calls are refused at once, but a stream, an
+// upload or a request whose body is held back would go on.
+func (s *socket) closeAfterSession(id *identity.Identity, cert *x509.Certificate) {
+	open, closed := context.WithCancel(context.Background())
+	s.onClose(closed)
+	if id.AwaitSessionEnd(open, cert) && wait.Sleep(open, sessionGrace) {
+		s.Close()
+	}
 }
 
 func (s *socket) onClose(f func()) {
