@@ -179,8 +179,8 @@ type filler struct {
 
 // createFile creates a file that takes no memory, and whose contents overlayfs will take from the layer below.
 func (f filler) createFile(e image.Entry) error {
-	var stat unix.Stat_t
-	if err := unix.Fstatat(f.contents, e.Path, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+	stat, err := f.statContents(e.Path)
+	if err != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG {
 		return fmt.Errorf("%w: the build lacks its contents", image.ErrInvalid)
 	}
 	return f.withOpen(e.Path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, func(fd int) error {
@@ -189,6 +189,17 @@ func (f filler) createFile(e image.Entry) error {
 		}
 		return f.setAttributes(fd, e)
 	})
+}
+
+// statContents follows no link, since a build's links may lead to any file of the host.
+func (f filler) statContents(path string) (stat unix.Stat_t, err error) {
+	fd, err := unix.Openat2(f.contents, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	if err != nil {
+		return stat, err
+	}
+	defer unix.Close(fd)
+	err = unix.Fstat(fd, &stat)
+	return stat, err
 }
 
 func (f filler) createSymlink(e image.Entry) error {
