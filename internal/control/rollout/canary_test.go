@@ -254,3 +254,22 @@ func TestAProgramThatCannotStartIsBlamedBeforeItsParentsBakeIsOver(t *testing.T)
 	}
 	r.settle("bad")
 }
+
+func TestARunEndsForACommitThatShippedLongBefore(t *testing.T) {
+	r := newCanaryRig(t, 3, 3)
+	for _, h := range r.hosts[:3] {
+		h.slow = true
+	}
+	r.land("old")
+	r.runUntil("a run", func() bool { return r.Svc().CommitByID("old").Canary != nil })
+	for i := range 60 {
+		r.Merge(fmt.Sprint("later", i))
+	}
+	r.land("hotfix")
+	r.order(&api.Command{By: "ann", Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Commit: "hotfix"}}})
+	r.untilShipped("hotfix")
+	r.runUntil("the run's end", func() bool { return r.runsOf("old") != nil })
+	if run := r.Svc().CommitByID("old").Canary; run.Ended == nil {
+		t.Errorf("the commit still shows its run as under way: %v", run)
+	}
+}

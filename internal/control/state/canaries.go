@@ -246,6 +246,11 @@ func (s *State) recordCanaryEnding(svc *Service, g *api.CanaryGroup, run *api.Ca
 	}
 	g.Run, g.Release, g.Base, g.Freed = nil, nil, "", s.data.Now
 	svc.setCanaryRuns(append(svc.CanaryRuns, run))
+	for _, c := range svc.Commits {
+		if c.Canary.GetId() == run.Id {
+			c.Canary = run // The commit may have left the CanaryWindow since the run began.
+		}
+	}
 
 	result := strings.ToLower(strings.TrimPrefix(run.Result.String(), "RESULT_"))
 	svc.announce(run.Id+"-"+result, &api.Notice{Type: "canary." + result, Commit: run.Commit, Canary: run})
