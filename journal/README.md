@@ -63,6 +63,7 @@ day and a 10 GB program.
 | [swarm-contest](swarm-contest.md) | Four ways to choose peers, and where the winner stands. |
 | [swarm-pacing](swarm-pacing.md) | Request windows, CPU and the operator's caps. |
 | [swarm-depth](swarm-depth.md) | Where the swarm lost time as regions grew, and why gateways form groups. |
+| [passes](passes.md) | Fewer passes over a build's bytes: deltas from builders, linked files, and what a relink still costs. |
 | [deltas](deltas.md) | Sending about 1% of a relinked program, chunk by chunk. |
 | [cache](cache.md) | What is read before a start, and why nothing on disk says what is held. |
 | [fast-links](fast-links.md) | Filling links of 5 Gbit/s without a sysctl, and what waking threads costs. |

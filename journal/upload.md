@@ -13,8 +13,8 @@ loopback TLS, until they are verified and synced. The two versions ran alternate
 | The piece after its message, read into a reused buffer | 1,139-1,311 | 995-1,203 |
 
 The first version copied each piece several times in the one goroutine that reads the connection. A chunk is
-compressed only while others wait for the network, so there is no setting for it. Uploads are not deltas: the publisher
-has no base. Chunks that the store already has are not sent.
+compressed only while others wait for the network, so there is no setting for it. Uploads were not deltas at
+first; [passes](passes.md) changed that. Chunks that the store already has are not sent.
 
 **Which store.** First I took the publisher's region, and then the member list's order. An operator has no region, and the
 member list's order is that of enrolment, so `ship` in the lab sent 30 MB across the WAN and took 7.7 s to be ready. Now a

@@ -1,0 +1,64 @@
+# Fewer passes over the bytes
+
+A relink of 4 GB moved 1% of its bytes and took as long as a fresh build. A one-line change to a program of 43,000 files took
+longer than its first ship. This entry follows a build from its builder to a host's disk. The present figures are in
+[PERFORMANCE.md](../docs/PERFORMANCE.md#everyday-builds). Those here are single runs on a busy machine, unless they say otherwise.
+
+## A builder sends a delta
+
+A delta needs the base at the sender. Three ways to have one:
+
+1. **Checksums from the store, as in rsync.** A relink changes a word in every few hundred bytes, so no block matches.
+2. **A cache on the builder,** like a host's. That copies every build once more.
+3. **Moving the output out of the checkout.** The next build deleted it anyway, so a rename keeps it for nothing.
+
+We do the third, and keep two outputs, since the newest may not be ready when the next needs a base. The builder does not check
+its base. If that has changed, the store cannot decode the delta, and asks for the chunk whole. The base is recorded with the
+build, so the second store asks for the same deltas, and the first forwards them without encoding. Stores keep each builder's
+latest build for this.
+
+A delta grows with the number of commits between the build and its base. For the lab's relink of 20 MB:
+
+| Commits apart | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Share sent | 0.012 | 0.024 | 0.035 | 0.046 | 0.056 | 0.067 | 0.078 |
+| With whole words as corrections (not kept) | 0.011 | 0.022 | 0.032 | 0.043 | 0.052 | 0.062 | 0.071 |
+
+Nearly half of that is new bytes, and the rest is about 1.4 bytes for each changed word. With commits dealt to any of eight warm
+builders, `bad-day` sent 0.070. A commit now goes to the idle builder with the most recent checkout. That cannot do better than
+about five commits there, because a build takes as long as three or four commits take to arrive. Giving commits to a builder that
+is still busy would lower the figure in the lab, where builds sleep, and would slow real ones down. Counting a builder as idle
+during its upload changed nothing in the simulator. Corrections of whole words, through a table of recent differences, gained 1%
+or less on real Go programs, so the format stayed.
+
+## Many files
+
+An unchanged file is hard-linked from the base. A manifest has hashes of chunks and not of files, so a file counts as unchanged
+if its chunks have the same hashes and it lies at the same place in them. The few files that share a chunk with a changed one are
+written again. The base's chunks are read before they are linked. So a file that is damaged, or that a running program has
+written to, is not carried into the next build, and a store counts nothing that it has not read.
+
+A link changes a file's change time, by which a host tells that a large staged build is untouched. Staging the next build would
+have made it read 10 GB again for the sake of a shared script. Ignoring change times on linked files would have widened what P2
+assumes. Instead the files whose times have moved are read again, if they are small.
+
+From 256 changed paths on, one `syncfs` replaces a sync of each. It also waits for other programs' writes, so small builds do not
+use it, and neither do file systems such as FUSE, on which it promises less.
+
+## One large file
+
+- **Writers spun.** Linux lets one write into a file at a time, and the others spin on the inode's lock. Eight threads wrote 1 GB
+  to tmpfs in 0.6 s for 3.6 to 4.1 s of CPU, and behind a mutex of our own in the same time for 0.6 s. Writing through a mapping
+  needs no such lock, but took 1.0 to 1.25 s for each GB and 2.1 s of CPU, where `pwrite` took 0.58 s of each.
+- **The index** of each new build was a pass of its own in every store. It is now made from the chunks as they arrive.
+- **The encoder** built its table of 8-byte strings for a fifth of the chunks only because a change fell in the last 64 bytes,
+  where no score can be good enough. Without that it encodes about 400 MB/s a core, from 200. Skipping further ahead, the longer two
+  builds have agreed, was faster still, but a reordered program then sent four times as much.
+- **Verification** maps 8 MB at a time. Eight processes of four threads read 1 GB each in 0.23 s with `pread`, in 0.15 s through
+  mappings of 1 MB, and in 0.09 s through mappings of 32 MB.
+
+**A wrong guess.** After the first three of these, `fast-relink` on a quiet machine took 8.0 s, against 7.7 before. The profile
+of a busy machine had put the spinning first, but on a quiet one the pace was set by the shipper's one connection. It now has four.
+
+**A trap in measuring.** On a virtual machine, memory that has never been used costs 4.4 s for each GB written, against 0.58. So
+the first large run on a fresh machine takes three times as long as the others. Fill and empty `/dev/shm` first.
