@@ -23,7 +23,7 @@ type Backend struct {
 	// byAddress has the backend for each of the program's fronts, by the front's address. Their clients all count as this one's.
 	byAddress map[string]*Backend
 
-	// These carry requests to the program. RoundTrip chooses among them.
+	// These carry requests to the program. pass chooses among them.
 	http1, http2 *http.Transport
 	gets         pool
 }

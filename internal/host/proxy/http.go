@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,21 +82,10 @@ func (b *Backend) newTransport() *http.Transport {
 	}
 }
 
-// RoundTrip sends a request to the program, in the version of HTTP that its client used.
-func (b *Backend) RoundTrip(r *http.Request) (*http.Response, error) {
-	switch {
-	case r.ProtoMajor == 2:
-		return b.http2.RoundTrip(r)
-	case isPlainGet(r) && !b.http1.DisableKeepAlives:
-		return b.gets.RoundTrip(r)
-	default:
-		return b.http1.RoundTrip(r)
-	}
-}
-
 func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 	body := &requestBody{source: r.Body}
 	r.Body = body
+	addForwarding(r)
 	// A request that failed half way may be what crashed the program, so it is repeated once at most.
 	mayRepeat := r.ContentLength == 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead)
 
@@ -121,50 +111,87 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 }
 
 // pass passes one request to the program. It returns an error only if nothing has been written to the client.
-func (b *Backend) pass(w http.ResponseWriter, r *http.Request, body *requestBody) (err error) {
+func (b *Backend) pass(w http.ResponseWriter, r *http.Request, body *requestBody) error {
 	if b.run.GetFront() != api.Run_FRONT_HTTP {
 		// The service has changed its front since this client connected. Have it connect again.
 		w.Header().Set("Connection", "close")
 	}
 	w.Header()["Content-Type"] = nil // the program's answer is passed on as it is, with no guessed type
-	began := time.Now()
-	var answer *http.Response
-	var latency time.Duration
-	// This is deferred because ServeHTTP panics if a response breaks off.
-	defer func() {
-		if answer == nil {
-			latency = time.Since(began)
-		}
-		// A client that hangs up is not the program's failure, though it may show that the program was slow.
-		b.Meter.count(latency, isFailure(answer) && r.Context().Err() == nil)
-	}()
+	e := &exchange{backend: b, client: w, body: body, began: time.Now()}
+	defer e.count(r) // It is deferred because a response that breaks off ends in a panic.
+	if isPlainGet(r) && !b.http1.DisableKeepAlives {
+		return e.passGet(r)
+	}
+	if r.ProtoMajor == 2 {
+		return e.passThrough(b.http2, r)
+	}
+	return e.passThrough(b.http1, r)
+}
+
+// An exchange is one attempt to pass a request to a program, and its answer to the client.
+type exchange struct {
+	backend *Backend
+	client  http.ResponseWriter
+	body    *requestBody
+
+	began   time.Time
+	answer  *http.Response // nil until the program has begun it
+	latency time.Duration
+}
+
+func (e *exchange) answered(response *http.Response) {
+	e.answer, e.latency = response, time.Since(e.began)
+}
+
+func (e *exchange) count(r *http.Request) {
+	if e.answer == nil {
+		e.latency = time.Since(e.began)
+	}
+	// A client that hangs up is not the program's failure, though it may show that the program was slow.
+	e.backend.Meter.count(e.latency, isFailure(e.answer) && r.Context().Err() == nil)
+}
+
+// passThrough can pass any request, in the version of HTTP that the transport speaks.
+func (e *exchange) passThrough(transport http.RoundTripper, r *http.Request) (err error) {
 	proxy := httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
-			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.URL.RawQuery = "http", b.Address, r.In.URL.RawQuery
-			// The proxy is part of the host, so it passes on the forwarding headers that the program would have
-			// received.
-			r.Out.Header["X-Forwarded-For"] = r.In.Header["X-Forwarded-For"]
-			r.SetXForwarded()
-			for _, name := range []string{"Forwarded", "X-Forwarded-Host", "X-Forwarded-Proto"} {
+			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.URL.RawQuery = "http", e.backend.Address, r.In.URL.RawQuery
+			for _, name := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {
 				if values := r.In.Header[name]; values != nil {
 					r.Out.Header[name] = values
 				}
 			}
 		},
 		ModifyResponse: func(response *http.Response) error {
-			answer, latency = response, time.Since(began)
+			e.answered(response)
 			if r.ProtoMajor == 2 {
-				response.Body = streamBody{ReadCloser: response.Body, request: body.source}
+				response.Body = streamBody{ReadCloser: response.Body, request: e.body.source}
 			}
 			return nil
 		},
-		Transport:    b,
+		Transport:    transport,
 		BufferPool:   copyBuffers{},
 		ErrorLog:     discard,
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
 	}
-	proxy.ServeHTTP(w, r)
+	proxy.ServeHTTP(e.client, r)
 	return err
+}
+
+// addForwarding adds the client's address to X-Forwarded-For. The proxy is part of the host, so it keeps the other
+// forwarding headers that the program would have received, and sets only those that are missing.
+func addForwarding(r *http.Request) {
+	address, _, _ := net.SplitHostPort(r.RemoteAddr)
+	if earlier := r.Header["X-Forwarded-For"]; earlier != nil {
+		address = strings.Join(earlier, ", ") + ", " + address
+	}
+	r.Header["X-Forwarded-For"] = []string{address}
+	if r.Header["X-Forwarded-Host"] == nil {
+		r.Header["X-Forwarded-Host"] = []string{r.Host}
+	}
+	if r.Header["X-Forwarded-Proto"] == nil {
+		r.Header["X-Forwarded-Proto"] = []string{"http"}
+	}
 }
 
 // A streamBody is the response in an HTTP/2 stream. The transport does not close it while it waits for more of the

@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"net"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"runtime"
 	"slices"
 	"sync"
@@ -38,13 +37,10 @@ type pooledConn struct {
 	idleSince time.Time
 }
 
-func isPlainGet(r *http.Request) bool {
-	return r.Method == http.MethodGet && r.ContentLength == 0 && r.Header["Upgrade"] == nil
-}
-
-func (p *pool) RoundTrip(r *http.Request) (*http.Response, error) {
+// get returns the final response to a request. It passes informational ones on to the client.
+func (p *pool) get(r *http.Request, client http.ResponseWriter) (*http.Response, error) {
 	if conn := p.take(); conn != nil {
-		if response, err := p.exchange(conn, r); err == nil || r.Context().Err() != nil {
+		if response, err := p.send(conn, r, client); err == nil || r.Context().Err() != nil {
 			return response, err
 		}
 	}
@@ -54,12 +50,12 @@ func (p *pool) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	fresh := &pooledConn{Conn: conn, allowance: io.LimitedReader{R: conn}, out: bufio.NewWriter(conn)}
 	fresh.in = bufio.NewReader(&fresh.allowance)
-	return p.exchange(fresh, r)
+	return p.send(fresh, r, client)
 }
 
-func (p *pool) exchange(conn *pooledConn, r *http.Request) (*http.Response, error) {
+func (p *pool) send(conn *pooledConn, r *http.Request, client http.ResponseWriter) (*http.Response, error) {
 	stopWatching := context.AfterFunc(r.Context(), func() { conn.Close() })
-	response, err := conn.ask(r)
+	response, err := conn.ask(r, client)
 	if err != nil {
 		stopWatching()
 		conn.Close()
@@ -71,8 +67,7 @@ func (p *pool) exchange(conn *pooledConn, r *http.Request) (*http.Response, erro
 	return response, nil
 }
 
-// ask sends a request, and returns the final response. Informational ones go to the request's trace.
-func (c *pooledConn) ask(r *http.Request) (*http.Response, error) {
+func (c *pooledConn) ask(r *http.Request, client http.ResponseWriter) (*http.Response, error) {
 	if err := r.Write(c.out); err != nil {
 		return nil, err
 	}
@@ -93,9 +88,10 @@ func (c *pooledConn) ask(r *http.Request) (*http.Response, error) {
 		case response.StatusCode < http.StatusContinue || response.StatusCode == http.StatusSwitchingProtocols:
 			return nil, errors.New("the program answered " + response.Status)
 		}
-		if trace := httptrace.ContextClientTrace(r.Context()); trace != nil && trace.Got1xxResponse != nil {
-			_ = trace.Got1xxResponse(response.StatusCode, textproto.MIMEHeader(response.Header))
-		}
+		header := client.Header()
+		maps.Copy(header, response.Header)
+		client.WriteHeader(response.StatusCode)
+		maps.DeleteFunc(header, func(name string, _ []string) bool { return response.Header[name] != nil })
 	}
 }
 

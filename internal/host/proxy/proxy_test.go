@@ -112,3 +112,24 @@ func TestAProgramLearnsThatItsClientHasHungUp(t *testing.T) {
 	}
 	<-noticed
 }
+
+func TestHeadersOfOneConnectionAreNotPassedOn(t *testing.T) {
+	url, _, _ := serveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Connection", r.URL.RawQuery)
+		w.Header().Set("Keep-Alive", "timeout=5")
+		io.WriteString(w, r.Header.Get("Connection")+r.Header.Get("Keep-Alive")+r.UserAgent()+r.Header.Get("X-Forwarded-For"))
+	})
+	for _, connection := range []string{"keep-alive", "keep-alive,other"} {
+		request, _ := http.NewRequest(http.MethodGet, url+"?"+connection, nil)
+		request.Header = http.Header{"Connection": {connection}, "Keep-Alive": {"timeout=5"}, "User-Agent": {""}}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		saw, _ := io.ReadAll(response.Body)
+		response.Body.Close()
+		if string(saw) != "127.0.0.1" || response.Header["Keep-Alive"] != nil || response.Header["Connection"] != nil {
+			t.Errorf("with %s the program saw %q, and the client %v", connection, saw, response.Header)
+		}
+	}
+}
