@@ -36,7 +36,7 @@ The figures are the ratio to HAProxy on one core, from a machine with a load ave
 | GETs are written and read on the request's own goroutine, not by `http.Transport` | 0.43 |
 | A heap of 16 MB before collecting, in place of 4 | 0.41 |
 | Other requests run before each write | 0.48 and 0.55 |
-| They also run before the answer is read | 0.68 |
+| They also run before the answer is read | 0.68, and later 0.54 and 0.47 |
 
 The guess was that garbage and parsing were the cost. A profile showed 42% of the time in `write`, most likely spent waking the
 receiver's idle core. An event loop such as HAProxy's writes many answers in a row, and so pays that less often. `runtime.Gosched` gives
