@@ -197,6 +197,25 @@ func TestWatchingARollout(t *testing.T) {
 	b.photograph("stale")
 }
 
+func TestWhatNeedsAPerson(t *testing.T) {
+	f, b := open(t, api.Role_ROLE_VIEW)
+	s := corvane(1)
+	s.Traffic = "bad: 9% of the new hosts' requests fail"
+	s.Overdue = &api.OverdueHosts{Present: 3, PresentNames: []string{"web1", "web2"}, Silent: 1, SilentNames: []string{"web9"}}
+	s.Culprits = []*api.Commit{
+		{Id: aCommit, Author: "Grace", CulpritBecause: "it crashes", Revert: &api.Revert{Refusal: "the push was refused"}},
+		{Id: oldBuild, Author: "Ken", CulpritBecause: "it hangs", RevertedBy: aCommit},
+	}
+	f.board.Put([]*api.ServiceStatus{s})
+	b.sees("#main", "The verdict from the traffic is bad", "9% of the new hosts' requests fail", "3 hosts late for a rollback")
+	b.photograph("concerns")
+	b.types("k")
+	b.sees("#attention", "web1, web2 and 1 more", "1 silent host may still serve", "by Grace needs a fix", "The push was refused")
+	if shown := evaluate[string](b, `document.querySelector('#attention').innerText`); strings.Contains(shown, "Ken") {
+		t.Errorf("a culprit that has been reverted needs nobody:\n%s", shown)
+	}
+}
+
 func TestRollingBack(t *testing.T) {
 	f, b := open(t, api.Role_ROLE_DEPLOY)
 	b.sees("#rollback:enabled", "Roll back")

@@ -132,6 +132,31 @@ func TestSteeringARollout(t *testing.T) {
 	b.sees("#main", "Frozen until", "a sale")
 }
 
+func TestApprovingAStage(t *testing.T) {
+	c := newCompany(t, "https://dashboard.test")
+	repository, merge := c.repository()
+	merge("Take orders", "echo one")
+	c.apply("name: shop\nsource: {repository: " + repository + ", build: cp program run, output: run}\nrun: {command: ./run}\n" +
+		"stages: [{name: staging, hosts: {region: ap-south}}, {name: production, approval: true}]\n")
+
+	b := newBrowser(t)
+	b.signsIn(c.url, "bob")
+	b.sees("#attention", "needs an approval to enter production")
+	b.orders("Approve", "staging looks well")
+	c.wantOnRecord(`bob@example.com.*approved.*staging looks well`)
+	b.clicks("nav a", "shop")
+	b.sees("#commits tbody tr", "Take orders", "Shipped")
+
+	merge("Take cards", "echo two")
+	b.sees("#commits tbody tr", "Take cards", "As far as staging")
+	b.sees("#stages", "At its gate")
+	b.photograph("stages")
+	b.clicks("#stages li:first-child button", "Roll back")
+	b.sees("#confirm", "of staging")
+	b.types("cards are declined", kb.Enter)
+	b.sees("#bars", "cards are declined")
+}
+
 // A visitor speaks to the dashboard as a browser would, but can also do what a page would not.
 type visitor struct {
 	*company

@@ -9,12 +9,19 @@ export const canaryResults = {
   RESULT_CANCELLED: ['idle', 'Cancelled'],
 };
 
-function commitState(c, rollout, barred) {
+// A commit counts as shipped once the first stage has it. furthestStage names the last stage that does, unless all do.
+function furthestStage(c, stages, commits) {
+  const hasIt = stage => +commits.find(other => other.id === stage.stableCommit)?.seq >= +c.seq;
+  const furthest = stages.findLast(hasIt);
+  return furthest !== stages.at(-1) && furthest?.name;
+}
+
+function commitState(c, rollout, barred, stage) {
   if (c.revertedBy) return ['bad', c.culpritBecause ? 'Culprit, reverted' : 'Reverted'];
   if (c.culpritBecause) return ['bad', 'Culprit'];
   if (c.dropped) return ['idle', 'Dropped'];
   if (c.ignored) return ['idle', 'Not this service\'s'];
-  if (c.shipped) return ['good', 'Shipped'];
+  if (c.shipped) return stage ? ['busy', `As far as ${stage}`] : ['good', 'Shipped'];
   if (barred && !c.canary) return ['bad', 'Barred'];
   if (c.buildFailure) return ['bad', 'Build failed'];
   if (rollout && +c.seq <= +rollout.toSeq) return rollout.ending ? ['warn', 'Held'] : ['busy', 'Rolling out'];
@@ -34,7 +41,7 @@ function steps(c, shown, history, now) {
   const travelling = !c.shipped && !c.dropped && !c.ignored && !c.revertedBy && !c.culpritBecause;
   const span = (from, to) => from && (to ? duration(to.fleetMs - from.fleetMs) : travelling && h('b.open', duration(now - from.fleetMs)));
   const carrier = c.shipped ? [shown, ...history].find(r => r?.id === c.shippedIn)
-    : shown && !shown.ending && +c.seq <= +shown.toSeq && shown;
+    : travelling && shown && !shown.ending && +c.seq <= +shown.toSeq && shown;
   const ready = [c.canary?.ended, c.built, c.seen].find(stamp => stamp && !(carrier && +stamp.fleetMs > +carrier.accepted.fleetMs));
   return [
     c.built ? span(c.seen, c.built) : !carrier && span(c.seen),
@@ -50,17 +57,19 @@ export function commitsCard(status, rollout, {commits, history, barred}, now) {
   const carried = rollout ? Math.max(0, rollout.toSeq - rollout.fromSeq) : 0;
   const queued = rollout?.id === status.rollout?.id ? status.queuedCommits - (rollout?.ending ? 0 : carried) : 0;
   return h('div.commits', {id: 'commits'},
-    card('Commits, from merge to fleet', `${number(carried)} in this rollout` + (queued > 0 ? `, ${number(queued)} waiting` : ''),
+    card(`Commits, from merge to ${status.stages[0]?.name ?? 'fleet'}`,
+      `${number(carried)} in this rollout` + (queued > 0 ? `, ${number(queued)} waiting` : ''),
       table(['Commit', 'Subject', 'Merged', 'Build', 'Canary', 'Queue', 'Rollout', 'In all', 'State'], commits.toReversed().map(c => [
         commitLink(c.id), [c.subject, h('span.quiet', ` · ${c.author}`), h('span.why.clipped', remark(c))], c.seen && clock(c.seen),
-        ...steps(c, rollout, history, now), badge(commitState(c, rollout, barred.some(bar => bar.build === c.build)))]))));
+        ...steps(c, rollout, history, now),
+        badge(commitState(c, rollout, barred.some(bar => bar.build === c.build), furthestStage(c, status.stages, commits)))]))));
 }
 
 const hourMs = 3600_000, dayMs = 24 * hourMs;
 
 // plotCard has a dot for each commit that shipped in the last day. The time axis covers as much of the day as has dots.
 // The newest commits are read more often than the day's, and so take precedence.
-export function plotCard(ofTheDay, newest) {
+export function plotCard(ofTheDay, newest, firstStage) {
   const now = Date.now(), commits = new Map([...ofTheDay, ...newest].map(c => [c.id, c]));
   const dots = [...commits.values()].filter(c => c.shipped && !c.ignored && !c.revertedBy && now - c.shipped.wallUnixMs < dayMs)
     .map(c => ({id: c.id, at: +c.seen.wallUnixMs, ms: c.shipped.fleetMs - c.seen.fleetMs}));
@@ -71,7 +80,7 @@ export function plotCard(ofTheDay, newest) {
   const oldest = now - Math.min(...dots.map(dot => dot.at));
   const width = [hourMs / 15, hourMs / 3, hourMs, 4 * hourMs, 12 * hourMs].find(ms => ms > oldest) ?? dayMs;
   const label = ms => ms >= 120_000 && ms % 60_000 === 0 ? `${ms / 60_000} min` : `${ms / 1000} s`;
-  return card('Merge to healthy, over the last day',
+  return card(`Merge to healthy${firstStage ? ` in ${firstStage.name}` : ''}, over the last day`,
     `${count(dots.length, 'commit')}; median ${duration(quantile(.5))}, 95th percentile ${duration(quantile(.95))}`,
     h('div.plot', {id: 'plot'},
       [0, .5, 1].map(y => h('span.level', {style: `bottom: ${100 * y}%`}, h('span', label(y * top)))),

@@ -10,7 +10,7 @@ import {causes, succeeded} from './rollouts.js';
 const worryingShare = 0.01;
 
 const concern = (tone, title, why, action) => ({tone, title, why, action});
-const listed = (names, n) => names.join(', ') + (n > names.length ? ` and ${number(n - names.length)} more` : '');
+const listed = (names, n) => `${n > 1 ? 'They are' : 'It is'} ${names.join(', ')}` + (n > names.length ? ` and ${number(n - names.length)} more` : '');
 
 // concerns returns the gravest first.
 export function concerns(s) {

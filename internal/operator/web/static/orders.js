@@ -34,7 +34,7 @@ const orders = {
       [r.previous
         ? [`All ${count(r.hostCount, 'host')}${r.stage && ` of ${r.stage}`} go back to `, build(r.previous.build), ' at once, with no waves.']
         : h('b', 'There is no earlier build, so the hosts will run nothing.'),
-      r.stage && ' So does any other stage that has this release.',
+      r.stage && ' So does any other stage that has this release, or a later one.',
       r.ending && ' The service stays frozen until someone thaws it.'],
     ],
   },

@@ -51,7 +51,7 @@ const words = name => sentence(name.replaceAll('_', ' '));
 
 function commitFound(found, moreLinks) {
   const {commit, service} = found, {canary} = commit;
-  const times = [['Queue', 'queue', 'fetching'], ['Build', 'build', 'stored'], ['Transfer', 'transfer', 'staged'],
+  const times = [[canary ? 'Queue and canaries' : 'Queue', 'queue', 'fetching'], ['Build', 'build', 'stored'], ['Transfer', 'transfer', 'staged'],
     ['Start-up', 'start', 'starting'], ['Bake', 'bake', 'healthy']]
     .map(([name, field, colour]) => ({name, colour, ms: +found[field + 'Ms']}));
   const tones = {live: 'good', failed: 'bad', held: 'warn', dropped: 'idle', reverted: 'bad', ignored: 'idle', not_reached: 'idle'};
@@ -63,8 +63,9 @@ function commitFound(found, moreLinks) {
     canary && h('p.lines', `Canary run on group ${canary.group} `, badge(canaryResults[canary.result]), ' ',
       !found.explanation.includes(canary.reason) && sentence(canary.reason)),
     found.stages.length > 0 && h('p.links', found.stages.map(s => h('span', {title: s.waitingFor}, `${s.name} `, state(s.state)))),
-    bar(times.map(t => [t.colour, t.ms]), times.reduce((sum, t) => sum + t.ms, 0)),
-    h('div.figures', times.map(t => h('div', h('b', duration(t.ms)), h('span', h('i.swatch.' + t.colour), t.name)))),
+    !['reverted', 'dropped', 'ignored'].includes(found.stage) && [
+      bar(times.map(t => [t.colour, t.ms]), times.reduce((sum, t) => sum + t.ms, 0)),
+      h('div.figures', times.map(t => h('div', h('b', duration(t.ms)), h('span', h('i.swatch.' + t.colour), t.name))))],
     h('p.links', found.rollout && h('a', {href: link({service, rollout: found.rollout})}, 'Its rollout'), moreLinks));
 }
 

@@ -7,7 +7,7 @@ export function rolloutState(r) {
   if (r.withdrawal) return ['bad', 'Withdrawn'];
   if (r.ending) return succeeded(r) ? ['good', 'Succeeded'] : ['bad', 'Rolled back'];
   if (r.pausedBy) return ['warn', 'Paused'];
-  return ['busy', r.waves.length ? `Wave ${r.waves.length} of ${r.policy.wavesPercent.length}` : 'Staging'];
+  return ['busy', r.waves.length ? `Wave ${r.waves.length} of ${r.policy.wavesPercent.length}` : 'Fetching'];
 }
 
 export const causes = {

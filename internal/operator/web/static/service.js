@@ -13,10 +13,10 @@ import {causes, inEarlyBake, rolloutState, succeeded, undoable} from './rollouts
 export function servicePage({status, rollout, detail, shipped, now}) {
   const live = rollout?.id === status.rollout?.id, {service} = status;
   const top = h('div.title', h('h1', service), badge(rolloutState(rollout)),
+    live ? buttons(status, detail.history) : h('a.buttons', {href: link({service})}, 'Back to what is happening now'),
     h('span.about', rollout && [rollout.stage && `in ${rollout.stage} · `, 'build ', h('code', short(rollout.release.build)),
       ` · ${bytes(rollout.release.sizeBytes)}`, rollout.release.commit && [' · commit ', commitLink(rollout.release.commit)],
-      ` · ordered by ${rollout.orderedBy}`, rollout.previous && [' · ', differenceLink(rollout, 'What changed')]]),
-    live ? buttons(status, detail.history) : h('a', {href: link({service})}, 'Back to what is happening now'));
+      ` · ordered by ${rollout.orderedBy}`, rollout.previous && [' · ', differenceLink(rollout, 'What changed')]]));
   const notes = h('div.notes', live && liveNotes(status, now), rollout && verdict(rollout));
   const story = rollout && timelineCard(rollout, detail.build, now), history = historyCard(detail.history, rollout);
   // A status names only a few of the missing hosts, whereas the history has them all.
@@ -24,17 +24,19 @@ export function servicePage({status, rollout, detail, shipped, now}) {
   const commits = commitsCard(status, rollout, detail, now);
   if (!live) return [top, notes, commits, h('div.columns', h('div', story, missing), h('div', history))];
   return [top, notes, progressCard(status), stagesCard(status, detail.history, now), commits, h('div.columns',
-    h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped, detail.commits), missing, barsCard(service, detail.barred)),
+    h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped, detail.commits, status.stages[0]), missing,
+      barsCard(service, detail.barred)),
     h('div', story, canariesCard(status.canaries, now), history, bytesCard(status)))];
 }
 
 const differenceLink = (r, label) => h('a', {href: over({from: r.previous.rollout, to: r.id})}, label);
 
+// The buttons keep their places as rollouts come and go, so that none moves under a pointer.
 function buttons(status, history) {
-  const r = status.rollout, running = r && !r.ending, target = undoable(status, history);
+  const r = status.rollout, running = r && !r.ending && r, target = undoable(status, history);
   return h('div.buttons', {id: 'orders'},
-    running && [!r.pausedBy && orderButton('pause', r), orderButton('promote', inEarlyBake(r) && r), orderButton('abort', r)],
-    !status.frozenBecause && orderButton('freeze', {service: status.service}),
+    orderButton('pause', !r?.pausedBy && running), orderButton('promote', running && inEarlyBake(r) && r), orderButton('abort', running),
+    orderButton('freeze', !status.frozenBecause && {service: status.service}),
     orderButton('rollback', target,
       {id: 'rollback', label: target && target !== r ? `Withdraw ${short(target.release.build)}` : 'Roll back'}));
 }
@@ -92,7 +94,7 @@ function timelineCard(r, build, now) {
   if (build && (build.ready ? build.ready.fleetMs > start : !first)) {
     step('stored', 'Store in two regions', r.accepted, build.ready ?? decided);
   }
-  step('staged', 'Stage', r.accepted, first ?? decided);
+  step('staged', 'Fetch the build', r.accepted, first ?? decided);
   r.policy.wavesPercent.forEach((share, i) => {
     const wave = r.waves[i], name = `Wave ${i + 1} · ${wave ? count(wave.size, 'host') : `${share}%`}`;
     if (!wave) return steps.push({name});
@@ -135,9 +137,9 @@ function stagesCard({service, stages, rollout}, history, now) {
   const release = (build, commit) => [h('code', build.slice(0, 8)), commit && [h('span.quiet', ' from '), commitLink(commit)]];
   const inForce = stage => history.find(r => r.stage === stage.name && succeeded(r) && !r.withdrawal && r.release.build === stage.stableBuild);
   const atGate = (stage, gate) => h('div.gate',
-    h('span', release(gate.build, gate.commit), h('span.why', sentence(gate.waitingFor),
+    h('span', release(gate.build, gate.commit), h('span.why', gate.waitingFor && `Waiting for ${gate.waitingFor}`,
       gate.soakEndsFleetMs > now && ` (${duration(gate.soakEndsFleetMs - now)} of soak left)`,
-      gate.approvedBy && ` Approved by ${gate.approvedBy}.`)),
+      gate.approvedBy && ` · approved by ${gate.approvedBy}`)),
     gate.needsApproval && !gate.approvedBy && orderButton('approve', {service, stage: stage.name, gate}));
   return stages.length > 0 && card('Stages', null, h('ol.stages', {id: 'stages'}, stages.map(stage => h('li',
     h('h3', stage.name, stage.rollout && stage.rollout === rollout?.id && badge(rolloutState(rollout)), h('small', count(stage.hosts, 'host'))),
