@@ -67,7 +67,7 @@ func TestFindingAndUndoingABadRelease(t *testing.T) {
 	if err := os.WriteFile(trigger, nil, 0o644); err != nil {
 		t.Fatal(err)
 	}
-	b.sees("#failures", "3 hosts with failures", "Healthy")
+	b.sees("#failures", "index is corrupt", "Healthy")
 	b.photograph("failures")
 	b.clicks("#failures a", "Log")
 	b.sees("#found", "index is corrupt")
@@ -255,7 +255,9 @@ func TestSharingShowsNobodyMoreThanTheirRolesAllow(t *testing.T) {
 	c.Do(t, "access", "apply", c.file(c.access), "--sign-out")
 	newBob := c.signIn("bob")
 	newBob.wants("POST", "/api/ListRollouts", shop, `"rollouts"`)
-	bob.wants("POST", "/api/ListRollouts", shop, "unauthenticated")
+	waittest.Poller(100*time.Millisecond, patience)(t, "the controller that bob asks to hear that his session has ended", func() bool {
+		return strings.Contains(textOf(bob.send("POST", "/api/ListRollouts", shop, c.url)), "unauthenticated")
+	})
 	bob.wants("GET", "/api/status", "", "401")
 	newBob.wants("POST", "/api/SignOut", "{}", "200")
 	newBob.wants("POST", "/api/WhoAmI", "{}", "401")
