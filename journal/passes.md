@@ -58,7 +58,7 @@ use it, and neither do file systems such as FUSE, on which it promises less.
   mappings of 1 MB, and in 0.09 s through mappings of 32 MB.
 
 **A wrong guess.** After the first three of these, `fast-relink` on a quiet machine took 8.0 s, against 7.7 before. The profile
-of a busy machine had put the spinning first, but on a quiet one the pace was set by the shipper's one connection. It now has four.
+of a busy machine had put the spinning first, but on a quiet one the shipper's one connection seems to set the pace. It now has four.
 
 **A trap in measuring.** On a virtual machine, memory that has never been used costs 4.4 s for each GB written, against 0.58. So
 the first large run on a fresh machine takes three times as long as the others. Fill and empty `/dev/shm` first.
