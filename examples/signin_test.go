@@ -133,10 +133,11 @@ func TestOneTeamCanNeitherShipNorReadAnothersService(t *testing.T) {
 		for _, args := range [][]string{
 			{"ship", c.program("intruder"), "--service", "shop"}, {"rollback", "shop"}, {"freeze", "shop", "--reason", "spite"},
 			{"pause", shop.Goal.Stable.Rollout}, {"show", shop.Goal.Stable.Rollout}, {"history", "shop"}, {"status", "shop"},
-			{"logs", "program", "shop", host}, {"secret", "list", "shop"}, {"commits", "shop"}, {"audit"}, {"access"},
+			{"logs", "program", "shop", host}, {"secret", "list", "shop"}, {"commits", "shop"}, {"approve", "shop"}, {"audit"}, {"access"},
 		} {
 			c.mayNot(searcher, refusal, args...)
 		}
+		c.mayNot(searcher, "is waiting for an approval", "approve", "search") // The role is enough, but there is no gate.
 		c.mayNot(searcher, "needs the role admin", "token", "create", "--role", "admin")
 		for _, args := range [][]string{{"status", "--json"}, {"history", "--json"}, {"hosts", "--json"}} {
 			if all := c.may(searcher, args...); strings.Contains(all, "shop") || !strings.Contains(all, "search") {

@@ -21,4 +21,7 @@ an assignment can name its own good releases, since a cut-off host must not star
   parent has run in every stage.
 - *Checking windows in the replicated state.* Controllers with different time zone data could then disagree about an entry.
 
+**What failed.** `chaos --stages --seed 4` found one epoch that the API showed with two different waves. An early wave had grown to the whole
+stage, so the last wave had the same assignments and no new epoch. The last wave's goal now leaves out the stage's own assignment.
+
 **What was measured.** Only correctness: by `explore`, by `chaos --stages` and by the example's test. Times and bytes were not.

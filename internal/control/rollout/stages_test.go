@@ -158,3 +158,15 @@ func TestTheBoundOnSwitchingHoldsInEachStageAndInARollbackOfSeveral(t *testing.T
 		t.Errorf("up to %d hosts switched at once, want 3", total)
 	}
 }
+
+func TestTheLastWaveHasAnEpochOfItsOwnWhenAnEarlyOneHadTheWholeStage(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{WavesPercent: []float64{50, 100}, BakeMs: 1000})
+	r.stageRegions(&api.RolloutStage{}, &api.RolloutStage{})
+	first := r.ship("v1")
+	r.runUntil("the first wave", func() bool { return len(first.Waves) == 1 })
+	early := r.Svc().Goal.Epoch
+	r.runUntil("the last wave", func() bool { return len(first.Waves) == 2 })
+	if r.Svc().Goal.Epoch == early {
+		t.Errorf("both waves have the epoch %d", early)
+	}
+}

@@ -61,6 +61,9 @@ func (svc *Service) assignments() []*api.Assignment {
 		assignments = append(assignments, svc.turnAssignments(stage)...)
 		if r := svc.Running(); len(r.GetWaves()) > 0 && int(r.StageIndex) == stage {
 			assignments = append(assignments, svc.waveAssignment(r))
+			if InLastWave(r) {
+				continue // This also gives the last wave a goal of its own if an earlier wave already had every host.
+			}
 		}
 		if stage < svc.lastStage() {
 			assignments = append(assignments, svc.stageAssignment(stage, svc.Stages[stage].Hosts))
