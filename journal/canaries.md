@@ -40,8 +40,8 @@ The second store had been taking whole chunks from canaries, whose deltas have a
 | They go right after the revert, and each group keeps its last build as a base | 366 s |
 
 **The second store still falls behind.** Those runs were too short to show it. Over the first 150 commits of `corvane-bad-day`, with
-racks of 2 hosts and 32 pieces, the median time from built to ready grew to two minutes, and two seeds gave a p50 of 263 and 306 s and a
-p99 of 979 and 685 s. All three culprits were named. A build that is not ready cannot be an upload's base, so the lag makes uploads larger,
+racks of 2 hosts and 32 pieces, the median time from built to ready grew to two to four minutes. Three seeds gave a p50 of 263, 1,144 and 306 s and a
+p99 of 979, 1,393 and 685 s, and the second missed one of the three culprits. With no bad commits, two seeds of all 600 gave a p99 of 311 and 333 s. A build that is not ready cannot be an upload's base, so the lag makes uploads larger,
 and runs that wait for such builds hold the groups. The coarse pieces may exaggerate this.
 
 On real processes, with 20 MB builds, `bad-day` gave 30.8 s and 39.5 s and all six culprits, in one run on an overloaded machine. That run
