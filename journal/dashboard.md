@@ -47,3 +47,32 @@ Later, with a real provider:
 - A thaw's reason was not recorded.
 
 `docs/dashboard.png` is a real fleet of separate processes, from `fleetwave dev`.
+
+## A trial by a newcomer
+
+Somebody who had read only the README, the guide and what they link to built a fleet of three hosts on loopback, connected the
+example provider, and brought two teams on. One team shipped a release that passed its health check and answered all other requests
+with a 500. Its member then used only the shared dashboard, in headless Chromium. Afterwards a second service got a commit that
+crashes, and an agent, a store, a controller and the only builder were killed, to read the command line's answers.
+
+The rollback worked at the first try. Links to a difference and to a log survived sign-in in a fresh browser. The other team's member
+saw only their own service. Their direct calls for the first team's rollouts, commits, settings, build and log were refused, and so
+was a copy of the rollback order. `fleetwave login` was not tried.
+
+| Stumble | What changed |
+|---|---|
+| The guide led to the logs through *Restarts and failures by host*, which is absent when nothing crashes. The logs were found by searching for a host's name. | The title links to *Logs*. |
+| After the rollback `status` said only to thaw. The next commit, whatever it was, would then have shipped the fault again. | `status`, the dialog and the guide say to merge a fix or a revert first. |
+| `commits` called the withdrawn commit `built`. | It says `barred`, with the reason. |
+| `hosts` said that a silent host "runs nothing", while it was answering requests. | It says "has not reported". |
+| A freeze or a culprit hid the silent host from the state in `status`. `doctor` gave the host one word, `silent`. | `status` names the host, and `doctor` gives its address and what to check. |
+| `dashboard serve --url http://127.0.0.1:7493` listened on port 7480. | It listens where an `http` URL points. |
+| Progress lines of `where --wait` ran to 228 columns. | They are wrapped. |
+
+These were left as they are:
+
+- Without `rollout.traffic` the page is wholly green while every request fails. The guide now says so.
+- A program that logs its health checks soon pushes its errors out of view, and the log's panel has no filter.
+- At 100 columns `history` puts each outcome, and its heading, on a second line, and `commits` cuts subjects to 19 characters.
+- `history` lists the newest first and `commits` lists it last. The help now says so.
+- `where --wait` once said, for a moment, that a commit was built and that the train was waiting for it to be built.

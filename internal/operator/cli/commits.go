@@ -65,7 +65,9 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, ti
 				if len(found.Others) > 0 {
 					summary += " (" + found.Service + ")"
 				}
-				a.printf("%6.1fs  %s: %s", time.Since(began).Seconds(), stageName(stage), summary)
+				t := newTable()
+				t.addf(fmt.Sprintf("%6.1fs", time.Since(began).Seconds()), "%s: %s", stageName(stage), summary)
+				a.printf("%s", t)
 			}
 		}
 		wait.Sleep(ctx, commitPoll)
@@ -143,15 +145,23 @@ func (a *app) rebuildCommand() *cobra.Command {
 
 func (a *app) commitsCommand() *cobra.Command {
 	var limit uint32
-	c := command("commits SERVICE", "List a service's newest commits",
+	c := command("commits SERVICE", "List a service's newest commits, with the newest last",
 		a.connected(func(ctx context.Context, args []string) error {
 			list, err := a.client.ListCommits(ctx, &api.ListCommitsRequest{Service: args[0], Limit: limit, Newest: true})
 			if err != nil {
 				return err
 			}
+			service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: args[0]})
+			if err != nil {
+				return err
+			}
+			bars := map[string]string{}
+			for _, bar := range service.Barred {
+				bars[bar.Build] = bar.Reason
+			}
 			t := newTable("COMMIT", "SEEN", "BUILD", "SUBJECT", "STATE")
 			for _, c := range list.Commits {
-				t.add(short(c.Id), when(c.Seen), short(c.Build), fmt.Sprintf("%.50s", c.Subject), commitState(c))
+				t.add(short(c.Id), when(c.Seen), short(c.Build), fmt.Sprintf("%.50s", c.Subject), commitState(c, bars[c.Build]))
 			}
 			return a.showf(list, "%s", t)
 		}))
@@ -159,7 +169,7 @@ func (a *app) commitsCommand() *cobra.Command {
 	return a.onService(c)
 }
 
-func commitState(c *api.Commit) string {
+func commitState(c *api.Commit, barredBecause string) string {
 	switch {
 	case c.Dropped:
 		return "dropped by a force push"
@@ -181,6 +191,8 @@ func commitState(c *api.Commit) string {
 		return "waiting to ship with the revert of " + short(c.Without[0])
 	case c.BuildFailure != "":
 		return "did not build"
+	case barredBecause != "" && (c.Canary == nil || c.Canary.Result == api.CanaryRun_RESULT_PASSED):
+		return "barred: " + barredBecause
 	case c.Canary != nil:
 		return "canary run " + canaryResult(c.Canary)
 	case c.Build != "":

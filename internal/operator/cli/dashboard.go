@@ -15,6 +15,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
+// behindProxy is where the shared dashboard listens by default, for a proxy that provides HTTPS.
+const behindProxy = "127.0.0.1:7480"
+
 func (a *app) dashboardCommand() *cobra.Command {
 	var listen string
 	c := command("dashboard", "Show the fleet in a browser, with your own role",
@@ -49,7 +52,11 @@ func (a *app) sharedDashboardCommand() *cobra.Command {
 			}
 			config.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
 		}
-		listener, err := net.Listen("tcp", listen)
+		// Only a loopback URL may use http, and no proxy stands in front of that.
+		if listen == "" && config.URL.Scheme == "http" && config.URL.Port() != "" {
+			listen = config.URL.Host
+		}
+		listener, err := net.Listen("tcp", cmp.Or(listen, behindProxy))
 		if err != nil {
 			return err
 		}
@@ -58,8 +65,8 @@ func (a *app) sharedDashboardCommand() *cobra.Command {
 		return web.Serve(ctx, listener, config)
 	})
 	c.Flags().StringVar(&address, "fleet", "", "the fleet's `address`, from \"fleetwave access\" (or $"+fleetEnv+")")
-	c.Flags().StringVar(&url, "url", "", "the `URL` at which browsers reach the dashboard, such as https://fleetwave.example.com")
-	c.Flags().StringVar(&listen, "listen", "127.0.0.1:7480", "the `ADDRESS` to serve on")
+	c.Flags().StringVar(&url, "url", "", "the `URL` that browsers use, such as https://fleetwave.example.com")
+	c.Flags().StringVar(&listen, "listen", "", "the `ADDRESS` to serve on (default: that of an http --url, or "+behindProxy+")")
 	c.Flags().StringVar(&certFile, "tls-cert", "", "the `file` with the HTTPS certificate; without one, put a proxy in front")
 	c.Flags().StringVar(&keyFile, "tls-key", "", "the `file` with that certificate's key")
 	c.Flags().StringVar(&config.Provider, "provider", "", "the `name` of the identity provider, if the fleet has several for people")

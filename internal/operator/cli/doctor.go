@@ -308,7 +308,7 @@ func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse, servi
 	troubled, _ := c.client.ListHosts(ctx, &api.ListHostsRequest{OnlyTroubled: true, Limit: maxProblemsShown})
 	for _, h := range troubled.GetHosts() {
 		if !h.Present {
-			c.find(warning, h.Node.Name, "%s", hostState(h))
+			c.find(warning, h.Node.Name, "%s; check that its agent runs, at %s", hostState(h), h.Node.Address)
 		}
 		for _, s := range h.Services {
 			if h.Present && s.Trouble != "" {

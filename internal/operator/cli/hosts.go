@@ -43,7 +43,7 @@ func (a *app) hostsCommand() *cobra.Command {
 				for _, h := range list.Hosts {
 					var services []string
 					for _, s := range h.Services {
-						services = append(services, s.Service+": "+describeHostService(s))
+						services = append(services, s.Service+": "+describeHostService(h, s))
 					}
 					t.add(h.Node.Name, h.Node.Region, h.Node.Rack, hostState(h), strings.Join(services, "; "))
 				}
@@ -126,8 +126,11 @@ func hostState(h *api.HostStatus) string {
 	return state
 }
 
-func describeHostService(s *api.HostService) string {
+func describeHostService(h *api.HostStatus, s *api.HostService) string {
 	text := "runs nothing"
+	if !h.Present {
+		text = "has not reported" // A program goes on serving without its agent.
+	}
 	if s.Healthy && s.ServingBuild != "" {
 		text = "healthy on " + short(s.ServingBuild)
 	} else if s.ServingBuild != "" {
@@ -165,7 +168,7 @@ func (a *app) showHostCommand() *cobra.Command {
 		}
 		t.add("Labels", strings.Join(labels, " "))
 		for _, s := range h.Services {
-			t.add("Service "+s.Service, describeHostService(s))
+			t.add("Service "+s.Service, describeHostService(h, s))
 			for _, build := range s.HeldBuilds {
 				t.add("", "holds "+short(build))
 			}

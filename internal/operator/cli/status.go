@@ -88,8 +88,16 @@ func serviceState(s *api.ServiceStatus) string {
 		parts = append(parts, fmt.Sprintf("idle; %d of %s silent or unhealthy", c.Hosts-c.Healthy, count(c.Hosts, "host")))
 	}
 	text := cmp.Or(strings.Join(parts, "; "), "idle")
+	if s.LacksHosts != "" && !strings.Contains(text, s.LacksHosts) {
+		text += "; " + s.LacksHosts
+	}
 	if command := nextCommand(s); command != "" && !strings.Contains(text, "`fleetwave ") {
-		text += ". Next: `fleetwave " + command + "`"
+		text += ". Next: "
+		// After a thaw, any new commit would bring the withdrawn commit's fault back.
+		if strings.HasPrefix(command, "thaw ") && s.Rollout.GetWithdrawal() != nil && s.QueuedCommits > 0 {
+			text += "merge a fix or a revert, and then "
+		}
+		text += "`fleetwave " + command + "`"
 	}
 	return text
 }

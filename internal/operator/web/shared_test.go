@@ -58,6 +58,13 @@ func TestFindingAndUndoingABadRelease(t *testing.T) {
 		t.Errorf("ann sees another team's service: %s", services)
 	}
 
+	t.Log("the logs can be reached although no host has failed")
+	b.clicks("#main a", "Logs")
+	b.sees("#found", "Logs of search", "3 hosts")
+	b.clicks("#found a", "Log")
+	b.sees("#found", "the end of its output")
+	b.types(kb.Escape)
+
 	t.Log("a release passes its rollout, and later crashes once on each host")
 	c.apply(serviceFile("large"), "--hold")
 	b.sees("#main", "settings is pending", "env.CACHE")

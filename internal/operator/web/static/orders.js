@@ -48,7 +48,8 @@ const orders = {
   },
   thaw: {
     label: 'Thaw', method: 'Thaw', request: ({service}) => ({service}),
-    explain: () => ['Rollouts may start again, and commits that have been waiting will ship.'],
+    explain: () => ['Rollouts may start again, and commits that have been waiting will ship.',
+      'If a commit was rolled back, merge its fix or its revert first. Otherwise the next commit ships its fault again.'],
   },
   unbar: {
     label: 'Lift the bar', method: 'LiftBar', role: 'ROLE_ADMIN', request: ({service, build}) => ({service, build}),

@@ -13,6 +13,7 @@ const maxHosts = 100, maxCommits = 500, maxRollouts = 50, maxLogCharacters = 200
 // panelAt returns the function that reads a place's panel, if it has one, and whether to call it again and again.
 export function panelAt(place) {
   if (place.find) return {read: () => find(place.find)};
+  if (place.logs) return {read: () => hostsWithLogs(place)};
   if (place.host) return {read: () => programLog(place), follows: true};
   if (place.commit) return {read: () => commitWithLog(place), follows: true};
   return place.from && place.to ? {read: () => difference(place)} : null;
@@ -33,6 +34,13 @@ async function find(query) {
   const failure = [commit.reason, hosts.reason].find(error => error && error.code !== 'not_found');
   return [results, !results.some(Boolean) && h('p', failure ? sentence(failure.message)
     : `No commit begins with “${query}”, and no host has that name. Labels work too, as in region=eu-west rack=r4.`)];
+}
+
+// hostsWithLogs leads to the logs of a service even when no host has failed, as when a bad release passes its health check.
+async function hostsWithLogs({service}) {
+  const {hosts, total} = await call('ListHosts', {service, limit: maxHosts});
+  return hostsFound(`Logs of ${service}`,
+    {total, hosts: hosts.map(host => ({...host, services: host.services.filter(s => s.service === service)}))});
 }
 
 const logView = text => h('pre.log', {tabindex: 0},

@@ -16,7 +16,8 @@ export function servicePage({status, rollout, detail, shipped, now}) {
     live ? buttons(status, detail.history) : h('a.buttons', {href: link({service})}, 'Back to what is happening now'),
     h('span.about', rollout && [rollout.stage && `in ${rollout.stage} · `, 'build ', h('code', short(rollout.release.build)),
       ` · ${bytes(rollout.release.sizeBytes)}`, rollout.release.commit && [' · commit ', commitLink(rollout.release.commit)],
-      ` · ordered by ${rollout.orderedBy}`, rollout.previous && [' · ', differenceLink(rollout, 'What changed')]]));
+      ` · ordered by ${rollout.orderedBy}`, rollout.previous && [' · ', differenceLink(rollout, 'What changed')],
+      ' · ', h('a', {href: over({logs: 'hosts'})}, 'Logs')]));
   const notes = h('div.notes', live && liveNotes(status, now), rollout && verdict(rollout));
   const story = rollout && timelineCard(rollout, detail.build, now), history = historyCard(detail.history, rollout);
   // A status names only a few of the missing hosts, whereas the history has them all.
