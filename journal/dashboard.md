@@ -45,6 +45,24 @@ Later, with a real provider:
 - A reverted commit went on counting time in the queue, and hosts that had restarted and were healthy were called "Failing".
 - Buttons moved as rollouts began and ended, which with a train is every few seconds. They now keep their places.
 - A thaw's reason was not recorded.
+- With 50 services, their list made every page three screens long. It now scrolls by itself.
+
+**At 120,000 hosts.** There was one run of `swell --hosts 120000 --watchers 0`, with 50 services, and with the example provider and one
+`dashboard serve` in its network. Chromium and 2,000 scripted watchers signed in, all with the same roles. Each watcher streamed the
+largest service and repeated five of a page's reads every 5 s. The figures cover the minute in which every service was shipped and
+the largest was then rolled out again. Other work kept the 32 cores' load average at about 220.
+
+| What | Measured |
+|---|---|
+| The server | 0.55 cores and 650 MB, without TLS |
+| Sent in status streams | 80 to 136 MB/s, or about 55 kB/s for each watcher |
+| The longest silence on any stream | 1.1 s |
+| Reads | 1,700 a second, none failed; the 99th percentile of each 10 s was 0.44 to 0.67 s |
+| Drawing the page, with 3,000 racks | 14 to 81 ms |
+
+Both rollouts succeeded, but `swell` missed its targets for how soon a goal reaches the hosts: 14 s for the last wave, against 1 s.
+The machine was nearly full, and there was no run without the dashboard to compare with. Each event is a whole status, so sending only
+what changed is the next saving.
 
 `docs/dashboard.png` is a real fleet of separate processes, from `fleetwave dev`.
 
