@@ -76,6 +76,10 @@ func (s *service) heldAtGate(svc *state.Service, stage int, w *api.WaitingReleas
 	case svc.Spec.Stages[stage].SoakMs > 0 && count(failing) > fleet.MayBeMissing(count(s.state.CountedIn(svc, stage-1))):
 		return waitf("stage %s to recover (its build keeps failing on %s)", before, strings.Join(s.someNames(failing), ", "))
 	}
+	// A soak shows nothing on hosts that are silent, and the build may be what silenced them.
+	if shortage := s.train.hostShortageIn(svc, stage-1); shortage != "" && svc.Spec.Stages[stage].SoakMs > 0 {
+		return waitf("hosts of stage %s to return or be excluded: %s", before, shortage)
+	}
 	if shortage := s.train.hostShortageIn(svc, stage); shortage != "" {
 		return waitf("hosts to return or be excluded: %s", shortage)
 	}

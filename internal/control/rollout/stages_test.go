@@ -170,3 +170,20 @@ func TestTheLastWaveHasAnEpochOfItsOwnWhenAnEarlyOneHadTheWholeStage(t *testing.
 		t.Errorf("both waves have the epoch %d", early)
 	}
 }
+
+func TestASoakDoesNotEndWhileTheStageBeforeIsSilent(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{SoakMs: 20_000}, &api.RolloutStage{})
+	r.ship("v2")
+	r.awaitStages("v2", "v1", "v1")
+	for _, h := range r.hosts {
+		h.dead = h.Region == "a" // The build takes its machines down, some time after the last bake.
+	}
+	r.runFor(time.Minute)
+	if got := r.waitingFor(); !r.stagesRun("v2", "v1", "v1") || !strings.Contains(got, "hosts of stage a to return") {
+		t.Fatalf("the stages are %v, and the service waits for %q", r.leader.Status(r.Svc()).Stages, got)
+	}
+	for _, h := range r.hosts {
+		h.dead = false
+	}
+	r.awaitStages("v2", "v2", "v2")
+}
