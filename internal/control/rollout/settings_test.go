@@ -1,7 +1,10 @@
 package rollout_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,5 +30,32 @@ func TestNewSettingsRollOutAloneBeforeTheNextCommit(t *testing.T) {
 		if rollout.Release.Run.Env["MODE"] != "new" {
 			t.Errorf("rollout %v lacks the new settings", rollout)
 		}
+	}
+}
+
+func TestACommitIsNotBlamedForAFailureUnderUntriedSettings(t *testing.T) {
+	r := newRig(t, 3, nil)
+	r.land("c1")
+	r.untilShipped("c1")
+	spec := proto.CloneOf(r.Svc().Spec)
+	spec.Run.Env = map[string]string{"MODE": "wrong"}
+	r.Must(&api.Command{By: "ann", Kind: &api.Command_ApplyService{ApplyService: spec}}) // They are held for the next build.
+	r.crashes = is("c2", "c4")
+	r.land("c2")
+	r.runFor(time.Minute)
+	if r.Svc().Latest().Ending.GetCause() != api.Cause_CAUSE_VERDICT || len(r.Culprits()) > 0 {
+		t.Fatalf("the culprits are %v, after the ending %v", r.Culprits(), r.Svc().Latest().Ending)
+	}
+	if got := r.waitingFor(); !strings.Contains(got, "new settings") {
+		t.Errorf("the service waits for %q", got)
+	}
+
+	// Once the settings have succeeded, they excuse no commit.
+	r.land("c3")
+	r.untilShipped("c3")
+	r.land("c4")
+	r.runFor(time.Minute)
+	if !slices.Equal(r.Culprits(), []string{"c4"}) {
+		t.Errorf("the culprits are %v", r.Culprits())
 	}
 }

@@ -146,6 +146,10 @@ func whyNoCommitIsReady(svc *state.Service, waiting []*api.Commit, head *api.Com
 	if refusal, _, _ := strings.Cut(bad.Revert.GetRefusal(), "\n"); refusal != "" {
 		return waitf("a commit that fixes %s (%s), which was not reverted: %s", fleet.Short(bad.Id), bad.Subject, refusal)
 	}
+	if svc.Barred(bad.Build) != nil && svc.FailedUnderUntriedSettings(bad.Build) {
+		return waitf("a commit that fixes %s (%s) or, if the new settings that it failed under are at fault, for `fleetwave apply --retry` "+
+			"with better ones", fleet.Short(bad.Id), bad.Subject)
+	}
 	return waitf("a commit that fixes %s (%s)", fleet.Short(bad.Id), bad.Subject)
 }
 

@@ -260,13 +260,14 @@ func (svc *Service) unshippable(c *api.Commit) bool {
 	return c.BuildFailure != "" || c.Build != "" && svc.bars[barKey{build: c.Build}] != nil
 }
 
-// nameCulprit blames a commit whose build failed its verdict, once the commit just before it has shipped.
+// nameCulprit blames a commit whose build failed its verdict, once the commit just before it has shipped, unless the
+// settings may be at fault.
 func (svc *Service) nameCulprit() {
 	for _, c := range svc.Queue() {
 		if Skipped(c) {
 			continue
 		}
-		if bar := svc.Barred(c.Build); svc.blamesOwnCommit(bar) {
+		if bar := svc.Barred(c.Build); svc.blamesOwnCommit(bar) && !svc.FailedUnderUntriedSettings(c.Build) {
 			svc.blame(c, bar.Reason, bar.ProvedBy)
 		}
 		return

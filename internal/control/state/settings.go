@@ -127,6 +127,17 @@ func (svc *Service) settleSettingsRequest(r *api.Rollout) {
 	}
 }
 
+// FailedUnderUntriedSettings reports whether a verdict rejected a build together with settings that no build had succeeded with,
+// and that the stable release does not have either. Such a verdict does not show which of the two was at fault.
+func (svc *Service) FailedUnderUntriedSettings(build string) bool {
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if r.Release.Build == build && r.Ending.GetCause() == api.Cause_CAUSE_VERDICT {
+			return r.Previous != nil && !proto.Equal(r.Release.Run, r.Previous.Run) && !proto.Equal(r.Release.Run, svc.Stable().GetRun())
+		}
+	}
+	return false
+}
+
 // meantForBuild reports whether settings that have just failed by themselves were probably written for this build. A
 // script that applies a file and then ships may need longer than the leader waits, and its new command or variables need
 // not suit the old build. That verdict must not leave the new build with the old settings.
