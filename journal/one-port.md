@@ -1,7 +1,7 @@
 # One port, and what is worth buffering under TLS
 
-Every node listens on a single TLS port. This entry records the optimisations that were tried beneath TLS, **all of
-which have since been removed**, and how a node admits thousands of connections at once.
+Every node listens on a single TLS port. This entry records the optimisations that were tried beneath TLS, which were
+removed ([fast-links](fast-links.md) brought some back for the swarm), and how a node admits thousands of connections at once.
 
 ## The problem
 

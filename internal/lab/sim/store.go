@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// uploadRate is the bytes a second that a store takes from a publisher, as measured in journal/upload.md.
-	uploadRate = 1200e6
+	// uploadRate is the bytes a second that a store takes from a publisher. An idle store has taken 1,200 MB/s
+	// (journal/upload.md), and one that was serving hosts too 730 to 900 (journal/fast-links.md).
+	uploadRate = 1000e6
 	// patchRate is the bytes a second of a build that a store makes from deltas. Writing to one file sets it.
 	patchRate  = 1800e6
 	uploadStep = 10 * ms

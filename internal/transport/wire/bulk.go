@@ -28,7 +28,7 @@ var errNotReading = errors.New("the peer has stopped reading")
 var gatherBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, gatherBytes+1<<10)) }}
 
 // A BulkConn is a Conn for heavy traffic. A node that passes builds on spends more CPU time on waking threads than on
-// moving bytes, so a BulkConn wakes as few as it can. journal/fast-links.md has what each measure saves.
+// moving bytes, so a BulkConn wakes as few as it can. journal/fast-links.md has the measurements.
 type BulkConn struct {
 	conn   *Conn
 	socket *bulkSocket
