@@ -187,3 +187,45 @@ func TestASoakDoesNotEndWhileTheStageBeforeIsSilent(t *testing.T) {
 	}
 	r.awaitStages("v2", "v2", "v2")
 }
+
+func TestAStageWhoseHostsAreGoneCanBeRemoved(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{}, &api.RolloutStage{Approval: true})
+	retire := func(region string) {
+		for _, h := range r.hosts {
+			if h.Region == region {
+				h.dead = true
+				r.Must(&api.Command{Kind: &api.Command_ChangeNode{ChangeNode: &api.ChangeNodeRequest{
+					Name: h.Name, Action: api.ChangeNodeRequest_ACTION_RETIRE, Reason: "the region has closed",
+				}}})
+			}
+		}
+	}
+	apply := func(stages ...*api.RolloutStage) error {
+		spec := proto.CloneOf(r.Svc().Spec)
+		spec.Stages = stages
+		return r.Do(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}}).Err
+	}
+	a, b, c := r.Svc().Spec.Stages[0], r.Svc().Spec.Stages[1], r.Svc().Spec.Stages[2]
+	retire("b")
+	r.ship("v2")
+	r.awaitStages("v2", "v1", "v1")
+	if apply(a, b) == nil || apply() == nil {
+		t.Fatal("a stage that has hosts on an older release was removed")
+	}
+	if err := apply(a, c); err != nil {
+		t.Fatal(err)
+	}
+	r.runFor(time.Minute)
+	if !r.stagesRun("v2", "v1", "v1") {
+		t.Fatal("the release did not wait at the next gate")
+	}
+	r.Must(approve("v2"))
+	r.awaitStages("v2", "v1", "v2")
+
+	retire("c")
+	r.ship("v3")
+	r.awaitStages("v3", "v1", "v2")
+	if err := apply(); err != nil || r.Svc().Goal.Stable.Build != BuildID("v3") {
+		t.Errorf("without stages the stable release is %v, and the error %v", r.Svc().Goal.Stable, err)
+	}
+}

@@ -122,10 +122,12 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 				"freeze the service, and wait for it or abort it", spec.Name, r.Id)
 		}
 	}
-	if err := svc.checkNewStages(spec.Stages); err != nil {
-		return nil, err
+	if !s.removeEmptyStages(svc, spec.Stages) {
+		if err := svc.checkNewStages(spec.Stages); err != nil {
+			return nil, err
+		}
+		svc.setStages(spec.Stages)
 	}
-	svc.setStages(spec.Stages)
 	if !proto.Equal(svc.Spec.Source, spec.Source) {
 		svc.sourceChanged()
 	}

@@ -106,6 +106,42 @@ func (svc *Service) forgetMembers() {
 
 func sameStageName(a, b *api.RolloutStage) bool { return a.Name == b.Name }
 
+// removeEmptyStages carries out a change to the stages that only removes some which have no hosts, and reports whether it was
+// one. No release can get through such a stage, so the stages cannot be expected to run the same one first. The releases that wait
+// at its gate go on to the next.
+func (s *State) removeEmptyStages(svc *Service, next []*api.RolloutStage) bool {
+	if svc.Running() != nil || len(next) >= len(svc.Stages) {
+		return false
+	}
+	var kept []*api.RolloutStage
+	removed := make([]bool, len(svc.Stages))
+	for i, stage := range svc.Spec.Stages {
+		stays := slices.ContainsFunc(next, func(n *api.RolloutStage) bool { return sameStageName(n, stage) })
+		if removed[i] = i > 0 && !stays && s.HostsIn(svc, i).IsEmpty(); !removed[i] {
+			kept = append(kept, stage)
+		}
+	}
+	if len(next) == 0 && len(kept) == 1 {
+		svc.Stages = nil
+		return true
+	}
+	if !slices.EqualFunc(kept, next, sameStageName) {
+		return false
+	}
+	var records []*api.StageRecord
+	for i, gate := range svc.Stages {
+		if !removed[i] {
+			records = append(records, gate)
+		} else if i < svc.lastStage() {
+			for _, w := range gate.Waiting {
+				joinGate(svc.Stages[i+1], w.Release, w.Since)
+			}
+		}
+	}
+	svc.Stages = records
+	return true
+}
+
 // checkNewStages rejects a change to the stages that would take a release to hosts that no rollout has counted.
 func (svc *Service) checkNewStages(next []*api.RolloutStage) error {
 	sameHosts := func(a, b *api.RolloutStage) bool { return sameStageName(a, b) && proto.Equal(a.Hosts, b.Hosts) }
@@ -116,7 +152,7 @@ func (svc *Service) checkNewStages(next []*api.RolloutStage) error {
 	for i := range svc.Stages {
 		if svc.StableIn(i).GetId() != svc.Stable().GetId() && !slices.EqualFunc(svc.Spec.Stages, next, sameStageName) {
 			return reject(Conflict, "stages cannot be added to %s, removed or renamed while they run different releases: "+
-				"let the newest reach the last stage, or roll it back", svc.Name())
+				"let the newest reach the last stage, or roll it back (a later stage can be removed once its hosts are retired)", svc.Name())
 		}
 	}
 	return nil
@@ -181,10 +217,13 @@ func (svc *Service) recordSuccess(r *api.Rollout) {
 	*good = slices.DeleteFunc(*good, func(old *api.Release) bool { return old.Id == r.Release.Id })
 	*good = slices.Insert(*good, 0, r.Release)
 	svc.leaveGate(r)
-	if stage == svc.lastStage() {
-		return
+	if stage < svc.lastStage() {
+		joinGate(svc.Stages[stage+1], r.Release, r.Ending.Ended)
 	}
-	gate := svc.Stages[stage+1]
+}
+
+// joinGate makes a release wait at a gate. It must be newer than those that wait there already.
+func joinGate(gate *api.StageRecord, release *api.Release, since *api.Stamp) {
 	if len(gate.Waiting) >= maxWaiting {
 		// The newcomer replaces the newest that nobody has approved. The oldest stay, or no soak would ever end.
 		drop := 0
@@ -195,7 +234,7 @@ func (svc *Service) recordSuccess(r *api.Rollout) {
 		}
 		gate.Waiting = slices.Delete(gate.Waiting, drop, drop+1)
 	}
-	gate.Waiting = append(gate.Waiting, &api.WaitingRelease{Release: r.Release, Since: r.Ending.Ended})
+	gate.Waiting = append(gate.Waiting, &api.WaitingRelease{Release: release, Since: since})
 }
 
 // leaveGate takes a rollout's release, and the older ones, away from the gate of its stage.
