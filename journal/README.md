@@ -117,6 +117,7 @@ day and a 10 GB program.
 | [scale-history](scale-history.md) | Earlier measurements of large fleets: real, simulated and on separate machines. |
 | [rivals](rivals.md) | Tuning libtorrent, so that the comparison is fair. |
 | [last-check](last-check.md) | Independent checks of the promises: what they found, and what was not checked. |
+| [second-check](second-check.md) | A check from outside of faults that are never healed, and of the newer features in combination. |
 | [bugs-found](bugs-found.md) | Each bug that a fault test or a check found, and its fix. |
 | [quotas](quotas.md) | Bounding the memory that a stranger or a stolen key can take, and why a small upload once timed out. |
 | [sign-in](sign-in.md) | Roles for named services travel in a short-lived certificate, so only signing in needs the provider. |
