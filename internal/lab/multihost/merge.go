@@ -162,6 +162,8 @@ func shift(e *history.Event, by time.Duration) {
 		times = append(times, &e.Call.Invoked)
 	case e.Reading != nil:
 		times = append(times, &e.Reading.Invoked)
+	case e.Commit != nil:
+		times = append(times, &e.Commit.Invoked)
 	case e.Maintenance != nil:
 		times = append(times, &e.Maintenance.Began)
 	case e.Fault != nil:

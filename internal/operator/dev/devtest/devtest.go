@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"os/user"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -73,4 +74,14 @@ func Need(t *testing.T, programs ...string) {
 			t.Skipf("%s is not installed", program)
 		}
 	}
+}
+
+// Me returns the name of the user who runs the test. A program that writes to the test's folders must run as that user,
+// since a root agent would otherwise give it one of its own.
+func Me(t *testing.T) string {
+	me, err := user.Current()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return me.Username
 }
