@@ -14,9 +14,10 @@ demo: build
 test:
 	go test -timeout 30m $(TESTFLAGS) ./...
 
-# The tests of cmd/fleetwave-lab only drive programs that are built apart, which the detector cannot see into.
+# The tests of cmd/fleetwave-lab only drive programs that are built apart, which the detector cannot see into. Those of
+# rollout and explore play thousands of runs in virtual time, each on a single goroutine, so it would only slow them down.
 race:
-	CGO_ENABLED=1 go test -race -timeout 30m $(TESTFLAGS) $$(go list ./... | grep -v /cmd/fleetwave-lab)
+	CGO_ENABLED=1 go test -race -timeout 30m $(TESTFLAGS) $$(go list ./... | grep -vE '/cmd/fleetwave-lab|/control/rollout|/lab/explore')
 
 # Needs root. Each planted bug is built apart from bin/, and must be caught.
 planted: build
