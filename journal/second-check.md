@@ -51,12 +51,17 @@ The first three were suspected from reading the code, and then shown on real pro
    (`rollout.TestASoakDoesNotEndWhileTheStageBeforeIsSilent`)
 3. **A stage whose hosts were retired could not be removed.** It held every release, and stages could be removed only once all ran the same
    one. A later stage without hosts can now be removed at any time between rollouts. (`rollout.TestAStageWhoseHostsAreGoneCanBeRemoved`)
-4. **Before a service's first success, its canaries refuse clients.** They serve the first build for one bake, and then have no stable build
+4. **One request could make a host give up on its stable build.** The `http` front meant to repeat a failed GET once. But a failure on a
+   kept-alive connection was followed by a new dial, and its refusal was taken to mean that nothing had been sent. So a GET that crashes the
+   program reached three programs, which is when a host gives up and goes back to an older build. It now reaches two at most.
+   (`proxy.TestARequestThatCrashesProgramsReachesOnlyTwo`)
+5. **Before a service's first success, its canaries refuse clients.** They serve the first build for one bake, and then have no stable build
    to return to until its rollout has succeeded. This is not fixed, and is in LIMITS.md. To keep the build running would assign a build
    that is neither stable nor in a run. The harness counts these requests apart, and prints their number.
 
 The harness was wrong twice. It expected a revert of a commit that does not build while only one builder was up, which the documents
 rule out. It now expects the refusal, its reason, and that a person's fix ships. And it took a soak for an approval.
+It also missed the fourth finding in two runs, because it accepted an answer from a program that was about to crash again. It now asks afresh.
 
 ## What was not checked
 

@@ -86,18 +86,23 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 	body := &requestBody{source: r.Body}
 	r.Body = body
 	addForwarding(r)
-	// A request that failed half way may be what crashed the program, so it is repeated once at most.
-	mayRepeat := r.ContentLength == 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+	// A request that failed half way may be what crashed the program, so it is repeated once at most, and goes to two
+	// programs at most. A refusal counts towards those: the transport may have sent the request on a kept-alive connection,
+	// and then dialled again.
+	repeatable := r.ContentLength == 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+	var repeated bool
+	var failedOn *Backend
 
 	taken := router.route(r.Context(), func(b *Backend) bool {
 		err := b.pass(w, r, body)
 		var op *net.OpError
+		refused := errors.As(err, &op) && op.Op == "dial" && !body.touched.Load()
 		switch {
 		case err == nil:
-		case errors.As(err, &op) && op.Op == "dial" && !body.touched.Load():
+		case refused && !repeatable:
 			return false
-		case mayRepeat:
-			mayRepeat = false
+		case repeatable && (failedOn == nil || failedOn == b) && (refused || !repeated):
+			failedOn, repeated = b, repeated || !refused
 			return false
 		default:
 			http.Error(w, "the program did not answer", http.StatusBadGateway)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 
@@ -130,6 +131,42 @@ func TestHeadersOfOneConnectionAreNotPassedOn(t *testing.T) {
 		response.Body.Close()
 		if string(saw) != "127.0.0.1" || response.Header["Keep-Alive"] != nil || response.Header["Connection"] != nil {
 			t.Errorf("with %s the program saw %q, and the client %v", connection, saw, response.Header)
+		}
+	}
+}
+
+// Three crashes make a host give up on its build, so one request must not be able to cause them.
+func TestARequestThatCrashesProgramsReachesOnlyTwo(t *testing.T) {
+	for _, method := range []string{http.MethodGet, http.MethodHead} {
+		router := NewRouter()
+		var crashes atomic.Int32
+		var startProgram func()
+		startProgram = func() {
+			program := httptest.NewUnstartedServer(nil)
+			program.Config.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/crash" {
+					crashes.Add(1)
+					program.Listener.Close()
+					startProgram()
+					panic(http.ErrAbortHandler)
+				}
+			})
+			program.Start()
+			t.Cleanup(program.Close)
+			backend := NewBackend(program.Listener.Addr().String(), &api.Run{Front: api.Run_FRONT_HTTP})
+			backend.Meter = new(Meter)
+			router.Switch(backend, func() bool { return true })
+		}
+		startProgram()
+
+		// The first request leaves a kept-alive connection, on which a failure is taken for an idle timeout.
+		var answer *httptest.ResponseRecorder
+		for _, path := range []string{"/", "/crash"} {
+			answer = httptest.NewRecorder()
+			router.passRequest(answer, httptest.NewRequest(method, path, nil))
+		}
+		if answer.Code != http.StatusBadGateway || crashes.Load() != 2 {
+			t.Errorf("a %s crashed %d programs, and was answered with %d", method, crashes.Load(), answer.Code)
 		}
 	}
 }
