@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // The figures here and in align.go come from trials on real programs: see journal/deltas.md.
@@ -48,6 +51,7 @@ func EmptyIndex(base Base) *Index {
 	x := &Index{base: base, stretch: int(max(m.Size()/maxStretches, minStretchBytes))}
 	x.added = make([]atomic.Bool, m.NumChunks())
 	x.slots = make([]atomic.Uint64, 2<<bits.Len64(uint64(m.Size())/uint64(x.stretch)))
+	askForHugePages(x.slots)
 	// A fresh page that is read before it is written faults twice, and the second fault interrupts every core.
 	const slotsPerPage = 512
 	for i := 0; i < len(x.slots); i += slotsPerPage {
@@ -56,17 +60,49 @@ func EmptyIndex(base Base) *Index {
 	return x
 }
 
+// askForHugePages makes a large table quicker to use at random, if the kernel agrees. With small pages nearly every access
+// must walk the page tables, which is especially slow on a virtual machine.
+func askForHugePages(slots []atomic.Uint64) {
+	const hugePageBytes = 2 << 20
+	table := unsafe.Slice((*byte)(unsafe.Pointer(&slots[0])), 8*len(slots))
+	if len(table) >= 4*hugePageBytes {
+		_ = unix.Madvise(table, unix.MADV_HUGEPAGE)
+	}
+}
+
 // Add indexes chunk i of the base, unless that has been done.
 func (x *Index) Add(i int, plain []byte) {
 	if x.added[i].Swap(true) {
 		return
 	}
-	for start := 0; start < len(plain); start += x.stretch {
-		if at, ok := nextAnchor(plain, start, start+x.stretch); ok {
-			x.insert(anchorHash(plain[at:]), x.base.Manifest.ChunkOffset(i)+int64(at))
+	offset := x.base.Manifest.ChunkOffset(i)
+	batch := make([]anchor, 0, 32)
+	for start := 0; start < len(plain); batch = batch[:0] {
+		for ; start < len(plain) && len(batch) < cap(batch); start += x.stretch {
+			if at, ok := nextAnchor(plain, start, start+x.stretch); ok {
+				batch = append(batch, anchor{at, anchorHash(plain[at:])})
+			}
+		}
+		x.prefetch(batch)
+		for _, a := range batch {
+			x.insert(a.hash, offset+int64(a.at))
 		}
 	}
 }
+
+type anchor struct {
+	at   int // its position in the chunk
+	hash uint64
+}
+
+// prefetch brings the anchors' slots into the processor's cache. It waits for all of them in the time that one would take.
+func (x *Index) prefetch(anchors []anchor) {
+	for _, a := range anchors {
+		x.slot(a.hash).Load()
+	}
+}
+
+func (x *Index) slot(hash uint64) *atomic.Uint64 { return &x.slots[hash&uint64(len(x.slots)-1)] }
 
 // Complete reads and adds the chunks that have not been added.
 func (x *Index) Complete(workers int) error {
@@ -96,14 +132,22 @@ func load(b []byte, at int) uint64 { return binary.LittleEndian.Uint64(b[at:]) }
 // nextAnchor finds the first anchor of b from start to end.
 func nextAnchor(b []byte, start, end int) (at int, ok bool) {
 	end = min(end, len(b)-anchorBytes)
-	for at = start; at < end; at++ {
-		// Subtracting one keeps runs of zeros, which say nothing of where they came from, from being anchors.
-		if load(b, at)*prime1-1 < 1<<(64-anchorRarity) {
+	// Taking four positions at a time saves most of the checks of bounds.
+	for at = start; at+4 <= end; at += 4 {
+		if w := (*[11]byte)(b[at:])[:]; isAnchor(w, 0) || isAnchor(w, 1) || isAnchor(w, 2) || isAnchor(w, 3) {
+			break
+		}
+	}
+	for ; at < end; at++ {
+		if isAnchor(b, at) {
 			return at, true
 		}
 	}
 	return 0, false
 }
+
+// isAnchor subtracts one to keep runs of zeros, which say nothing of where they came from, from being anchors.
+func isAnchor(b []byte, at int) bool { return load(b, at)*prime1-1 < 1<<(64-anchorRarity) }
 
 func anchorHash(b []byte) (h uint64) {
 	for at := 0; at < anchorBytes; at += 8 {
@@ -116,7 +160,7 @@ func anchorHash(b []byte) (h uint64) {
 // insert keeps the greatest of the entries that fall on one slot, so that the order of insertion does not matter.
 // An anchor that comes twice is marked as common: it would point to the wrong place more often than not.
 func (x *Index) insert(hash uint64, offset int64) {
-	slot := &x.slots[hash&uint64(len(x.slots)-1)]
+	slot := x.slot(hash)
 	for {
 		old, entry := slot.Load(), hash&^offsetMask|uint64(offset)
 		if (old^hash)&^offsetMask == 0 {
@@ -140,16 +184,27 @@ func (h hit) agrees(other hit) bool {
 
 // hits appends the anchors of plain, from start to end, that the index knows.
 func (x *Index) hits(found []hit, plain []byte, start, end int) []hit {
-	for at, ok := nextAnchor(plain, start, end); ok; at, ok = nextAnchor(plain, at+1, end) {
-		hash := anchorHash(plain[at:])
-		entry := x.slots[hash&uint64(len(x.slots)-1)].Load()
-		if (entry^hash)&^offsetMask == 0 && entry&offsetMask != common && entry != 0 {
-			h := hit{at, int64(entry & offsetMask)}
-			// While the two builds stay aligned, further hits would add nothing.
-			if len(found) > 0 && h.agrees(found[len(found)-1]) {
-				at += skipStretches * x.stretch
+	for batch := make([]anchor, 0, 6); start < end; batch = batch[:0] {
+		for len(batch) < cap(batch) {
+			at, ok := nextAnchor(plain, start, end)
+			if !ok {
+				start = end
+				break
 			}
-			found = append(found, h)
+			batch, start = append(batch, anchor{at, anchorHash(plain[at:])}), at+1
+		}
+		x.prefetch(batch)
+		for _, a := range batch {
+			entry := x.slot(a.hash).Load()
+			if (entry^a.hash)&^offsetMask != 0 || entry&offsetMask == common || entry == 0 {
+				continue
+			}
+			found = append(found, hit{a.at, int64(entry & offsetMask)})
+			// While the two builds stay aligned, further hits would add nothing.
+			if n := len(found); n > 1 && found[n-1].agrees(found[n-2]) {
+				start = a.at + 1 + skipStretches*x.stretch
+				break
+			}
 		}
 	}
 	return found

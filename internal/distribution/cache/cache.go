@@ -59,6 +59,8 @@ const (
 	spareBytes = 16 << 20
 	// maxHostWorkers bounds the cores, and the buffers, that one job of hashing or encoding takes on a host.
 	maxHostWorkers = 8
+	// queuedChunks is how many decoded chunks may wait for the disk while all workers decode others.
+	queuedChunks = 2
 	// maxRecent is how many of the latest builds are remembered. A new build looks for its chunks in them and in its base.
 	maxRecent = 4
 	// trashPrefix begins the name of a folder that is waiting to be deleted.
@@ -107,7 +109,7 @@ func Open(dir string, o Options) (*Cache, error) {
 	if !o.Seed {
 		d.workers = min(d.workers, maxHostWorkers)
 	}
-	d.encoding, d.decoding, d.checking = newBuffers(d.workers), newBuffers(d.workers), newBuffers(d.workers)
+	d.encoding, d.decoding, d.checking = newBuffers(d.workers), newBuffers(d.workers+queuedChunks), newBuffers(d.workers)
 	// Whatever the umask, a program's own user must be able to reach its files.
 	if err := errors.Join(atomicfile.MkdirAll(dir, 0o755), os.Chmod(dir, 0o755)); err != nil {
 		return nil, fmt.Errorf("opening the folder of builds: %w", err)

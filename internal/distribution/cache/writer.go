@@ -33,8 +33,7 @@ type writer struct {
 	chunks *chunkSet
 	dirty  dirtySet
 
-	// fileLocks is indexed by file. Linux lets one write into a file at a time, and the others spin while they wait.
-	fileLocks [64]sync.Mutex
+	queues [64]writeQueue // indexed by file
 
 	flushing sync.Mutex   // allows one flush at a time; taken before layout
 	layout   sync.RWMutex // shared while a chunk is written; exclusive while files are created, replaced or given up
@@ -97,11 +96,8 @@ func (w *writer) writeOnce(i int, sum artifact.Checksum, put func() error) error
 	case !w.laidOut.Load():
 		return errNotLaidOut
 	}
-	lock := &w.fileLocks[w.tree.manifest.ChunkStart(i).File%len(w.fileLocks)]
-	lock.Lock()
-	err := put()
-	lock.Unlock()
-	if err != nil {
+	queue := &w.queues[w.tree.manifest.ChunkStart(i).File%len(w.queues)]
+	if err := queue.do(put); err != nil {
 		return err
 	}
 	w.chunks.add(i, sum)
