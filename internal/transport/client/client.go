@@ -258,6 +258,10 @@ func pause(ctx context.Context, d time.Duration) (completed bool) {
 // candidates lists the controllers in the order in which to ask them.
 func (c *Client) candidates() []*api.Node {
 	nodes := nearestFirst(c.nodes(), c.region)
+	if len(nodes) > 0 {
+		// Calls that are made before any has succeeded then share a connection, instead of each dialling another controller.
+		c.preferred.CompareAndSwap(nil, nodes[0])
+	}
 	preferred := c.preferred.Load().GetAddress()
 	if i := slices.IndexFunc(nodes, func(n *api.Node) bool { return n.Address == preferred }); i > 0 {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
