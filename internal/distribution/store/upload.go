@@ -23,7 +23,7 @@ import (
 const (
 	// maxUploads counts connections, of which a large upload has several.
 	maxUploads = 128
-	// maxCheckers bounds the chunks of one upload that are being hashed and written at once.
+	// maxCheckers bounds the chunks of one connection that are being hashed and written at once.
 	maxCheckers = 8
 	// maxRounds bounds how often one upload is asked for chunks. A second round means that the disk lost some, or
 	// that a delta could not be decoded.
@@ -221,7 +221,7 @@ func (u *upload) receiveChunks(c *cache.Copy, missing []uint32, takesDeltas bool
 		return err
 	}
 	checkers, failed := errgroup.WithContext(context.Background())
-	buffers := make(chan []byte, 1+maxCheckers/u.parts)
+	buffers := make(chan []byte, 1+maxCheckers)
 	for range cap(buffers) {
 		buffers <- make([]byte, c.Manifest().ChunkBytes())
 	}
