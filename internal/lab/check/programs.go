@@ -17,30 +17,30 @@ const (
 
 // P2: every program that starts is the one that its build names, with every byte right.
 func (r *record) bytesAreRight() {
-	made := map[string]string{}
+	// Commits and rollouts both say which program a build is, and neither excuses the other.
+	made := map[string][]string{}
 	for _, c := range r.commits {
 		if i := r.position(c.Id); i >= 0 && c.Build != "" && len(c.Without) == 0 {
-			made[c.Build] = r.merges[i].Program
+			made[c.Build] = append(made[c.Build], r.merges[i].Program)
 		}
 	}
-	// Rollouts come last, so that one which has another commit's build is not excused by that commit.
 	for _, o := range r.rollouts {
 		if p := r.programOf(o.Release); p != nil {
-			made[o.build()] = p.ID
+			made[o.build()] = append(made[o.build()], p.ID)
 		} else {
 			r.violation("P2", "rollout %s is of build %s, which nobody made", o.Id, short(o.build()))
 		}
 	}
 	for _, h := range r.instances {
 		for _, p := range h.processes {
-			switch want, known := made[p.Build]; {
+			switch other := slices.IndexFunc(made[p.Build], func(id string) bool { return id != p.Program }); {
 			case p.badPayload != nil && r.affected(h.Name, p.forked-verifiedBefore, moment(p.badPayload.At), scenario.Corrupt):
 			case p.badPayload != nil:
 				r.violation("P2", "%s started build %s at %v with a wrong payload: %s",
 					h.Name, short(p.Build), p.started, p.badPayload.Process.Detail)
-			case known && p.Program != want:
+			case other >= 0:
 				r.violation("P2", "%s started program %s at %v as build %s, which is program %s",
-					h.Name, p.Program, p.started, short(p.Build), want)
+					h.Name, p.Program, p.started, short(p.Build), made[p.Build][other])
 			}
 		}
 	}

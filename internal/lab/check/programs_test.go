@@ -21,3 +21,14 @@ func TestARolloutMustRunTheBuildOfItsOwnCommit(t *testing.T) {
 		"another's": {rollsOutFirstAs("second"), "P2.*which is program second\nP2"},
 	})
 }
+
+func TestACommitMustBeShownWithItsOwnBuild(t *testing.T) {
+	showsSecondWith := func(build string) *story {
+		return newStory().merges(6, "first").merges(7, "second").showsCommit(8, &api.Commit{Id: "second", Build: build}).
+			train(10, "first").train(20, "second")
+	}
+	judgeAll(t, map[string]telling{
+		"its own":   {showsSecondWith("second"), ""},
+		"another's": {showsSecondWith("first"), "P2.*which is program second\nP2"},
+	})
+}
