@@ -41,7 +41,7 @@ each audience and service.
 
 Later, with a real provider:
 - A page stayed live after its reader's roles had been taken away. Nodes checked a session only when a call began, so a stream
-  that was already open outlived it, for the command line too. They now cancel such calls.
+  that was already open outlived it, for the command line too. They now close such connections.
 - A reverted commit went on counting time in the queue, and hosts that had restarted and were healthy were called "Failing".
 - Buttons moved as rollouts began and ended, which with a train is every few seconds. They now keep their places.
 - A thaw's reason was not recorded.

@@ -16,7 +16,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
-	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -159,12 +158,6 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		defer end()
 	}
-	if member.GetSession() != nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithCancel(ctx)
-		defer cancel()
-		go g.cancelAfterSession(ctx, cancel)
-	}
 	r = r.WithContext(ctx)
 	if limit := quotaOf(member).requestBytes; limit > 0 {
 		r.Body = http.MaxBytesReader(w, r.Body, limit)
@@ -176,22 +169,6 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	g.next.ServeHTTP(w, r)
-}
-
-const sessionCheckEvery = time.Second
-
-// cancelAfterSession cancels a call when its caller's session expires or is ended. Otherwise a stream that was open by then
-// would go on for ever.
-func (g *authHandler) cancelAfterSession(ctx context.Context, cancel context.CancelFunc) {
-	defer cancel()
-	certificate := ctx.Value(connKey{}).(*tls.Conn).ConnectionState().PeerCertificates[0]
-	for ctx.Err() == nil {
-		changed := g.id.MemberListChanged()
-		if g.id.CheckSession(certificate) != nil {
-			return
-		}
-		wait.SleepUnless(ctx, sessionCheckEvery, changed)
-	}
 }
 
 // authenticate returns the context in which the request is to be served.
