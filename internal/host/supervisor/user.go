@@ -52,7 +52,7 @@ func claimIDs(order *api.StartProgram) (uint32, error) {
 		claim := filepath.Join(dir, fmt.Sprint(id))
 		err := os.Symlink(service, claim)
 		if err == nil {
-			return id, syncFolder(dir)
+			return id, atomicfile.SyncDir(dir)
 		}
 		if !errors.Is(err, fs.ErrExist) {
 			return 0, err
@@ -63,15 +63,6 @@ func claimIDs(order *api.StartProgram) (uint32, error) {
 		}
 	}
 	return 0, fmt.Errorf("every id is taken: remove the entries of deleted services from %s", dir)
-}
-
-func syncFolder(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
 }
 
 // runAsOwnUser gives the program its service's user, with a home folder. Runtimes such as Java and Node look their user
