@@ -99,7 +99,7 @@ var Bugs = []Bug{
 			{"internal/control/rollout/canaryrun.go", "if bake := svc.Spec.Policy.BakeMs; r.health", "if bake := svc.Spec.Policy.BakeMs / 4; r.health"},
 			{"internal/control/rollout/canaryrun.go", "r.healthyFor(fleet.Millis(svc.Spec.Policy.BakeMs))", "r.healthyFor(fleet.Millis(svc.Spec.Policy.BakeMs / 4))"},
 		},
-		Check: scenario("two-culprits"),
+		Check: scenario("long-canary-bake"),
 	},
 	{
 		Name: "ready-in-one-region", Promise: "P7", What: "one store makes a build ready",
