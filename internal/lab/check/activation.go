@@ -102,11 +102,8 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 
 // mayBeRecalled reports whether a successful rollout's build may have been withdrawn or rejected by the given moment.
 func (r *record) mayBeRecalled(o *rollout, by moment) bool {
-	if o.Stage != "" && o.Withdrawal != nil {
-		return true // A verdict or an order in any stage can withdraw it, and the lab may learn of that much later.
-	}
 	return o.recalled != never && slices.ContainsFunc(r.rolloutsOf(o.Service), func(same *rollout) bool {
-		if same.build() != o.build() || same.rejected() == never {
+		if !o.withdrawnWith(same) && (same.build() != o.build() || same.rejected() == never) {
 			return false
 		}
 		return !same.succeeded() && same.running <= by && same.ordered <= by ||

@@ -77,6 +77,12 @@ func (o *rollout) rejectedInStageAt() *api.Stamp {
 	return o.Withdrawal.GetCommitted()
 }
 
+// withdrawnWith reports whether a success was withdrawn by the entry that rejected another rollout, in any stage.
+func (o *rollout) withdrawnWith(other *rollout) bool {
+	at := other.rejectedInStageAt()
+	return at != nil && proto.Equal(at, o.Withdrawal.GetCommitted())
+}
+
 // undoneWithAnother reports whether the entry that undid a staged rollout is accounted for by another rollout: by a verdict,
 // by the one that a rollback named, or else by the oldest that it undid.
 func (r *record) undoneWithAnother(o *rollout) bool {
