@@ -11,6 +11,9 @@ import (
 const (
 	// cutOffMemory is how long after a fault a host may still believe that it is cut off.
 	cutOffMemory = 15 * second
+	// permitPatience is the least that a host asks for a permit before it counts as cut off: 6 s, less a second for a program
+	// to log the signal that began the wait.
+	permitPatience = 5 * second
 	// propagationTime is how long a connected host may take to learn of a success.
 	propagationTime = 3 * second
 	// recoveryTime is how long a host with no healthy program may take to serve again.
@@ -161,7 +164,8 @@ func (r *record) mayBeIsolated(h *instance, a activation) bool {
 		return false
 	}
 	serving := h.seenAt(a.forked).by
-	if serving == nil || serving.failed <= a.started || r.stopped(h.Name, serving.started, a.started) {
+	if serving == nil || serving.failed <= a.started || r.stopped(h.Name, serving.started, a.started) ||
+		r.madeWayInVain(h, serving, a) {
 		return true
 	}
 	// A healthy program was serving, so the start needed a permit. The switch needs none if that program has failed since,

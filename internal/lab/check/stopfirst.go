@@ -1,6 +1,9 @@
 package check
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // P3: a stop-first service never has two programs on one host. No sign of life from one may follow the start of the next.
 func (r *record) stopFirstRunsAlone() {
@@ -36,4 +39,11 @@ func (p *process) lastSignOfLife() moment {
 func (r *record) waitedForSuccessor(h *instance, last *process, p probe) bool {
 	return r.Scenario.Service(h.service).StopFirst && last != nil && last.signalled <= p.at &&
 		strings.HasPrefix(p.Error, "read ") && strings.HasSuffix(p.Error, "i/o timeout")
+}
+
+// madeWayInVain reports whether the program that last answered had been stopped for a successor, and the host had then started
+// nothing for permitPatience. The probes do not show that such a host has nothing healthy, because they wait on the held socket.
+func (r *record) madeWayInVain(h *instance, last *process, a activation) bool {
+	return r.Scenario.Service(h.service).StopFirst && last.signalled+permitPatience <= a.started &&
+		!slices.ContainsFunc(h.processes, func(p *process) bool { return last.started < p.started && p.started < a.started })
 }

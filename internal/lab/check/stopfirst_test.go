@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
 func TestAStopFirstProgramMustBeGoneBeforeTheNextStarts(t *testing.T) {
@@ -15,5 +16,27 @@ func TestAStopFirstProgramMustBeGoneBeforeTheNextStarts(t *testing.T) {
 	judgeAll(t, map[string]telling{
 		"gone in time": {oldSeenAt(10.5), ""},
 		"still alive":  {oldSeenAt(12), "P3.*stop-first"},
+	})
+}
+
+func TestAHostThatIsCutOffAfterMakingWayMayStartItsLastGoodBuild(t *testing.T) {
+	// The host stops its program at 20 s. No probe fails, because clients wait on the held socket.
+	stopped := func(stopFirst bool) *story {
+		s := newStory().ship(10, "new").runs(11, "new", h1, h2).succeeds(15, "new")
+		s.events[0].Begin.Scenario.Services[0].StopFirst = stopFirst
+		return s.logs(20, history.Terminated, "new", h1)
+	}
+	cutOff := func(s *story) *story { return s.fault(20, 30, scenario.Isolate, scenario.Host, h1) }
+	const forbidden = "P4.*started build old.*\nP4.*switched to build old"
+	judgeAll(t, map[string]telling{
+		"after asking in vain": {cutOff(stopped(true)).runs(27, "old", h1), ""},
+		"without waiting":      {cutOff(stopped(true)).runs(22, "old", h1), forbidden},
+		"not cut off":          {stopped(true).runs(27, "old", h1), forbidden},
+		"not stop-first":       {cutOff(stopped(false)).runs(27, "old", h1), forbidden},
+		"with a successor":     {cutOff(stopped(true)).logs(21, history.Started, "new", h1).runs(27, "old", h1), forbidden},
+		"a candidate": {
+			cutOff(stopped(true)).ship(16, "next").timesOut(19, "next").logs(27, history.Started, "next", h1),
+			"P5.*started build next.*rolled back",
+		},
 	})
 }
