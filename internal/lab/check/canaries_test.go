@@ -49,6 +49,11 @@ func (s *story) tries(build string, ended float64, result api.CanaryRun_Result) 
 	}})
 }
 
+// goesOn shows the run that tries opens as one that has not ended.
+func (s *story) goesOn(t float64, build string) *story {
+	return s.showsCommit(t, &api.Commit{Id: build, Canary: &api.CanaryRun{Id: "run", Commit: build, Build: build, Opened: stamp(10)}})
+}
+
 func (s *story) reverts(t float64, commits ...string) *story {
 	return s.add(t, history.Event{Merge: &history.Merge{Service: "web", Commit: "revert", ByFleetwave: true, Removes: commits}})
 }
@@ -64,6 +69,7 @@ func TestCanaryStories(t *testing.T) {
 	s := newCanaryStory
 	ran := func(build string, from float64) *story { return s().runs(from, build, canary).runs(16, "old", canary) }
 	blames := func(id string) *story { return s().showsCommit(20, &api.Commit{Id: id, CulpritBecause: "because"}) }
+	failure := func() *story { return ran("bad", 11).tries("bad", 12, failed) }
 	for name, c := range map[string]struct {
 		*story
 		want string
@@ -87,6 +93,14 @@ func TestCanaryStories(t *testing.T) {
 		"a revert of too much":    {s().reverts(20, "bad", "next"), "conflicts with no culprit"},
 		"an empty revert":         {s().reverts(20, "bad").reverts(21), "reverts nothing"},
 		"a second revert":         {s().reverts(20, "bad").reverts(21, "bad"), "a second time"},
+
+		"an ending since the backup is undone": {failure().restores(11.5, 20).goesOn(22, "bad").runs(23, "bad", canary), ""},
+		"an ending from before it is not":      {failure().restores(17, 20).goesOn(22, "bad"), "was shown as"},
+		"nor is its build started again":       {failure().restores(17, 20).runs(23, "bad", canary).runs(24, "old", canary), "had ended"},
+		"it is judged before it is undone":     {failure().tries("bad", 14, passed).restores(11.5, 20), "was shown as"},
+		"and it ends only once afterwards":     {failure().restores(11.5, 20).tries("bad", 22, failed).goesOn(24, "bad"), "was shown as"},
+		"a wrong blame that a restore undoes":  {blames("next").restores(17, 25), "brought in no fault"},
+		"a wrong blame after a restore":        {blames("next").restores(12, 15), "brought in no fault"},
 	} {
 		got := strings.Join(c.judge().Violations, "\n")
 		if !strings.Contains(got, c.want) || c.want == "" && got != "" {

@@ -59,6 +59,7 @@ func (r *record) without(events []history.Event, w window) (kept []history.Event
 			ran[e.Process.Build] = true
 		case e.Reading != nil && at >= w.backup.began && (within || e.Reading.Epoch < restoredEpoch[e.Reading.Service]),
 			c != nil && within && moment(c.Invoked) > w.backup.done,
+			e.Commit != nil && within,
 			// A build that first ran in the window has to become ready again after the restore.
 			c != nil && c.Method == "GetBuild" && ran[parse(c.Request, &api.GetBuildRequest{}).(*api.GetBuildRequest).Build]:
 			continue
