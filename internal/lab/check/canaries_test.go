@@ -69,30 +69,42 @@ func TestCanaryStories(t *testing.T) {
 	s := newCanaryStory
 	ran := func(build string, from float64) *story { return s().runs(from, build, canary).runs(16, "old", canary) }
 	blames := func(id string) *story { return s().showsCommit(20, &api.Commit{Id: id, CulpritBecause: "because"}) }
+	// The program of "bad" fails only in some regions, and that of "next" everywhere.
+	uncovers := func(regions ...string) *story {
+		st := blames("next")
+		for _, e := range st.events {
+			if e.Program != nil && e.Program.ID == "bad" {
+				e.Program.Behaviour.Regions = regions
+			}
+		}
+		return st
+	}
 	failure := func() *story { return ran("bad", 11).tries("bad", 12, failed) }
 	for name, c := range map[string]struct {
 		*story
 		want string
 	}{
-		"a full bake":             {ran("good", 11).tries("good", 13.5, passed), ""},
-		"a trimmed bake":          {ran("good", 11).tries("good", 12.5, passed), "served its whole bake"},
-		"a start with no run":     {ran("good", 11), "no rollout had assigned"},
-		"a start before the run":  {ran("good", 9).tries("good", 13.5, passed), "was opened"},
-		"a start after the run":   {ran("bad", 11).tries("bad", 12, failed).runs(14, "bad", canary), "had ended"},
-		"a run on another host":   {ran("good", 11).tries("good", 13.5, passed).runs(11, "good", h1), "no rollout had assigned"},
-		"a bad build that fails":  {ran("bad", 11).tries("bad", 12, failed), ""},
-		"a good build that fails": {ran("good", 11).tries("good", 12, failed), "failed a sound build"},
-		"a canary that stays":     {s().runs(11, "bad", canary).tries("bad", 12, failed), "due to leave"},
-		"two endings":             {ran("bad", 11).tries("bad", 12, failed).tries("bad", 14, passed), "was shown as"},
-		"a good train":            {s().trainTakes(20, "good"), ""},
-		"a bad train":             {s().trainTakes(20, "next"), "beyond the canaries"},
-		"a true culprit":          {blames("bad"), ""},
-		"a commit on a fault":     {blames("next"), "brought in no fault"},
-		"an unnamed culprit":      {s().add(100, history.Event{Phase: history.Healed}), "never named"},
-		"a revert":                {s().reverts(20, "bad"), ""},
-		"a revert of too much":    {s().reverts(20, "bad", "next"), "conflicts with no culprit"},
-		"an empty revert":         {s().reverts(20, "bad").reverts(21), "reverts nothing"},
-		"a second revert":         {s().reverts(20, "bad").reverts(21, "bad"), "a second time"},
+		"a full bake":              {ran("good", 11).tries("good", 13.5, passed), ""},
+		"a trimmed bake":           {ran("good", 11).tries("good", 12.5, passed), "served its whole bake"},
+		"a start with no run":      {ran("good", 11), "no rollout had assigned"},
+		"a start before the run":   {ran("good", 9).tries("good", 13.5, passed), "was opened"},
+		"a start after the run":    {ran("bad", 11).tries("bad", 12, failed).runs(14, "bad", canary), "had ended"},
+		"a run on another host":    {ran("good", 11).tries("good", 13.5, passed).runs(11, "good", h1), "no rollout had assigned"},
+		"a bad build that fails":   {ran("bad", 11).tries("bad", 12, failed), ""},
+		"a good build that fails":  {ran("good", 11).tries("good", 12, failed), "failed a sound build"},
+		"a canary that stays":      {s().runs(11, "bad", canary).tries("bad", 12, failed), "due to leave"},
+		"two endings":              {ran("bad", 11).tries("bad", 12, failed).tries("bad", 14, passed), "was shown as"},
+		"a good train":             {s().trainTakes(20, "good"), ""},
+		"a bad train":              {s().trainTakes(20, "next"), "beyond the canaries"},
+		"a true culprit":           {blames("bad"), ""},
+		"a commit on a fault":      {blames("next"), "brought in no fault"},
+		"one that uncovers it":     {uncovers("west"), ""},
+		"one that spreads nothing": {uncovers("east"), "brought in no fault"},
+		"an unnamed culprit":       {s().add(100, history.Event{Phase: history.Healed}), "never named"},
+		"a revert":                 {s().reverts(20, "bad"), ""},
+		"a revert of too much":     {s().reverts(20, "bad", "next"), "conflicts with no culprit"},
+		"an empty revert":          {s().reverts(20, "bad").reverts(21), "reverts nothing"},
+		"a second revert":          {s().reverts(20, "bad").reverts(21, "bad"), "a second time"},
 
 		"an ending since the backup is undone": {failure().restores(11.5, 20).goesOn(22, "bad").runs(23, "bad", canary), ""},
 		"an ending from before it is not":      {failure().restores(17, 20).goesOn(22, "bad"), "was shown as"},

@@ -17,10 +17,23 @@ func (r *record) contains(j, i int) bool {
 }
 
 // mayBeTakenForBad reports whether a commit that brought in no fault may fairly be blamed. That is so if it sits on a fault
-// that can have passed unseen in its parent, or if canaries were made to look as if it had failed.
+// that can have passed unseen in its parent, if it uncovers one, or if canaries were made to look as if it had failed.
 func (r *record) mayBeTakenForBad(m merge, at moment) bool {
 	return !m.Sound && !r.showsOnCanaries(r.programs[m.Program], r.Scenario.Service(m.Service)) ||
-		r.canariesWereFramed(m.Service, at)
+		r.uncoversAFault(m) || r.canariesWereFramed(m.Service, at)
+}
+
+// uncoversAFault reports whether a commit's program fails on a canary on which its faulty parent's does not. A program of the lab
+// shows only the latest of its faults, so the commit that fixes that one brings out an earlier one, which may reach further.
+func (r *record) uncoversAFault(m merge) bool {
+	for _, parent := range slices.Backward(r.merges[:r.position(m.Commit)]) {
+		if parent.Service == m.Service {
+			return !parent.Sound && slices.ContainsFunc(r.canariesOf(m.Service), func(h *instance) bool {
+				return badOn(r.programs[m.Program], h) && !badOn(r.programs[parent.Program], h)
+			})
+		}
+	}
+	return false
 }
 
 // P10: in a service with canaries or reverts, a commit is named as a culprit only if it brought in a fault.
