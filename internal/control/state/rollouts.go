@@ -90,8 +90,10 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	case running != nil && req.IfIdle && !(running.SettingsOnly && running.OrderedBy == cmd.By):
 		return nil, reject(Conflict, "rollout %s of %s is still running", running.Id, svc.Name())
 	}
+	// An order can come before the leader has put a new host in its stage. The rollout must count that host all the same.
+	undo := s.regroup(svc)
 	r, err := s.newRollout(svc, cmd.By, build, commit)
-	if err != nil {
+	if undo(); err != nil {
 		return nil, err
 	}
 	if svc.meantForBuild(cmd.By, build.Id) {
@@ -101,6 +103,7 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN,
 			fmt.Sprintf("overtaken by rollout %s, ordered by %s", r.Id, cmd.By))
 	}
+	s.regroup(svc)
 	svc.accept(r)
 	s.record(cmd.By, "started rollout %s of build %s to %s", r.Id, fleet.Short(build.Id), svc.Name())
 	return r, nil

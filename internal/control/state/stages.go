@@ -88,11 +88,22 @@ func (s *State) regroupStages(svc *Service) error {
 	if r := svc.Running(); r != nil {
 		return reject(Conflict, "hosts cannot change their stage while rollout %s is counting them", r.Id)
 	}
-	s.Members(svc)
-	for i, stage := range svc.Stages[:svc.lastStage()] {
-		stage.Hosts = fleet.EncodeHosts(svc.selected[i])
-	}
+	s.regroup(svc)
 	return nil
+}
+
+// regroup puts each host in the stage that its labels call for, and returns a function that puts them back.
+func (s *State) regroup(svc *Service) (undo func()) {
+	s.Members(svc)
+	var before [][]byte
+	for i, stage := range svc.Stages[:svc.lastStage()] {
+		before, stage.Hosts = append(before, stage.Hosts), fleet.EncodeHosts(svc.selected[i])
+	}
+	return func() {
+		for i, hosts := range before {
+			svc.Stages[i].Hosts = hosts
+		}
+	}
 }
 
 // forgetMembers makes the next call of Members match every host against the service file again.
