@@ -88,3 +88,5 @@ Each item says what was wrong, how it was found, and how it was fixed, oldest fi
 - Not the product's: `check` took a stop-first program that had been stopped for its successor to be still healthy, because the next probe was waiting on the held socket and had not failed. It therefore denied P4's exception to a host that lost every controller just after the stop, and started its last good build 8 s later. Found by `chaos --minutes 6 --seed 342 --hosts-per-region 3 --canaries --chores all`. Such a host now counts as having nothing healthy once it has started nothing for 5 s after the stop.
 - Not the product's: `check` held a canary run to an ending that came after a backup, although the restore had undone it (P1, P5). Found by `chaos --minutes 6 --hosts-per-region 3 --canaries --chores all`, seeds 332, 342 and 352. Such an ending is now judged with the time before the restore, as a rollout's is.
 - Not the product's: `check` objected to the blame of a commit that crashed in two regions where its parent had served a whole bake (P10). A program of the lab shows only its latest fault, and this commit fixed one that was confined to the third region, which brought out an earlier crash. Found by seed 342 of the same command. Such a commit may now be named, but only if it fails on a canary on which its parent does not.
+- A ship that came just after a host had joined the first stage went ahead of the leader's regrouping, and succeeded without counting or naming that host (P6). Found by `chaos --stages --minutes 2.5`. Starting a rollout by order now regroups the stages in the same entry.
+- Not the product's: the planted bug `trim-the-canary-bake` was missed, because the wait for permits at the end of a run outlasted the scenario's bake of 2 s. It now has a scenario with a bake of 8 s.
