@@ -90,3 +90,4 @@ Each item says what was wrong, how it was found, and how it was fixed, oldest fi
 - Not the product's: `check` objected to the blame of a commit that crashed in two regions where its parent had served a whole bake (P10). A program of the lab shows only its latest fault, and this commit fixed one that was confined to the third region, which brought out an earlier crash. Found by seed 342 of the same command. Such a commit may now be named, but only if it fails on a canary on which its parent does not.
 - A ship that came just after a host had joined the first stage went ahead of the leader's regrouping, and succeeded without counting or naming that host (P6). Found by `chaos --stages --minutes 2.5`. Starting a rollout by order now regroups the stages in the same entry.
 - Not the product's: the planted bug `trim-the-canary-bake` was missed, because the wait for permits at the end of a run outlasted the scenario's bake of 2 s. It now has a scenario with a bake of 8 s.
+- A commit that ran out of time was tried again and again, and the commits after it never were (P9). It crashed in a region where the stable build failed too, so it rightly got no verdict. The train lets old and new commits take turns, but did not count a retry of the newest failed commit as an old one's turn. Found by `chaos --minutes 6 --seed 321 --hosts-per-region 3 --chores all`, and held by `rollout.TestABuildThatKeepsRunningOutOfTimeDoesNotHoldUpItsFix`. No commit now goes twice in a row while a new one waits.

@@ -38,7 +38,9 @@ func chooseCommit(svc *state.Service, waiting []*api.Commit) *api.Pick {
 		return newest
 	}
 	lastFailed, lastTried := gaps[len(gaps)-1].failed, svc.Latest().GetToSeq()
-	if lastWasOlder := lastTried != 0 && lastTried < lastFailed.Seq; older != nil && !lastWasOlder {
+	lastWasOlder := lastTried != 0 && lastTried < lastFailed.Seq
+	// A commit that has just run out of time may do so every time, so it does not go again while a new one waits.
+	if older != nil && !lastWasOlder && older.Seq != lastTried {
 		return older
 	}
 	newest.Because += ", which may fix " + fleet.Short(lastFailed.Id)

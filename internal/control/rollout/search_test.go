@@ -185,6 +185,30 @@ func TestABuildThatOnlyRunsOutOfTimeDoesNotHoldUpTheOneBefore(t *testing.T) {
 	r.runUntil("c2 live", func() bool { return r.stageOf("c2") == "live" })
 }
 
+// The stable build fails wherever c1 does, so c1 gets no verdict however often it is tried.
+func TestABuildThatKeepsRunningOutOfTimeDoesNotHoldUpItsFix(t *testing.T) {
+	for _, bad := range [][]string{{"c1"}, {"c1", "c2"}} {
+		r := newRig(t, 3, &api.Policy{DeadlineMs: 60_000})
+		r.mergeAndBuild("c0")
+		r.runUntil("c0 live", func() bool { return r.Svc().Stable() != nil })
+		r.crashes = is(bad...)
+		for _, h := range r.hosts {
+			h.broken = true
+		}
+		r.mergeAndBuild(bad...)
+		r.runUntil("a third try", func() bool { return len(r.Svc().Rollouts) == 4 })
+		if cause := r.Svc().Rollouts[2].Ending.Cause; cause != api.Cause_CAUSE_DEADLINE {
+			t.Fatalf("with %v bad, the second try ended with %v", bad, cause)
+		}
+
+		r.mergeAndBuild("fix")
+		r.runUntil("the fix", func() bool { return r.stageOf("fix") == "live" })
+		if retries := len(r.Svc().Rollouts) - 5; retries > 1 {
+			t.Errorf("with %v bad, the fix waited for %d more tries, want at most one", bad, retries)
+		}
+	}
+}
+
 func TestABuildThatStallsDoesNotHoldUpTheOneBefore(t *testing.T) {
 	r := newRig(t, 3, nil)
 	r.mergeAndBuild("c1", "c2")
