@@ -13,6 +13,8 @@ const (
 	switchTime = second
 	// killTime is how long after its drain a process may take to be gone.
 	killTime = 5 * second
+	// dyingTime is how long a program may still answer after its supervisor has been sent SIGKILL.
+	dyingTime = second / 4
 )
 
 // P2: every program that starts is the one that its build names, with every byte right.
@@ -103,14 +105,23 @@ func (r *record) requestsNeverFail() {
 			if first {
 				lastGood = moment(p.PreviousSent)
 			}
-			if r.stopped(h.Name, lastGood, p.at) || r.badBuildFailed(h, last, lastGood, p.at) ||
-				r.nothingToRun(h.service, p.at) || r.waitedForSuccessor(h, last, p) {
+			if r.stopped(h.Name, lastGood, p.at) || r.diedWithSupervisor(last, lastGood) ||
+				r.badBuildFailed(h, last, lastGood, p.at) || r.nothingToRun(h.service, p.at) || r.waitedForSuccessor(h, last, p) {
 				r.result.ProbeFailuresExcused++
 			} else if r.result.ProbeFailures++; first {
 				r.violation("P3", "a request to %s on %s failed at %v with no excuse: %s", h.service, h.Name, p.at, p.Error)
 			}
 		}
 	}
+}
+
+// diedWithSupervisor reports whether the last good answer came from a process whose supervisor had just been killed. The
+// signal takes a moment to end them both, so such an answer does not show that the host has recovered.
+func (r *record) diedWithSupervisor(last *process, lastGood moment) bool {
+	return last != nil && slices.ContainsFunc(r.faults, func(f *fault) bool {
+		return f.ofSupervisors() && f.Spec.Do == scenario.Kill && f.on(last.Host) &&
+			last.started < f.began && f.during(lastGood-dyingTime, lastGood)
+	})
 }
 
 // badBuildFailed reports whether a build that was made to fail did so while it had the traffic, according to the programs'
