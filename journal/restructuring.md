@@ -99,3 +99,31 @@ were only a sample, so about a third of the other comments are probably as hard,
 **Words.** The glossary lacked *grant*, *trial*, *peer*, *piece*, *stripe*, *neighbourhood*, *witness*, *mark*, *fence* and
 *the fleet's time*, and had only one of the two meanings of *floor*. It has them now. *Testimony* and *stride* are
 explained where they are declared. In `transfer`, a `trackedBuild` was called `h`, which elsewhere is a host.
+
+## What it did to size and speed
+
+The aim was a product and a lab that are both clearly smaller. **That was missed.** These are hand-written lines of Go outside
+tests, with the lines that are neither blank nor comments in brackets.
+
+| | Before, at 6b88475 | After, at 19f9540 |
+|---|--:|--:|
+| The product | 39,655 (32,595) | 41,385 (33,276) |
+| The lab | 23,540 (19,771) | 23,554 (19,512) |
+
+The deletions were real, but whole sentences are longer than riddles, types that were split need more declarations, and the
+shared drivers do what the lab's short copies had left out. A pass that did nothing but look for duplicates and dead code
+removed 114 lines. A clear cut would have meant dropping a feature that users have.
+
+It is no slower than 11320ea. Medians, with the worst run in brackets:
+
+| | 11320ea | 19f9540 | How |
+|---|--:|--:|---|
+| nine-regions, `staged_s` | 19.24 (21.61) | 19.01 (19.35) | three alternating runs on 32 quiet cores |
+| nine-regions, CPU s/GB | 13.2 (19.6) | 15.4 (15.4) | the same; this is what removing the raw system calls cost |
+| peak-commits, p99 | 59.6 (63.3) | 59.4 (64.3) | old and new in turn on four machines of 8 cores, which were too few for the scenario |
+| corvane.yaml's commits, p50 and p99 | 243.6, 297.4 | 233.5, 293.6 | simulated on a hundredth of the racks (`scripts/shrink.sh 100 commits`) |
+
+At 19f9540 all 17 planted bugs were caught, and 53 scenarios passed. The two that ship 10 GB did not fit the machine's disk, and
+the soak, `stragglers`, the whole of corvane.yaml and the scenarios for separate machines were not run. Four more large ones passed at 737a6e8.
+Two of 10,960 seeds of `explore` failed, and
+[both were mended](one-simulator.md).
