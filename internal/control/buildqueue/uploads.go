@@ -67,9 +67,12 @@ func (q *Queue) MustWaitToUpload(at *api.Stamp, service, commit string) bool {
 func (q *Queue) noteFinished(now time.Duration, svc *state.Service, u *uploads) {
 	for _, id := range slices.Sorted(maps.Keys(u.running)) {
 		c, began := svc.CommitByID(id), u.running[id]
-		took := fleet.Millis(c.GetBuilt().GetFleetMs()) - began
-		if took > 0 && c.Build != "" {
-			u.measure(took)
+		build := svc.Build(c.GetBuild())
+		if build != nil && build.Ready == nil && len(build.Stores) > 0 {
+			continue // The turn lasts until a second store has the build, or that store would fall ever further behind.
+		}
+		if build != nil {
+			u.measure(max(0, fleet.Millis(max(c.Built.FleetMs, build.Ready.GetFleetMs()))-began))
 		} else if claim := q.claims[claimKey{svc.Name(), id}]; c != nil && claim != nil && claim == q.ClaimOn(now, svc, c) && claim.Since <= began {
 			continue
 		}
