@@ -62,3 +62,26 @@ of a busy machine had put the spinning first, but on a quiet one the shipper's o
 
 **A trap in measuring.** On a virtual machine, memory that has never been used costs 4.4 s for each GB written, against 0.58. So
 the first large run on a fresh machine takes three times as long as the others. Fill and empty `/dev/shm` first.
+
+## The critical path of a relink
+
+With four connections, `fast-relink` took 6.0 s on a quiet machine. The logs showed the hosts finishing within 0.3 s of the first
+store, and a blocking profile showed ten of that store's twelve writers waiting for the file's mutex, although the file was being
+written for less than half the time. The rest seemed to go on waking the next holder. Three alternate runs of each, in seconds from the start:
+
+| | Registered | The first store has it | The second has it | The end | CPU s/GB |
+|---|--:|--:|--:|--:|--:|
+| Before | 0.57-0.72 | 5.06-5.17 | 5.28-5.35 | 5.96-6.03 | 5.18-5.29 |
+| With the changes below | 0.48-0.57 | 4.38-4.64 | 4.87-5.28 | 5.75-6.05 | 5.22-5.45 |
+
+- One goroutine does all the writes that are waiting for a file, and each connection of an upload has eight chunks in work.
+- The index asks for huge pages, and loads several slots at once.
+- The publisher connected to one controller while it hashed, and then registered with another. A client now keeps its first choice.
+
+**The end did not move.** The first store finishes 0.7 s sooner, and the others then wait for processors: the run takes 130 s of CPU
+on 32 cores. We kept the changes because on separate machines the first store should set the pace. That has not been measured.
+
+**Not kept:** patching from a mapping of the base, in place of reading it. It took 2.40 to 2.42 s of CPU for 1.1 GB, against 2.32 to 2.42.
+
+The target of 4 s/GB needs less work, not more overlap. In a profile of 1 GB, of 29 s in all, SHA-256 took 6.8 s, writes to fresh
+pages 4.8, the store's encoding 4.3, TLS and sockets 1.9, and verification 1.4. Most of the rest was reading the base and patching.
