@@ -51,26 +51,28 @@ func (h *instance) activations() (all []activation) {
 // P4, P5: a host activates only what its goal assigns to it, the goal's fallback, or, cut off, its last good build.
 func (r *record) onlyGoalsAreActivated() {
 	for _, h := range r.instances {
-		rollouts := r.rolloutsTo(h)
 		for _, a := range h.activations() {
-			promise, why := "P4", "which no rollout had assigned to it"
-			for i, o := range rollouts {
-				if o.build() != a.Build || o.ordered > a.until {
-					continue
-				}
-				if promise, why = r.forbids(h, a, o, rollouts[i+1:]); why == "" {
-					break
-				}
-			}
-			if why != "" {
-				promise, why = r.canaryForbids(h, a, promise, why)
-			}
-			if why != "" && !r.ofLostGoal(h, a) {
+			if promise, why := r.whyForbidden(h, a); why != "" && !r.ofLostGoal(h, a) {
 				r.violation(promise, "%s %s build %s of %s between %v and %v, %s",
 					h.Name, a.verb, short(a.Build), h.service, a.from, a.until, why)
 			}
 		}
 	}
+}
+
+// whyForbidden returns why no rollout or canary run justifies an activation, or "" if one does.
+func (r *record) whyForbidden(h *instance, a activation) (promise, why string) {
+	promise, why = "P4", "which no rollout had assigned to it"
+	rollouts := r.rolloutsTo(h)
+	for i, o := range rollouts {
+		if o.build() != a.Build || o.ordered > a.until {
+			continue
+		}
+		if promise, why = r.forbids(h, a, o, rollouts[i+1:]); why == "" {
+			return "", ""
+		}
+	}
+	return r.canaryForbids(h, a, promise, why)
 }
 
 // forbids returns why rollout o does not justify an activation of its build, or "" if it does.

@@ -11,7 +11,10 @@ import (
 
 // A window is the time from a backup to its restore. The restore keeps what was decided before the window, and undoes what
 // was decided in it.
-type window struct{ backup, restore task }
+type window struct {
+	backup, restore task
+	before          *record // the era that ends as the restore begins
+}
 
 // eras splits a history at each restore. Each era starts at the beginning of the history, but leaves out the windows that
 // earlier restores undid. It is checked as if the controllers had been down during those windows.
@@ -31,7 +34,8 @@ func (r *record) eras(events []history.Event) (eras []*record) {
 			backup = c
 		} else if c.What == history.Restore {
 			end := slices.IndexFunc(events, func(e history.Event) bool { return moment(e.At) >= c.began })
-			eras, lost = append(eras, era(events[:end])), append(lost, window{backup, c})
+			before := era(events[:end])
+			eras, lost = append(eras, before), append(lost, window{backup, c, before})
 		}
 	}
 	if lost == nil {
@@ -90,11 +94,23 @@ func (r *record) outage(w window, undone bool) *history.Fault {
 }
 
 // ofLostGoal reports whether an activation may follow a goal that a restore undid. Either it happened in a window, and the
-// previous era checks it, or a cut-off host returned to a build that it ran in a window.
+// previous era checks it, or it ran on into the restore and the previous era's goal allows it, or a cut-off host returned to a
+// build that it ran in a window.
 func (r *record) ofLostGoal(h *instance, a activation) bool {
 	return slices.ContainsFunc(r.lost, func(w window) bool {
 		within := func(from, until moment) bool { return until >= w.backup.began && from <= w.restore.began }
-		return within(a.from, a.until) || a.from > w.restore.began && r.mayBeIsolated(h, a) &&
+		if within(a.from, a.until) && a.until < w.restore.began {
+			return true
+		}
+		// A program on a shared socket begins to answer when it is ready, with no further step by its host. If it was started in
+		// the window, the old goal covers that until the restore is sure to have taken effect.
+		answersByItself := r.Scenario.Service(h.service).Front == "inherit" && within(a.forked, a.started) && a.from <= w.restore.done
+		if within(a.from, a.until) || answersByItself {
+			if _, why := w.before.whyForbidden(h, a); why == "" {
+				return true
+			}
+		}
+		return a.from > w.restore.began && r.mayBeIsolated(h, a) &&
 			slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == a.Build && within(p.forked, p.signalled) })
 	})
 }

@@ -1,0 +1,30 @@
+package check
+
+import (
+	"testing"
+
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+)
+
+func TestAProgramOnASharedSocketMayBeginToAnswerDuringARestore(t *testing.T) {
+	// The backup is taken at 8 s, and the restore takes effect between 20 s and 21 s.
+	shipped := func(front string) *story {
+		s := newStory().ship(10, "new").restores(8, 20)
+		s.events[0].Begin.Scenario.Services[0].Front = front
+		return s
+	}
+	serves := func(s *story, started, ready float64) *story {
+		return s.logs(started, history.Started, "new", h1).logs(ready, history.Ready, "new", h1).
+			answers(ready+0.1, "new", h1).answers(ready+0.5, "old", h1)
+	}
+	const switched = "P4.*switched to build new"
+	judgeAll(t, map[string]telling{
+		"while the old goal may stand":  {serves(shipped("inherit"), 15, 20.5), ""},
+		"after the restore":             {serves(shipped("inherit"), 15, 22), switched},
+		"behind a proxy":                {serves(shipped("tcp"), 15, 20.5), switched},
+		"started during the restore":    {serves(shipped("inherit"), 20.2, 20.5), "P4.*started build new.*\n" + switched},
+		"rolled back before":            {serves(shipped("inherit").timesOut(17, "new"), 15, 20.5), switched},
+		"a switch as the restore began": {serves(shipped("tcp"), 15, 19.95), ""},
+		"and one after a rollback":      {serves(shipped("tcp").timesOut(17, "new"), 15, 19.95), switched},
+	})
+}
