@@ -177,9 +177,9 @@ func (r *record) mayBeIsolated(h *instance, a activation) bool {
 }
 
 // knewOfWithdrawal reports whether the host must have known that o was withdrawn. It must if it started another build
-// afterwards at a time when that took a permit, and has not lost its disk since.
+// afterwards at a time when that took a permit, and has not lost its disk since. Making way for a successor takes a permit too.
 func (r *record) knewOfWithdrawal(h *instance, o *rollout, by moment) bool {
-	return slices.ContainsFunc(h.processes, func(p *process) bool {
+	return r.madeWayBetween(h, o.recalled, by) || slices.ContainsFunc(h.processes, func(p *process) bool {
 		return p.forked > o.recalled && p.started < by && p.Build != o.build() &&
 			!r.mayBeIsolated(h, activation{process: p, until: p.started}) && !r.affected(h.Name, p.forked, by, damages...)
 	})

@@ -47,3 +47,11 @@ func (r *record) madeWayInVain(h *instance, last *process, a activation) bool {
 	return r.Scenario.Service(h.service).StopFirst && last.signalled+permitPatience <= a.started &&
 		!slices.ContainsFunc(h.processes, func(p *process) bool { return last.started < p.started && p.started < a.started })
 }
+
+// madeWayBetween reports whether a host surely stopped a healthy stop-first program for a successor in a range of time, and has
+// come to no harm since. The program is given a second to log the signal.
+func (r *record) madeWayBetween(h *instance, from, until moment) bool {
+	last := h.seenAt(until).by
+	return r.Scenario.Service(h.service).StopFirst && last != nil && last.failed > until &&
+		from+second < last.signalled && last.signalled < until && !r.affected(h.Name, last.started, until, harmsPrograms...)
+}

@@ -27,13 +27,18 @@ func TestAHostThatIsCutOffAfterMakingWayMayStartItsLastGoodBuild(t *testing.T) {
 		return s.logs(20, history.Terminated, "new", h1)
 	}
 	cutOff := func(s *story) *story { return s.fault(20, 30, scenario.Isolate, scenario.Host, h1) }
+	returnsToWithdrawn := func(withdrawn float64) *story {
+		return cutOff(stopped(true)).withdraws(withdrawn, "new").logs(27, history.Started, "new", h1).runs(31, "old", h1, h2)
+	}
 	const forbidden = "P4.*started build old.*\nP4.*switched to build old"
 	judgeAll(t, map[string]telling{
-		"after asking in vain": {cutOff(stopped(true)).runs(27, "old", h1), ""},
-		"without waiting":      {cutOff(stopped(true)).runs(22, "old", h1), forbidden},
-		"not cut off":          {stopped(true).runs(27, "old", h1), forbidden},
-		"not stop-first":       {cutOff(stopped(false)).runs(27, "old", h1), forbidden},
-		"with a successor":     {cutOff(stopped(true)).logs(21, history.Started, "new", h1).runs(27, "old", h1), forbidden},
+		"after asking in vain":     {cutOff(stopped(true)).runs(27, "old", h1), ""},
+		"without waiting":          {cutOff(stopped(true)).runs(22, "old", h1), forbidden},
+		"not cut off":              {stopped(true).runs(27, "old", h1), forbidden},
+		"not stop-first":           {cutOff(stopped(false)).runs(27, "old", h1), forbidden},
+		"with a successor":         {cutOff(stopped(true)).logs(21, history.Started, "new", h1).runs(27, "old", h1), forbidden},
+		"withdrawn after the stop": {returnsToWithdrawn(22), ""},
+		"withdrawn before it":      {returnsToWithdrawn(17), "P5.*knowing"},
 		"a candidate": {
 			cutOff(stopped(true)).ship(16, "next").timesOut(19, "next").logs(27, history.Started, "next", h1),
 			"P5.*started build next.*rolled back",
