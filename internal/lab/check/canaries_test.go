@@ -79,6 +79,11 @@ func TestCanaryStories(t *testing.T) {
 		}
 		return st
 	}
+	// With two canaries for each region, a fault in the west cannot pass unseen.
+	watched := uncovers("west").add(18, history.Event{
+		Node: &scenario.Node{Name: "west-r0-web-c0", Role: scenario.Host, Region: "west", CanaryOf: "web"},
+	})
+	watched.events[0].Begin.Scenario.Services[0].Canary.HostsPerGroup = 4
 	failure := func() *story { return ran("bad", 11).tries("bad", 12, failed) }
 	for name, c := range map[string]struct {
 		*story
@@ -100,6 +105,7 @@ func TestCanaryStories(t *testing.T) {
 		"a commit on a fault":      {blames("next"), "brought in no fault"},
 		"one that uncovers it":     {uncovers("west"), ""},
 		"one that spreads nothing": {uncovers("east"), "brought in no fault"},
+		"a fault that showed":      {watched, "brought in no fault"},
 		"an unnamed culprit":       {s().add(100, history.Event{Phase: history.Healed}), "never named"},
 		"a revert":                 {s().reverts(20, "bad"), ""},
 		"a revert of too much":     {s().reverts(20, "bad", "next"), "conflicts with no culprit"},

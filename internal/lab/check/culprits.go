@@ -25,11 +25,15 @@ func (r *record) mayBeTakenForBad(m merge, at moment) bool {
 
 // uncoversAFault reports whether a commit's program fails on a canary on which its faulty parent's does not. A program of the lab
 // shows only the latest of its faults, so the commit that fixes that one brings out an earlier one, which may reach further.
+// That is no excuse if the canaries must have failed the parent too.
 func (r *record) uncoversAFault(m merge) bool {
 	for _, parent := range slices.Backward(r.merges[:r.position(m.Commit)]) {
 		if parent.Service == m.Service {
-			return !parent.Sound && slices.ContainsFunc(r.canariesOf(m.Service), func(h *instance) bool {
-				return badOn(r.programs[m.Program], h) && !badOn(r.programs[parent.Program], h)
+			before, canaries := r.programs[parent.Program], r.canariesOf(m.Service)
+			parentFails := slices.ContainsFunc(canaries, func(h *instance) bool { return badOn(before, h) }) &&
+				r.showsOnCanaries(before, r.Scenario.Service(m.Service))
+			return !parent.Sound && !parentFails && slices.ContainsFunc(canaries, func(h *instance) bool {
+				return badOn(r.programs[m.Program], h) && !badOn(before, h)
 			})
 		}
 	}
