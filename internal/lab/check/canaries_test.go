@@ -79,6 +79,13 @@ func TestCanaryStories(t *testing.T) {
 		}
 		return st
 	}
+	// The blamed commit fails only in the west, but its parent fails everywhere.
+	narrower := newCanaryStory().showsCommit(20, &api.Commit{Id: "next", CulpritBecause: "because"})
+	for _, e := range narrower.events {
+		if e.Program != nil && e.Program.ID == "next" {
+			e.Program.Behaviour.Regions = []string{"west"}
+		}
+	}
 	// With two canaries for each region, a fault in the west cannot pass unseen.
 	watched := uncovers("west").add(18, history.Event{
 		Node: &scenario.Node{Name: "west-r0-web-c0", Role: scenario.Host, Region: "west", CanaryOf: "web"},
@@ -105,6 +112,7 @@ func TestCanaryStories(t *testing.T) {
 		"a commit on a fault":      {blames("next"), "brought in no fault"},
 		"one that uncovers it":     {uncovers("west"), ""},
 		"one that spreads nothing": {uncovers("east"), "brought in no fault"},
+		"a parent that fails more": {narrower, "brought in no fault"},
 		"a fault that showed":      {watched, "brought in no fault"},
 		"an unnamed culprit":       {s().add(100, history.Event{Phase: history.Healed}), "never named"},
 		"a revert":                 {s().reverts(20, "bad"), ""},

@@ -19,20 +19,28 @@ func (r *record) contains(j, i int) bool {
 // mayBeTakenForBad reports whether a commit that brought in no fault may fairly be blamed. That is so if it sits on a fault
 // that can have passed unseen in its parent, if it uncovers one, or if canaries were made to look as if it had failed.
 func (r *record) mayBeTakenForBad(m merge, at moment) bool {
-	return !m.Sound && !r.showsOnCanaries(r.programs[m.Program], r.Scenario.Service(m.Service)) ||
-		r.uncoversAFault(m) || r.canariesWereFramed(m.Service, at)
+	mayPassUnseen := !m.Sound && !r.showsOnCanaries(r.programs[m.Program], r.Scenario.Service(m.Service))
+	return (mayPassUnseen || r.uncoversAFault(m)) && !r.parentMustFail(m) || r.canariesWereFramed(m.Service, at)
+}
+
+// parentMustFail reports whether the canaries cannot have passed a commit's parent.
+func (r *record) parentMustFail(m merge) bool {
+	for _, parent := range slices.Backward(r.merges[:r.position(m.Commit)]) {
+		if before := r.programs[parent.Program]; parent.Service == m.Service {
+			return slices.ContainsFunc(r.canariesOf(m.Service), func(h *instance) bool { return badOn(before, h) }) &&
+				r.showsOnCanaries(before, r.Scenario.Service(m.Service))
+		}
+	}
+	return false
 }
 
 // uncoversAFault reports whether a commit's program fails on a canary on which its faulty parent's does not. A program of the lab
 // shows only the latest of its faults, so the commit that fixes that one brings out an earlier one, which may reach further.
-// That is no excuse if the canaries must have failed the parent too.
 func (r *record) uncoversAFault(m merge) bool {
 	for _, parent := range slices.Backward(r.merges[:r.position(m.Commit)]) {
 		if parent.Service == m.Service {
 			before, canaries := r.programs[parent.Program], r.canariesOf(m.Service)
-			parentFails := slices.ContainsFunc(canaries, func(h *instance) bool { return badOn(before, h) }) &&
-				r.showsOnCanaries(before, r.Scenario.Service(m.Service))
-			return !parent.Sound && !parentFails && slices.ContainsFunc(canaries, func(h *instance) bool {
+			return !parent.Sound && slices.ContainsFunc(canaries, func(h *instance) bool {
 				return badOn(r.programs[m.Program], h) && !badOn(before, h)
 			})
 		}

@@ -9,6 +9,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
+// longestPermit is how long an extended permit can outlast the majority that gave it.
+const longestPermit = 51 * second / 10
+
 // A window is the time from a backup to its restore. The restore keeps what was decided before the window, and undoes what
 // was decided in it.
 type window struct {
@@ -103,8 +106,9 @@ func (r *record) ofLostGoal(h *instance, a activation) bool {
 			return true
 		}
 		// A program on a shared socket begins to answer when it is ready, with no further step by its host. If it was started in
-		// the window, the old goal covers that until the restore is sure to have taken effect.
-		answersByItself := r.Scenario.Service(h.service).Front == "inherit" && within(a.forked, a.started) && a.from <= w.restore.done
+		// the window, when it may have had a permit, the old goal covers that until the restore is sure to have taken effect.
+		answersByItself := r.Scenario.Service(h.service).Front == "inherit" && within(a.forked, a.started) && a.from <= w.restore.done &&
+			w.before.ever(a.forked-longestPermit, a.forked, func(t moment) bool { return !w.before.tickAt(t).leaderless })
 		if within(a.from, a.until) || answersByItself {
 			if _, why := w.before.whyForbidden(h, a); why == "" {
 				return true

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
 func TestAProgramOnASharedSocketMayBeginToAnswerDuringARestore(t *testing.T) {
@@ -17,9 +18,17 @@ func TestAProgramOnASharedSocketMayBeginToAnswerDuringARestore(t *testing.T) {
 		return s.logs(started, history.Started, "new", h1).logs(ready, history.Ready, "new", h1).
 			answers(ready+0.1, "new", h1).answers(ready+0.5, "old", h1)
 	}
+	wipedAt := func(wiped float64) *story {
+		s := newStory().ship(10, "new").restores(8, 30).
+			fault(wiped, 29, scenario.Wipe, scenario.Controller, "controller-0", "controller-1", "controller-2")
+		s.events[0].Begin.Scenario.Services[0].Front = "inherit"
+		return s
+	}
 	const switched = "P4.*switched to build new"
 	judgeAll(t, map[string]telling{
 		"while the old goal may stand":  {serves(shipped("inherit"), 15, 20.5), ""},
+		"started just after a wipe":     {serves(wipedAt(20), 21, 30.4), ""},
+		"started long after it":         {serves(wipedAt(12), 28, 30.5), switched},
 		"after the restore":             {serves(shipped("inherit"), 15, 22), switched},
 		"behind a proxy":                {serves(shipped("tcp"), 15, 20.5), switched},
 		"started during the restore":    {serves(shipped("inherit"), 20.2, 20.5), "P4.*started build new.*\n" + switched},

@@ -51,7 +51,12 @@ func (r *record) madeWayInVain(h *instance, last *process, a activation) bool {
 // madeWayBetween reports whether a host surely stopped a healthy stop-first program for a successor in a range of time, and has
 // come to no harm since. The program is given a second to log the signal.
 func (r *record) madeWayBetween(h *instance, from, until moment) bool {
-	last := h.seenAt(until).by
+	var last *process // the last to answer: later probes may have timed out on the held socket
+	for _, p := range h.probes {
+		if p.at <= until && p.by != nil {
+			last = p.by
+		}
+	}
 	return r.Scenario.Service(h.service).StopFirst && last != nil && last.failed > until &&
 		from+second < last.signalled && last.signalled < until && !r.affected(h.Name, last.started, until, harmsPrograms...)
 }

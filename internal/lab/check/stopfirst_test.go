@@ -27,6 +27,9 @@ func TestAHostThatIsCutOffAfterMakingWayMayStartItsLastGoodBuild(t *testing.T) {
 		return s.logs(20, history.Terminated, "new", h1)
 	}
 	cutOff := func(s *story) *story { return s.fault(20, 30, scenario.Isolate, scenario.Host, h1) }
+	timedOut := history.Event{Probe: &history.Probe{
+		Host: h1, Service: "web", Error: "read tcp: i/o timeout", Sent: at(20.1), PreviousSent: at(20),
+	}}
 	returnsToWithdrawn := func(withdrawn float64) *story {
 		return cutOff(stopped(true)).withdraws(withdrawn, "new").logs(27, history.Started, "new", h1).runs(31, "old", h1, h2)
 	}
@@ -38,7 +41,9 @@ func TestAHostThatIsCutOffAfterMakingWayMayStartItsLastGoodBuild(t *testing.T) {
 		"not stop-first":           {cutOff(stopped(false)).runs(27, "old", h1), forbidden},
 		"with a successor":         {cutOff(stopped(true)).logs(21, history.Started, "new", h1).runs(27, "old", h1), forbidden},
 		"withdrawn after the stop": {returnsToWithdrawn(22), ""},
-		"withdrawn before it":      {returnsToWithdrawn(17), "P5.*knowing"},
+		"and a probe timed out": {stopped(true).fault(20, 45, scenario.Isolate, scenario.Host, h1).withdraws(17, "new").runs(19, "old", h2).add(30.1, timedOut).
+			logs(32, history.Started, "new", h1).runs(46, "old", h1), "P5.*knowing"},
+		"withdrawn before it": {returnsToWithdrawn(17), "P5.*knowing"},
 		"a candidate": {
 			cutOff(stopped(true)).ship(16, "next").timesOut(19, "next").logs(27, history.Started, "next", h1),
 			"P5.*started build next.*rolled back",
