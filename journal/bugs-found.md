@@ -93,3 +93,5 @@ Each item says what was wrong, how it was found, and how it was fixed, oldest fi
 - A commit that ran out of time was tried again and again, and the commits after it never were (P9). It crashed in a region where the stable build failed too, so it rightly got no verdict. The train lets old and new commits take turns, but did not count a retry of the newest failed commit as an old one's turn. Found by `chaos --minutes 6 --seed 321 --hosts-per-region 3 --chores all`, and held by `rollout.TestABuildThatKeepsRunningOutOfTimeDoesNotHoldUpItsFix`. No commit now goes twice in a row while a new one waits.
 - Not the product's: a program answered a request that was sent 0.2 ms after its supervisor had been sent SIGKILL, and `check` took that for the host's recovery, so the outage that followed had no excuse (P3). Found by `chaos --minutes 6 --seed 311 --hosts-per-region 3 --chores all`. An answer within 0.25 s of the kill, from a process that is older than it, no longer ends the excuse.
 - Not the product's: three hosts started a program with the `inherit` front, on a permit, just before every controller was wiped. It began to answer by itself 0.4 s after the restore had begun, and `check` took that for a switch under the restored goal (P4). No host had ordered a switch, and with `inherit` the start is the activation. Found by `chaos --minutes 6 --seed 352 --hosts-per-region 3 --canaries --chores all`. Such a first answer is now judged by the goal from before the restore, until the restore has returned. So is an activation that spans the start of a restore, which no era had judged.
+- A soak ended early by as long as the success before it had taken to commit, because it counted from the time at which that was proposed (P4). Found by `explore`, seeds 875050119 and 875050305. It now counts from when the leader first saw the success, and makes up for a delay of up to a minute. Without that bound, each change of leader would start a soak of hours again.
+- Not the product's: a review of three changes to `check` found a story for each that broke a promise and passed. They were a start with no possible permit before a restore, a return to a withdrawn build after a probe had timed out, and the blame of a commit whose parent fails everywhere. Each is now a test.

@@ -22,7 +22,9 @@ type service struct {
 	canaries  *canaries
 	rollbacks rollbackTracker
 	silence   silenceTracker
-	progress  *progress // of the running rollout, or else of the last one; nil if this leader has seen none
+	// seenAtGate is when this leader first saw each release that waits at a gate.
+	seenAtGate map[releaseAtGate]time.Duration
+	progress   *progress // of the running rollout, or else of the last one; nil if this leader has seen none
 
 	// orders are the operators' commands that have yet to be proposed, oldest first.
 	orders []*Proposal

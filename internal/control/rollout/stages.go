@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,9 +16,42 @@ import (
 
 // This file decides when a release passes the gate of a stage. No rollout exists while it waits, so no deadline runs.
 
+// slowestCommit is the longest delay between the proposal of a success and its commit that a soak makes up for. It is also the
+// most that a change of leader can add to a soak.
+const slowestCommit = time.Minute
+
+type releaseAtGate struct {
+	stage    int
+	sequence uint64
+}
+
+// noteReleasesAtGates records when each waiting release was first seen.
+func (s *service) noteReleasesAtGates(svc *state.Service) {
+	seen := map[releaseAtGate]time.Duration{}
+	for stage, gate := range svc.Stages {
+		for _, w := range gate.Waiting {
+			key := releaseAtGate{stage, w.Release.Sequence}
+			seen[key] = cmp.Or(s.seenAtGate[key], s.now())
+		}
+	}
+	s.seenAtGate = seen
+}
+
+// soakEnds returns when a release will have soaked for long enough. Its success bears the time at which it was proposed, but took
+// effect only when it was committed, so the soak counts from when this leader first saw it.
+func (s *service) soakEnds(svc *state.Service, stage int, w *api.WaitingRelease) time.Duration {
+	ends := fleet.Millis(svc.SoakEndsMs(stage, w))
+	if svc.Spec.Stages[stage].SoakMs == 0 {
+		return ends
+	}
+	seen := cmp.Or(s.seenAtGate[releaseAtGate{stage, w.Release.Sequence}], s.now())
+	return ends + min(max(0, seen-fleet.Millis(w.Since.FleetMs)), slowestCommit)
+}
+
 // startNext decides what a service does when no rollout is running. Releases that are further along go first, unless the last
 // attempt at one has just failed: a stage that cannot succeed must not keep the first one from ever having a turn.
 func (s *service) startNext(svc *state.Service) decision {
+	s.noteReleasesAtGates(svc)
 	if s.state.NeedsRegrouping(svc) {
 		return decision{command: &api.Command{Kind: &api.Command_RegroupStages{RegroupStages: &api.Done{}}}}
 	}
@@ -93,7 +127,7 @@ func (s *service) heldAtGate(svc *state.Service, stage int, w *api.WaitingReleas
 func (s *service) closedGate(svc *state.Service, stage int, w *api.WaitingRelease) (held wait) {
 	var unmet []string
 	spec := svc.Spec.Stages[stage]
-	if ends := fleet.Millis(svc.SoakEndsMs(stage, w)); s.now() < ends {
+	if ends := s.soakEnds(svc, stage, w); s.now() < ends {
 		unmet, held.ends = append(unmet, fmt.Sprintf("the end of a soak of %v", fleet.Millis(spec.SoakMs))), ends
 	}
 	if svc.NeedsApproval(stage, w) {
@@ -184,8 +218,8 @@ func (s statusReader) gateStatus(svc *state.Service, stage int, w *api.WaitingRe
 	if status.WaitingFor == "" {
 		status.WaitingFor = "its turn"
 	}
-	if ends := svc.SoakEndsMs(stage, w); s.now() < fleet.Millis(ends) {
-		status.SoakEndsFleetMs = ends
+	if ends := s.service(svc.Name()).soakEnds(svc, stage, w); s.now() < ends {
+		status.SoakEndsFleetMs = ends.Milliseconds()
 	}
 	return status
 }

@@ -261,7 +261,7 @@ func (svc *Service) NeedsApproval(stage int, w *api.WaitingRelease) bool {
 	return svc.Spec.Stages[stage].Approval && w.ApprovedBy == ""
 }
 
-// SoakEndsMs returns the fleet time at which a release at a stage's gate has soaked for long enough.
+// SoakEndsMs returns the earliest fleet time at which a release at a stage's gate may have soaked for long enough.
 func (svc *Service) SoakEndsMs(stage int, w *api.WaitingRelease) int64 {
 	return w.Since.FleetMs + svc.Spec.Stages[stage].SoakMs
 }

@@ -19,3 +19,13 @@ func TestNoSeedBreaksAPromiseOfAServiceWithStages(t *testing.T) {
 		t.Errorf("the seeds exercised too little: %v", total)
 	}
 }
+
+// In these seeds a success is committed more than a second after it was proposed, and a soak of two seconds follows it.
+func TestASoakCountsFromWhenTheSuccessWasCommitted(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{875050119, 875050305} {
+		for _, violation := range Run(seed, nil).Violations {
+			t.Errorf("%s; replay with `fleetwave-lab explore --seed %d`", violation, seed)
+		}
+	}
+}
