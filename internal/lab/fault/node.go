@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
@@ -166,9 +167,12 @@ func corrupt(a *Active, n *testbed.Node, rng *rand.Rand) error {
 	}
 	for _, f := range files {
 		os.Chmod(f.path, f.Mode()|0o600)
-		err := flip(f.path, f.Size(), rng)
+		flipped, err := flip(f.path, f.Size(), rng)
 		if err = errors.Join(err, os.Chmod(f.path, f.Mode()), os.Chtimes(f.path, time.Time{}, f.ModTime())); err != nil {
 			return err
+		}
+		if !flipped {
+			continue
 		}
 		name, _ := filepath.Rel(n.DataDir, f.path)
 		a.mu.Lock()
@@ -178,24 +182,29 @@ func corrupt(a *Active, n *testbed.Node, rng *rand.Rand) error {
 	return nil
 }
 
-func flip(path string, size int64, rng *rand.Rand) error {
+// flip changes some bytes of a file, and reports whether it could change any. On a full disk, it cannot write to a part of the
+// file that has not been written yet.
+func flip(path string, size int64, rng *rand.Rand) (flipped bool, err error) {
 	// An agent that is not root makes its builds read-only. That must not protect them from a failing disk.
 	if info, err := os.Stat(path); err == nil && info.Mode()&0o200 == 0 && os.Chmod(path, info.Mode()|0o200) == nil {
 		defer os.Chmod(path, info.Mode())
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer file.Close()
 	for range flipsPerFile {
 		at, b := rng.Int64N(size), []byte{0}
 		if _, err := file.ReadAt(b, at); err != nil {
-			return err
+			return flipped, err
 		}
-		if _, err := file.WriteAt([]byte{b[0] ^ byte(1+rng.IntN(255))}, at); err != nil {
-			return err
+		switch _, err := file.WriteAt([]byte{b[0] ^ byte(1+rng.IntN(255))}, at); {
+		case err == nil:
+			flipped = true
+		case !errors.Is(err, syscall.ENOSPC):
+			return flipped, err
 		}
 	}
-	return nil
+	return flipped, nil
 }
