@@ -95,3 +95,5 @@ Each item says what was wrong, how it was found, and how it was fixed, oldest fi
 - Not the product's: three hosts started a program with the `inherit` front, on a permit, just before every controller was wiped. It began to answer by itself 0.4 s after the restore had begun, and `check` took that for a switch under the restored goal (P4). No host had ordered a switch, and with `inherit` the start is the activation. Found by `chaos --minutes 6 --seed 352 --hosts-per-region 3 --canaries --chores all`. Such a first answer is now judged by the goal from before the restore, until the restore has returned. So is an activation that spans the start of a restore, which no era had judged.
 - A soak ended early by as long as the success before it had taken to commit, because it counted from the time at which that was proposed (P4). Found by `explore`, seeds 875050119 and 875050305. It now counts from when the leader first saw the success, and makes up for a delay of up to a minute. Without that bound, each change of leader would start a soak of hours again.
 - Not the product's: a review of three changes to `check` found a story for each that broke a promise and passed. They were a start with no possible permit before a restore, a return to a withdrawn build after a probe had timed out, and the blame of a commit whose parent fails everywhere. Each is now a test.
+- A host switched to a build 0.4 s after its rollout had been overtaken (P4). The dry run that finds which permits must run out left out the commits that had shipped. Without them the new build looked like a mere trial build, so the dry run refused an order that the log then accepted, and nothing was waited for. Found by `explore`, seed 750101857, once in about 100,000 seeds. Every order that starts a rollout now has its dry run on all commits. Any other difference between that copy and the real state would be as dangerous, and nothing checks for one yet.
+- Not the product's: the lab's `corrupt` fault ended a run when the disk was full and it picked a part of a file that had not been written. Found by `chaos --stages --seed 463`. It now passes over such bytes.

@@ -153,7 +153,7 @@ func (s *State) Revokes(cmd *api.Command) []fleet.Scope {
 
 // copyFor returns a copy to which the command can be applied without affecting the original. A service's history is
 // long, so the copy shares the rollouts that cannot change: all but the newest and the one that a rollback would
-// withdraw. It also leaves out the commits that have shipped, which affect the goal only if an order names one.
+// withdraw. It also leaves out the commits that have shipped, which matter only to an order that starts a rollout.
 func (svc *Service) copyFor(cmd *api.Command) *Service {
 	shallow := &api.ServiceRecord{}
 	svc.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
@@ -161,7 +161,7 @@ func (svc *Service) copyFor(cmd *api.Command) *Service {
 		return true
 	})
 	shallow.Rollouts, shallow.CanaryRuns = nil, nil
-	if cmd.GetStartRollout().GetCommit() == "" {
+	if cmd.GetStartRollout() == nil {
 		shallow.Commits = svc.Queue()
 	}
 	record := proto.CloneOf(shallow)

@@ -16,3 +16,12 @@ func TestNoSeedBreaksAPromiseOfAServiceThatReverts(t *testing.T) {
 		t.Errorf("the seeds exercised too little: %v", total)
 	}
 }
+
+// In this seed an operator overtakes a rollout with a build that has shipped before, and that a trial build happens to equal.
+func TestAShipOfABuildThatEqualsATrialBuildWaitsForPermits(t *testing.T) {
+	t.Parallel()
+	const seed = 750101857
+	for _, violation := range Run(seed, nil).Violations {
+		t.Errorf("%s; replay with `fleetwave-lab explore --seed %d`", violation, seed)
+	}
+}
