@@ -39,12 +39,29 @@ The second store had been taking whole chunks from canaries, whose deltas have a
 | Rebuilds without the culprit go last, until the revert has failed | 421 s |
 | They go right after the revert, and each group keeps its last build as a base | 366 s |
 
-**The second store still falls behind.** Those runs were too short to show it. Over the first 150 commits of `corvane-bad-day`, with
+**The second store still fell behind.** Those runs were too short to show it. Over the first 150 commits of `corvane-bad-day`, with
 racks of 2 hosts and 32 pieces, the median time from built to ready grew to two to four minutes. Three seeds gave a p50 of 263, 1,144 and 306 s and a
 p99 of 979, 1,393 and 685 s, and the second missed one of the three culprits. With no bad commits, two seeds of all 600 gave a p99 of 311 and 333 s. A build that is not ready cannot be an upload's base, so the lag makes uploads larger,
 and runs that wait for such builds hold the groups. The coarse pieces may exaggerate this.
 
-On real processes, with 20 MB builds, `bad-day` gave 30.8 s and 39.5 s and all six culprits, in one run on an overloaded machine. That run
+**So a builder's turn now lasts until its build is ready,** and the line at the stores has an order. Each row is the whole of `corvane-bad-day`,
+simulated, with the p50 and p99 of seeds 1 to 3. Each row after the first adds to the first.
+
+| The line at the stores | Seed 1 | Seed 2 | Seed 3 |
+|---|--:|--:|--:|
+| A turn lasts until a second store has the build | 250, 447 | 254, 771 | 248, 690 |
+| One upload at a time at least, and suspects and reverts jump the line | 231, 359 | 240, 492 | 241, 596 |
+| The same, and the newest commit takes turns with trial builds | 241, 423 | 232, 526 | 231, 389 |
+| The same, and builds that nobody waits for go only when the stores are idle | 236, 426 | 228, 528 | 240, 611 |
+| Two at a time at least, without that last rule | 238, 465 | 248, 569, a culprit missed | 242, 430 |
+| Two at a time at least, with every rule | 228, 401 | not finished | 230, 426 |
+| The same after tidying, as it is now | 234, 398 | 239, 664 | 230, 407 |
+
+We chose the last for its medians, before its second seed had finished. That seed turned out to be one of the worst in the table, and the
+differences between rows are no larger than those between seeds, so the choice is not well founded. Only the first step is a clear gain. No order
+of the line reaches 320 s, because none makes the stores write less.
+
+On real processes, with 20 MB builds, `bad-day` gave 30.5 s and 40.8 s with these rules. Before them it gave 30.8 s and 39.5 s and all six culprits, in one run on an overloaded machine. That run
 had to be interrupted after its last commit had shipped: it found that a commit which had shipped long before kept showing an ended run as
 under way.
 
