@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -173,12 +172,16 @@ func (svc *Service) copyFor(cmd *api.Command) *Service {
 			record.Rollouts[i] = proto.CloneOf(r)
 		}
 	}
+	bars := map[barKey]*api.Bar{}
+	for _, bar := range record.Bars {
+		bars[barKey{bar.Build, bar.OnlyRelease}] = bar
+	}
 	var selected []*roaring.Bitmap
 	for _, hosts := range svc.selected {
 		selected = append(selected, hosts.Clone())
 	}
 	return &Service{
-		ServiceRecord: record, selected: selected, members: svc.members.Clone(), membersVersion: svc.membersVersion, bars: maps.Clone(svc.bars),
+		ServiceRecord: record, selected: selected, members: svc.members.Clone(), membersVersion: svc.membersVersion, bars: bars,
 		canaries: svc.canaries.Clone(), canaryRuns: svc.canaryRuns,
 	}
 }
