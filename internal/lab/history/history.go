@@ -23,6 +23,7 @@ type Event struct {
 	Program     *Program       `json:"program,omitempty"`
 	Merge       *Merge         `json:"merge,omitempty"`
 	Commit      *Commit        `json:"commit,omitempty"`
+	Settings    *Settings      `json:"settings,omitempty"`
 	Call        *Call          `json:"call,omitempty"`
 	Reading     *Reading       `json:"reading,omitempty"`
 	Fault       *Fault         `json:"fault,omitempty"`
@@ -91,11 +92,28 @@ type Merge struct {
 	Bad   bool `json:"bad,omitempty"`
 	// ConflictsWith lists the culprits whose lines it changes.
 	ConflictsWith []string `json:"conflicts_with,omitempty"`
-	// ByFleetwave is true if no author made it. Removes lists the commits whose changes it takes out of the tree.
+	// ByFleetwave is true if no author made it. Removes lists the commits whose changes it takes out of the tree. An
+	// author's commit with Removes is a revert by hand.
 	ByFleetwave bool     `json:"by_fleetwave,omitempty"`
 	Removes     []string `json:"removes,omitempty"`
 	// Restores lists the reverted commits whose changes it lands again.
 	Restores []string `json:"restores,omitempty"`
+	// Side, in a merge commit, lists the commits of its second parent. They are never the head, and have no Merge of their own.
+	Side []string `json:"side,omitempty"`
+	// Drops, in a force push, lists the commits that it took off the branch. They need not ship. If their changes land
+	// again, that is in a commit that Restores them.
+	Drops []string `json:"drops,omitempty"`
+}
+
+// Settings records a change of a service's settings, or a new version of its secret, just before it is ordered. The Call that
+// follows says whether it took effect.
+type Settings struct {
+	Service string `json:"service"`
+	// Mark is unique to the change. A program that is started with the change logs it, in Process.Settings or Process.Secret.
+	Mark   string `json:"mark"`
+	Secret bool   `json:"secret,omitempty"`
+	// Bad is true if every program that is started with the change exits as it starts.
+	Bad bool `json:"bad,omitempty"`
 }
 
 // A Commit is what Fleetwave showed of a commit, recorded when that changes. Only services with canaries or reverts have any.
@@ -181,9 +199,10 @@ type Fault struct {
 	Began  time.Duration `json:"began"`
 	Undone bool          `json:"undone,omitempty"`
 	// Spec is what was asked for. If its target's role is "agent", a kill or pause spared supervisors and programs. If it
-	// is "supervisor", it hit only the supervisors that were running then.
+	// is "supervisor", it hit only the supervisors that were running then, and if "program", only the programs. An outage
+	// is recorded once however often it flaps: its periods count from Began, as Spec.IsDownAfter says.
 	Spec scenario.Fault `json:"spec"`
-	// Nodes are those that it hit, or that joined. A partition has none.
+	// Nodes are those that it hit, or that joined. A partition has none, and nor has an outage.
 	Nodes []string `json:"nodes,omitempty"`
 	// Files are those that corrupt changed, as node/path.
 	Files []string `json:"files,omitempty"`
@@ -256,6 +275,11 @@ type Process struct {
 	// process that is frozen after its exec logs Started late.
 	Forked time.Duration `json:"forked"`
 	Detail string        `json:"detail,omitempty"`
+	// Settings and Secret are the marks of those that it was started with, if the lab has changed them.
+	Settings string `json:"settings,omitempty"`
+	Secret   string `json:"secret,omitempty"`
+	// Outage, in a Crashed or an Unhealthy, is the kind of outage that was the cause. The program's own behaviour was not.
+	Outage string `json:"outage,omitempty"`
 	// Made is set when an unsound program starts. The lab may not know it otherwise: Fleetwave also builds trees that were
 	// never on the branch.
 	Made *Program `json:"made,omitempty"`

@@ -20,6 +20,7 @@ const (
 	maxFiles   = 1_000_000
 	maxRTTMs   = 60_000
 	maxNumber  = 1e9
+	leastFlap  = 0.01
 )
 
 var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,63}$`)
@@ -119,6 +120,8 @@ func (c *completion) fleet() {
 	c.within("relays_per_region", float64(f.RelaysPerRegion), maxServers)
 	c.within("disk_mb_s", f.DiskMBPerS, maxNumber)
 	c.within("wan_cap_mbit", f.WANCapMbit, maxNumber)
+	c.within("host_memory_mb", f.HostMemoryMB, maxNumber)
+	c.need(min(f.Cores.Store, f.Cores.Builder, f.Cores.Host) >= 0, "cores cannot be negative")
 	for _, o := range f.WANOverrides {
 		c.need(len(o.Between) == 2 && o.Between[0] != o.Between[1], "wan_overrides: between must name two regions")
 		c.regions("wan_overrides", o.Between...)
@@ -173,6 +176,7 @@ func (c *completion) service(s *Service) {
 	orDefault(&s.RollbackDeadline, 10*60)
 	orDefault(&s.Front, "http")
 	c.time("build_s", &s.Build)
+	c.time("start_s", &s.Start)
 	c.time("bake_s", &s.Bake)
 	c.time("deadline_s", &s.Deadline)
 	c.time("rollback_deadline_s", &s.RollbackDeadline)
@@ -347,9 +351,18 @@ func (c *completion) when(f *Fault) {
 func (c *completion) fault(f *Fault) {
 	t := &f.Target
 	c.oneOf("do", f.Do, Kill, Pause, PowerLoss, Wipe, OldDisk, Isolate, Partition, Slow, Delay, SlowDisk, DiskFull,
-		Corrupt, Lie, ClockSkew, Join)
+		Corrupt, Lie, ClockSkew, Join, Outage)
 	c.time("for_s", f.For)
+	c.need(f.Do == Outage || f.Of == "" && f.Flap == 0, "of and flap_s go with an outage, and with no other fault")
 	switch f.Do {
+	case Outage:
+		c.oneOf("of", f.Of, OfStart, OfHealth, OfRequests, OfBuilds, OfGit)
+		c.need(f.Flap == 0 || f.Flap >= leastFlap && f.Flap <= maxNumber, "flap_s must be %g or more", leastFlap)
+		c.need(*t == Target{Region: t.Region} && f.Count == 0 && f.Region == "", "an outage takes no target, or one with only a region")
+		if t.Region != "" {
+			c.regions("target.region", t.Region)
+		}
+		return
 	case OldDisk:
 		c.positive("age_s", float64(f.Age))
 	case Slow:
@@ -383,7 +396,9 @@ func (c *completion) fault(f *Fault) {
 		c.need(t.Role == Controller, "only a controller can be the leader")
 	}
 	c.oneOf("target.role", string(t.Role),
-		string(Host), string(Agent), string(Supervisor), string(Controller), string(Store), string(Builder), string(Relay))
+		string(Host), string(Agent), string(Supervisor), string(Program),
+		string(Controller), string(Store), string(Builder), string(Relay))
+	c.need(t.Role != Program || f.Do == Kill, "a program can only be killed")
 	c.need(t.Role != Supervisor || f.Do == Kill || f.Do == Pause, "a supervisor can only be killed or paused")
 	c.need(t.Count == 0 || t.Percent == 0, "target has both count and percent: keep one")
 	c.within("target.count", float64(t.Count), maxHosts)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 // The kinds of fault.
@@ -24,6 +25,22 @@ const (
 	Lie       = "lie"
 	ClockSkew = "clock_skew"
 	Join      = "join"
+	// Outage takes down something outside Fleetwave, for every service.
+	Outage = "outage"
+)
+
+// What an outage can be of.
+const (
+	// OfStart makes every program exit as it starts. Those that are running are not harmed.
+	OfStart = "start"
+	// OfHealth makes every program fail its health check, and nothing else.
+	OfHealth = "health"
+	// OfRequests makes every program answer 500 to all but its health check.
+	OfRequests = "requests"
+	// OfBuilds makes every build command fail.
+	OfBuilds = "builds"
+	// OfGit makes the repositories unreachable for Fleetwave. The authors can still merge.
+	OfGit = "git"
 )
 
 // These are the values of a fault's "on" key. The fault is injected when the scenario's current step reaches that point:
@@ -59,6 +76,9 @@ type Fault struct {
 	S      Seconds    `json:"s,omitempty"`
 	Count  int        `json:"count,omitempty"`
 	Region string     `json:"region,omitempty"`
+	Of     string     `json:"of,omitempty"`
+	// Flap makes an outage go down and up by turns, for that long each. It begins down.
+	Flap Seconds `json:"flap_s,omitempty"`
 
 	// A file may give these two beside `when`. Complete moves them into When.
 	Every Seconds `json:"every_s,omitempty"`
@@ -93,7 +113,7 @@ type Target struct {
 // Matches reports whether the node has the target's role and place.
 func (t Target) Matches(n Node) bool {
 	role := t.Role
-	if role == Agent || role == Supervisor {
+	if role == Agent || role == Supervisor || role == Program {
 		role = Host
 	}
 	return (role == "" || role == n.Role) &&
@@ -168,12 +188,22 @@ func (f Fault) WithLeaderIn(region string, fleet *Fleet) Fault {
 	return f
 }
 
+// IsOutage reports whether the fault is an outage of one kind that reaches a region.
+func (f Fault) IsOutage(of, region string) bool {
+	return f.Do == Outage && f.Of == of && (f.Target.Region == "" || f.Target.Region == region)
+}
+
+// IsDownAfter reports whether an outage is in one of its down periods, some time after it began.
+func (f Fault) IsDownAfter(elapsed time.Duration) bool {
+	return f.Flap == 0 || elapsed/f.Flap.Duration()%2 == 0
+}
+
 // StopsHost reports whether the fault keeps the nodes that it hits from serving: it stops the whole of each, or the
 // supervisors on which its programs depend.
 func (f Fault) StopsHost() bool {
 	switch f.Do {
 	case Kill, Pause:
-		return f.Target.Role != Agent
+		return f.Target.Role != Agent && f.Target.Role != Program
 	case PowerLoss, Wipe, OldDisk:
 		return true
 	}
@@ -182,6 +212,9 @@ func (f Fault) StopsHost() bool {
 
 // CutsOff reports whether the fault, applied to these nodes, puts a host beyond the controllers' reach.
 func (f Fault) CutsOff(fleet *Fleet, struck []string, host Node) bool {
+	if f.Target.Role == Program {
+		return false
+	}
 	if f.Do != Partition {
 		return (f.StopsHost() || f.Do == Kill || f.Do == Pause || f.Do == Isolate) && slices.Contains(struck, host.Name)
 	}

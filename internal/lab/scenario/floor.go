@@ -24,7 +24,7 @@ func (s *Scenario) ShipFloor(service string, sizeBytes int64) Seconds {
 // rollouts, since a commit can just miss a train.
 func (s *Scenario) CommitsFloor(c *Commits) Seconds {
 	svc := s.Service(c.Service)
-	return svc.Build + 2*Seconds(len(svc.WavesPercent))*(svc.Bake+c.Behaviour.Start)
+	return svc.Build + 2*Seconds(len(svc.WavesPercent))*(svc.Bake+svc.StartOf(c.Behaviour))
 }
 
 // flowTo is the greatest rate from the first store's region into another. Routers carry no transit, so a region passes

@@ -19,6 +19,8 @@ const (
 	Agent Role = "agent"
 	// Supervisor is a target only: the processes that run a host's programs, without the agent or those programs.
 	Supervisor Role = "supervisor"
+	// Program is a target only: the programs that a host is running, without its agent or supervisors.
+	Program Role = "program"
 )
 
 const hostsPerRelay = 8000

@@ -3,6 +3,8 @@
 package scenario
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -48,9 +50,31 @@ type Fleet struct {
 	DiskMBPerS      float64    `json:"disk_mb_s,omitempty"`
 	// WANCapMbit is what an operator allows between each pair of regions, from the start of the clock.
 	WANCapMbit float64 `json:"wan_cap_mbit,omitempty"`
+	// Cores and HostMemoryMB are read, but no kind of run supports them yet.
+	Cores        Cores   `json:"cores,omitzero"`
+	HostMemoryMB float64 `json:"host_memory_mb,omitempty"`
 
 	// canaries are the extra hosts of the services. Complete deals them.
 	canaries []Node
+}
+
+// Cores is how many cores Fleetwave may use on each kind of machine.
+type Cores struct {
+	Store   int `json:"store,omitempty"`
+	Builder int `json:"builder,omitempty"`
+	Host    int `json:"host,omitempty"`
+}
+
+// Unsupported names the keys that the fleet sets and that a run would have to ignore. It is nil if there are none.
+func (f *Fleet) Unsupported() error {
+	var refusals []error
+	if f.Cores != (Cores{}) {
+		refusals = append(refusals, errors.New("fleet: cores is not yet supported"))
+	}
+	if f.HostMemoryMB != 0 {
+		refusals = append(refusals, errors.New("fleet: host_memory_mb is not yet supported"))
+	}
+	return errors.Join(refusals...)
 }
 
 // A Region is racks of like hosts.
@@ -87,6 +111,8 @@ type Service struct {
 	Bake             Seconds   `json:"bake_s,omitempty"`
 	Deadline         Seconds   `json:"deadline_s,omitempty"`
 	RollbackDeadline Seconds   `json:"rollback_deadline_s,omitempty"`
+	// Start is how long every build's program takes to become ready, unless its behaviour has a start_s of its own.
+	Start Seconds `json:"start_s,omitempty"`
 	// Front is "http" (the default), "tcp" or "kernel" for a program on $PORT, and "inherit" for one that inherits its socket.
 	Front string `json:"front,omitempty"`
 	// Container makes the service's builds images, which hosts run with runc. Such a service takes no commits.
@@ -125,6 +151,9 @@ const (
 
 // SizeBytes is the size of a fresh payload.
 func (s *Service) SizeBytes() int64 { return int64(s.SizeMB*1e6 + 0.5) }
+
+// StartOf is how long a program of the service with this behaviour takes to become ready.
+func (s *Service) StartOf(b Behaviour) Seconds { return cmp.Or(b.Start, s.Start) }
 
 // Drain is how long a program that is being stopped may take to finish. It shrinks with the rollback deadline.
 func (s *Service) Drain() Seconds { return min(max(s.RollbackDeadline/10, 1), 30) }

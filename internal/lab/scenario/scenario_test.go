@@ -71,6 +71,30 @@ func TestMistakesAreNamed(t *testing.T) {
 	}
 }
 
+func TestMistakesInIncidentsAreNamed(t *testing.T) {
+	text, err := os.ReadFile("../../../scenarios/incident-day.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ old, new, want string }{
+		{"of: git", "of: dns", `fault 4: of is "dns"`},
+		{"do: outage, of: git", "do: partition, of: git", "go with an outage"},
+		{"target: {region: eu-west}", "target: {role: host}", "only a region"},
+		{"target: {region: eu-west}", "target: {region: mars}", `"mars"`},
+		{"do: kill", "do: wipe", "a program can only be killed"},
+		{"builders: 8", "cores: {host: 4}", "cores is not yet supported"},
+		{"builders: 8", "host_memory_mb: 100", "host_memory_mb is not yet supported"},
+	} {
+		s, err := Parse([]byte(strings.Replace(string(text), c.old, c.new, 1)))
+		if err == nil {
+			err = s.Fleet.Unsupported()
+		}
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with %q: got %v, want an error with %s", c.new, err, c.want)
+		}
+	}
+}
+
 func TestDraws(t *testing.T) {
 	s := load(t, "stragglers")
 	now := Situation{
