@@ -28,9 +28,6 @@ const (
 	maxBackoff = 30 * time.Second
 	// idleGap is the pause after a request for a commit that returned none.
 	idleGap = 200 * time.Millisecond
-
-	// A build that fails with less than this free on its disk is not blamed on the commit.
-	minFreeBytes = 16 << 20
 )
 
 var errClaimLost = errors.New("the claim has passed to another builder, or the commit is no longer needed")
@@ -237,19 +234,20 @@ func (a attempt) makeOutput(ctx context.Context) (*artifact.Source, error) {
 func (a attempt) timeout() time.Duration { return fleet.Millis(a.service.Source.BuildTimeoutMs) }
 
 // shell runs one of the service's commands in the checkout, and returns the end of its output.
-func (a attempt) shell(ctx context.Context, command string) (output string, timedOut bool, err error) {
+func (a attempt) shell(ctx context.Context, command string) (output string, timedOut, diskFull bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, a.timeout())
 	defer cancel()
 	last := tail.Buffer{MaxBytes: tailBytes}
 	out := io.MultiWriter(&last, a.log)
 	account := a.tree.account.with("FLEETWAVE_COMMIT="+a.commit, "FLEETWAVE_SERVICE="+a.service.Name)
+	stopWatching := watchDisk(a.tree.dir)
 	err = account.run(ctx, a.tree.dir, out, out, "sh", "-c", command)
-	return last.String(), ctx.Err() != nil, err
+	return last.String(), ctx.Err() != nil, stopWatching(), err
 }
 
 // runBuildCommand runs source.build. If that fails, it decides whether the commit or this builder is at fault.
 func (a attempt) runBuildCommand(ctx context.Context) error {
-	output, timedOut, err := a.shell(ctx, a.service.Source.BuildCommand)
+	output, timedOut, diskFull, err := a.shell(ctx, a.service.Source.BuildCommand)
 	exit, exited := errors.AsType[*sandbox.ExitError](err)
 	switch {
 	case err == nil:
@@ -257,7 +255,7 @@ func (a attempt) runBuildCommand(ctx context.Context) error {
 		return nil
 	case ctx.Err() != nil || !exited:
 		return err
-	case diskFull(a.tree.dir, output):
+	case diskFull:
 		return fmt.Errorf("the build command failed with this builder's disk full: make room in %s", a.space.dir)
 	case timedOut:
 		return badCommit("the build command was still running after %v: fix it, or raise source.timeout\n%s", a.timeout(), output)
@@ -275,7 +273,7 @@ func (a attempt) runVerifyCommand(ctx context.Context) error {
 	if a.service.Source.VerifyCommand == "" {
 		return nil
 	}
-	output, _, err := a.shell(ctx, a.service.Source.VerifyCommand)
+	output, _, diskFull, err := a.shell(ctx, a.service.Source.VerifyCommand)
 	if err == nil {
 		return nil
 	}
@@ -283,7 +281,7 @@ func (a attempt) runVerifyCommand(ctx context.Context) error {
 	if _, exited := errors.AsType[*sandbox.ExitError](err); ctx.Err() != nil || !exited {
 		return err
 	}
-	if diskFull(a.tree.dir, output) || !a.space.isRepeat(unclearFailure{a.commit, "refused"}) {
+	if diskFull || !a.space.isRepeat(unclearFailure{a.commit, "refused"}) {
 		return fmt.Errorf("source.verify refused the output (%w): is the disk under %s full, or failing?\n%s", err, a.space.dir, output)
 	}
 	return badCommit("source.verify refused the output, also of a second build: %v\n%s", err, output)
@@ -297,12 +295,4 @@ func killed(exit *sandbox.ExitError) bool {
 		signal = status.Signal()
 	}
 	return signal == syscall.SIGKILL || signal == syscall.SIGTERM || signal == syscall.SIGINT || signal == syscall.SIGHUP
-}
-
-// diskFull reports whether a command failed for lack of space. It also reads the command's output, because a command
-// that fails may delete its files and so free the space again.
-func diskFull(dir, output string) bool {
-	var disk syscall.Statfs_t
-	return strings.Contains(strings.ToLower(output), syscall.ENOSPC.Error()) ||
-		syscall.Statfs(dir, &disk) == nil && disk.Blocks > 0 && disk.Bavail*uint64(disk.Bsize) < minFreeBytes
 }

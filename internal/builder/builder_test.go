@@ -333,7 +333,7 @@ func TestAFailureIsBlamedOnTheCommitOrTheBuilder(t *testing.T) {
 		{"test ! -e litter && cp cache out", "built: warm"},
 		{"ln -s /etc/passwd out", "blamed: the output out is a link that leads out"},
 		{"mkdir out; ln -s ../../.. out/up", "blamed: the output out cannot be shipped"},
-		{"echo write: No space left on device; false", "let go: the build command failed with this builder's disk full"},
+		{"echo write: No space left on device; false", "blamed: the build command failed: exit status 1"},
 		{killer, "let go: the build command was killed"},
 		{"", "blamed: the build command failed: signal: killed"},
 		{"test ! -e cache && echo cold > out", "built: cold"},
@@ -391,8 +391,8 @@ func TestAnOutputThatFailsVerificationIsNeverPublished(t *testing.T) {
 		}
 	}
 	w.service.Source.VerifyCommand = "echo No space left on device; false"
-	if got := w.outcome(b, one); !strings.HasPrefix(got, "let go") {
-		t.Errorf("a full disk gave %q", got)
+	if got := w.outcome(b, one); !strings.HasPrefix(got, "blamed") {
+		t.Errorf("a false claim of a full disk gave %q", got)
 	}
 	if len(w.builds) != 2 {
 		t.Errorf("published %v", w.builds)

@@ -1,0 +1,44 @@
+package builder
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+const (
+	// A disk counts as full when it has less than this left.
+	minFreeBytes, minFreeInodes = 16 << 20, 100
+	watchDiskEvery              = 20 * time.Millisecond
+)
+
+// watchDisk watches a folder's disk until stop is called, which reports whether the disk has been full meanwhile. One look
+// at the end would not do, because a command that fails may delete its files. The command's output would not do either,
+// because a commit can print anything.
+func watchDisk(dir string) (stop func() (wasFull bool)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	full := make(chan bool, 1)
+	go func() {
+		var before, now syscall.Statfs_t
+		for last := false; syscall.Statfs(dir, &now) == nil; last = !wait.Sleep(ctx, watchDiskEvery) {
+			if isFull := runsOut(before, now); isFull || last {
+				full <- isFull
+				return
+			}
+			before = now
+		}
+		full <- false
+	}()
+	return func() bool {
+		cancel()
+		return <-full
+	}
+}
+
+// runsOut reports whether a disk is full or, if it goes on filling as fast, will be by the next look.
+func runsOut(before, now syscall.Statfs_t) bool {
+	justTaken := max(before.Bavail, now.Bavail) - now.Bavail
+	return now.Blocks > 0 && now.Bavail < justTaken+minFreeBytes/uint64(now.Bsize) || now.Files > 0 && now.Ffree < minFreeInodes
+}
