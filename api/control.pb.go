@@ -1300,7 +1300,9 @@ type PendingSettings struct {
 	// Otherwise they go out with the next rollout.
 	WithdrawnWith string `protobuf:"bytes,3,opt,name=withdrawn_with,json=withdrawnWith,proto3" json:"withdrawn_with,omitempty"`
 	// They will roll out by themselves, once the service is idle and not frozen.
-	RollOut       bool `protobuf:"varint,4,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
+	RollOut bool `protobuf:"varint,4,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
+	// The keys whose changes have been rejected. They are listed even while other changes wait to roll out.
+	Rejected      []string `protobuf:"bytes,5,rep,name=rejected,proto3" json:"rejected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,6 +1363,13 @@ func (x *PendingSettings) GetRollOut() bool {
 		return x.RollOut
 	}
 	return false
+}
+
+func (x *PendingSettings) GetRejected() []string {
+	if x != nil {
+		return x.Rejected
+	}
+	return nil
 }
 
 type ListServicesRequest struct {
@@ -1450,6 +1459,8 @@ type RegisterBuildRequest struct {
 	SizeBytes int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Set by a builder: the commit that was built.
 	Commit string `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	// With commit: as in FinishCommitRequest.
+	Attempt uint32 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The earlier builds that the publisher can make deltas against, best first.
 	Bases         []string `protobuf:"bytes,6,rep,name=bases,proto3" json:"bases,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1512,6 +1523,13 @@ func (x *RegisterBuildRequest) GetCommit() string {
 		return x.Commit
 	}
 	return ""
+}
+
+func (x *RegisterBuildRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 func (x *RegisterBuildRequest) GetBases() []string {
@@ -4149,6 +4167,10 @@ type ServiceStatus struct {
 	Canaries *CanaryStatus `protobuf:"bytes,100,opt,name=canaries,proto3" json:"canaries,omitempty"`
 	// The culprits that have yet to ship with their fixes, oldest first. There are 10 at most.
 	Culprits []*Commit `protobuf:"bytes,101,rep,name=culprits,proto3" json:"culprits,omitempty"`
+	// The commits that are on trial, oldest first. There are 10 at most.
+	Suspects []*Commit `protobuf:"bytes,102,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	// Absent unless there is an incident now.
+	Incident *Incident `protobuf:"bytes,103,opt,name=incident,proto3" json:"incident,omitempty"`
 	// The verdict from the running rollout's traffic so far: good, bad or undecided, then a colon and the evidence.
 	Traffic string `protobuf:"bytes,70,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Empty for a service that has no stages. If it has some, stable_build and stable_commit are those of the first. The
@@ -4335,6 +4357,20 @@ func (x *ServiceStatus) GetCulprits() []*Commit {
 	return nil
 }
 
+func (x *ServiceStatus) GetSuspects() []*Commit {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetIncident() *Incident {
+	if x != nil {
+		return x.Incident
+	}
+	return nil
+}
+
 func (x *ServiceStatus) GetTraffic() string {
 	if x != nil {
 		return x.Traffic
@@ -4447,6 +4483,8 @@ type GateStatus struct {
 	SoakEndsFleetMs int64  `protobuf:"varint,6,opt,name=soak_ends_fleet_ms,json=soakEndsFleetMs,proto3" json:"soak_ends_fleet_ms,omitempty"`
 	NeedsApproval   bool   `protobuf:"varint,7,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"`
 	ApprovedBy      string `protobuf:"bytes,8,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
+	// The keys of the settings in which it differs from what the stage runs. Its build may be the same.
+	ChangedSettings []string `protobuf:"bytes,9,rep,name=changed_settings,json=changedSettings,proto3" json:"changed_settings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -4535,6 +4573,13 @@ func (x *GateStatus) GetApprovedBy() string {
 		return x.ApprovedBy
 	}
 	return ""
+}
+
+func (x *GateStatus) GetChangedSettings() []string {
+	if x != nil {
+		return x.ChangedSettings
+	}
+	return nil
 }
 
 type CanaryStatus struct {
@@ -5357,7 +5402,10 @@ type ClaimCommitResponse struct {
 	// The commit has failed on this builder before, so nothing that earlier builds left in a checkout is to be used.
 	CleanCheckout bool `protobuf:"varint,3,opt,name=clean_checkout,json=cleanCheckout,proto3" json:"clean_checkout,omitempty"`
 	// The changes that the commit is to be built without, oldest first.
-	LeaveOut      []*Change `protobuf:"bytes,20,rep,name=leave_out,json=leaveOut,proto3" json:"leave_out,omitempty"`
+	LeaveOut []*Change `protobuf:"bytes,20,rep,name=leave_out,json=leaveOut,proto3" json:"leave_out,omitempty"`
+	// Set for a round of a trial: the commit before this one, which is built at the same time, without the same changes. Both
+	// get clean checkouts. The control's output is thrown away.
+	Control       string `protobuf:"bytes,21,opt,name=control,proto3" json:"control,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5418,6 +5466,13 @@ func (x *ClaimCommitResponse) GetLeaveOut() []*Change {
 		return x.LeaveOut
 	}
 	return nil
+}
+
+func (x *ClaimCommitResponse) GetControl() string {
+	if x != nil {
+		return x.Control
+	}
+	return ""
 }
 
 // What one commit did to a branch.
@@ -5654,6 +5709,8 @@ type ExtendClaimRequest struct {
 	Commit  string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The builder is not building the commit, but is about to push its revert.
 	Revert bool `protobuf:"varint,20,opt,name=revert,proto3" json:"revert,omitempty"`
+	// With revert: the later commits that it takes out together with the culprit.
+	Conflicting []string `protobuf:"bytes,21,rep,name=conflicting,proto3" json:"conflicting,omitempty"`
 	// The builder has built the commit, and is about to upload it.
 	Upload        bool `protobuf:"varint,100,opt,name=upload,proto3" json:"upload,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5711,6 +5768,13 @@ func (x *ExtendClaimRequest) GetRevert() bool {
 	return false
 }
 
+func (x *ExtendClaimRequest) GetConflicting() []string {
+	if x != nil {
+		return x.Conflicting
+	}
+	return nil
+}
+
 func (x *ExtendClaimRequest) GetUpload() bool {
 	if x != nil {
 		return x.Upload
@@ -5722,7 +5786,8 @@ type ExtendClaimResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The claim has ended: another builder has the commit, or it no longer needs building.
 	Lost bool `protobuf:"varint,1,opt,name=lost,proto3" json:"lost,omitempty"`
-	// Other uploads are to go first. The builder should ask again shortly.
+	// Other uploads are to go first or, for a revert, a commit that may be the fix has yet to be tried. The builder should
+	// ask again shortly.
 	Wait          bool `protobuf:"varint,100,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5784,9 +5849,16 @@ type FinishCommitRequest struct {
 	// changed, which keeps a repeated or late report from counting twice.
 	Attempt uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// There is neither a build nor a failure, because the commit conflicts with undoing the changes that were to be left out.
-	Conflicts     bool `protobuf:"varint,20,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Conflicts bool `protobuf:"varint,20,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// The commits that were left out, as in the claim.
+	Without []string `protobuf:"bytes,21,rep,name=without,proto3" json:"without,omitempty"`
+	// If some were: the commit that was built instead, provided that it has been pushed to a ref under refs/fleetwave/.
+	BuiltFrom string `protobuf:"bytes,22,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
+	// For a round of a trial: the control, and why it failed to build, if it did.
+	Control        string `protobuf:"bytes,23,opt,name=control,proto3" json:"control,omitempty"`
+	ControlFailure string `protobuf:"bytes,24,opt,name=control_failure,json=controlFailure,proto3" json:"control_failure,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FinishCommitRequest) Reset() {
@@ -5866,6 +5938,34 @@ func (x *FinishCommitRequest) GetConflicts() bool {
 		return x.Conflicts
 	}
 	return false
+}
+
+func (x *FinishCommitRequest) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+func (x *FinishCommitRequest) GetBuiltFrom() string {
+	if x != nil {
+		return x.BuiltFrom
+	}
+	return ""
+}
+
+func (x *FinishCommitRequest) GetControl() string {
+	if x != nil {
+		return x.Control
+	}
+	return ""
+}
+
+func (x *FinishCommitRequest) GetControlFailure() string {
+	if x != nil {
+		return x.ControlFailure
+	}
+	return ""
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -5960,21 +6060,23 @@ const file_control_proto_rawDesc = "" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\"\x89\x01\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\"\xa5\x01\n" +
 	"\x0fPendingSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
 	"\achanges\x18\x02 \x03(\tR\achanges\x12%\n" +
 	"\x0ewithdrawn_with\x18\x03 \x01(\tR\rwithdrawnWith\x12\x19\n" +
-	"\broll_out\x18\x04 \x01(\bR\arollOut\"\x15\n" +
+	"\broll_out\x18\x04 \x01(\bR\arollOut\x12\x1a\n" +
+	"\brejected\x18\x05 \x03(\tR\brejected\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
-	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\x93\x01\n" +
+	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xad\x01\n" +
 	"\x14RegisterBuildRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x16\n" +
-	"\x06commit\x18\x05 \x01(\tR\x06commit\x12\x14\n" +
+	"\x06commit\x18\x05 \x01(\tR\x06commit\x12\x18\n" +
+	"\aattempt\x18\a \x01(\rR\aattempt\x12\x14\n" +
 	"\x05bases\x18\x06 \x03(\tR\x05bases\"\x86\x01\n" +
 	"\x15RegisterBuildResponse\x12-\n" +
 	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
@@ -6192,7 +6294,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xbd\a\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xa3\b\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -6217,7 +6319,9 @@ const file_control_proto_rawDesc = "" +
 	"\x10pending_settings\x18( \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x124\n" +
 	"\aoverdue\x18) \x01(\v2\x1a.fleetwave.v1.OverdueHostsR\aoverdue\x126\n" +
 	"\bcanaries\x18d \x01(\v2\x1a.fleetwave.v1.CanaryStatusR\bcanaries\x120\n" +
-	"\bculprits\x18e \x03(\v2\x14.fleetwave.v1.CommitR\bculprits\x12\x18\n" +
+	"\bculprits\x18e \x03(\v2\x14.fleetwave.v1.CommitR\bculprits\x120\n" +
+	"\bsuspects\x18f \x03(\v2\x14.fleetwave.v1.CommitR\bsuspects\x122\n" +
+	"\bincident\x18g \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\x12\x18\n" +
 	"\atraffic\x18F \x01(\tR\atraffic\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\"\xcd\x01\n" +
 	"\vStageStatus\x12\x12\n" +
@@ -6226,7 +6330,7 @@ const file_control_proto_rawDesc = "" +
 	"\fstable_build\x18\x03 \x01(\tR\vstableBuild\x12#\n" +
 	"\rstable_commit\x18\x04 \x01(\tR\fstableCommit\x12\x18\n" +
 	"\arollout\x18\x05 \x01(\tR\arollout\x122\n" +
-	"\awaiting\x18\x06 \x03(\v2\x18.fleetwave.v1.GateStatusR\awaiting\"\x95\x02\n" +
+	"\awaiting\x18\x06 \x03(\v2\x18.fleetwave.v1.GateStatusR\awaiting\"\xc0\x02\n" +
 	"\n" +
 	"GateStatus\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
@@ -6238,7 +6342,8 @@ const file_control_proto_rawDesc = "" +
 	"\x12soak_ends_fleet_ms\x18\x06 \x01(\x03R\x0fsoakEndsFleetMs\x12%\n" +
 	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\x12\x1f\n" +
 	"\vapproved_by\x18\b \x01(\tR\n" +
-	"approvedBy\"\x90\x01\n" +
+	"approvedBy\x12)\n" +
+	"\x10changed_settings\x18\t \x03(\tR\x0fchangedSettings\"\x90\x01\n" +
 	"\fCanaryStatus\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x16\n" +
 	"\x06groups\x18\x02 \x01(\rR\x06groups\x12\x1f\n" +
@@ -6302,12 +6407,13 @@ const file_control_proto_rawDesc = "" +
 	"unreadable\x1a=\n" +
 	"\x0fUnreadableEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xce\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x01\n" +
 	"\x13ClaimCommitResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12%\n" +
 	"\x0eclean_checkout\x18\x03 \x01(\bR\rcleanCheckout\x121\n" +
-	"\tleave_out\x18\x14 \x03(\v2\x14.fleetwave.v1.ChangeR\bleaveOut\"8\n" +
+	"\tleave_out\x18\x14 \x03(\v2\x14.fleetwave.v1.ChangeR\bleaveOut\x12\x18\n" +
+	"\acontrol\x18\x15 \x01(\tR\acontrol\"8\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"\x14\n" +
@@ -6321,15 +6427,16 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\aculprit\x18\x02 \x01(\tR\aculprit\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\"v\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\"\x98\x01\n" +
 	"\x12ExtendClaimRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x16\n" +
-	"\x06revert\x18\x14 \x01(\bR\x06revert\x12\x16\n" +
+	"\x06revert\x18\x14 \x01(\bR\x06revert\x12 \n" +
+	"\vconflicting\x18\x15 \x03(\tR\vconflicting\x12\x16\n" +
 	"\x06upload\x18d \x01(\bR\x06upload\"=\n" +
 	"\x13ExtendClaimResponse\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12\x12\n" +
-	"\x04wait\x18d \x01(\bR\x04wait\"\xc8\x01\n" +
+	"\x04wait\x18d \x01(\bR\x04wait\"\xc4\x02\n" +
 	"\x13FinishCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -6337,7 +6444,12 @@ const file_control_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x17\n" +
 	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x1c\n" +
-	"\tconflicts\x18\x14 \x01(\bR\tconflicts2\xe0\x14\n" +
+	"\tconflicts\x18\x14 \x01(\bR\tconflicts\x12\x18\n" +
+	"\awithout\x18\x15 \x03(\tR\awithout\x12\x1d\n" +
+	"\n" +
+	"built_from\x18\x16 \x01(\tR\tbuiltFrom\x12\x18\n" +
+	"\acontrol\x18\x17 \x01(\tR\acontrol\x12'\n" +
+	"\x0fcontrol_failure\x18\x18 \x01(\tR\x0econtrolFailure2\xe0\x14\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -6517,14 +6629,15 @@ var file_control_proto_goTypes = []any{
 	(*Commit)(nil),                      // 98: fleetwave.v1.Commit
 	(Role)(0),                           // 99: fleetwave.v1.Role
 	(*Limits)(nil),                      // 100: fleetwave.v1.Limits
-	(*CanaryRun)(nil),                   // 101: fleetwave.v1.CanaryRun
-	(*SetAccessRequest)(nil),            // 102: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 103: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 104: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 105: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 106: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 107: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 108: fleetwave.v1.ListProvidersResponse
+	(*Incident)(nil),                    // 101: fleetwave.v1.Incident
+	(*CanaryRun)(nil),                   // 102: fleetwave.v1.CanaryRun
+	(*SetAccessRequest)(nil),            // 103: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 104: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 105: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 106: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 107: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 108: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 109: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
 	90,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
@@ -6576,132 +6689,134 @@ var file_control_proto_depIdxs = []int32{
 	67,  // 46: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
 	66,  // 47: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
 	98,  // 48: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	64,  // 49: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	65,  // 50: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	91,  // 51: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	101, // 52: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	68,  // 53: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	71,  // 54: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	70,  // 55: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	68,  // 56: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	96,  // 57: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	95,  // 58: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	98,  // 59: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	89,  // 60: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	90,  // 61: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	98,  // 62: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	80,  // 63: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	90,  // 64: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	80,  // 65: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	4,   // 66: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 67: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 68: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 69: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 70: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 71: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 72: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 73: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 74: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 75: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 76: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 77: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 78: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 79: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 80: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 81: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 82: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 83: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 84: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	38,  // 85: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	37,  // 86: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	40,  // 87: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	44,  // 88: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	46,  // 89: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	45,  // 90: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	102, // 91: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	103, // 92: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	48,  // 93: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	49,  // 94: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	55,  // 95: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	57,  // 96: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	56,  // 97: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	56,  // 98: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	52,  // 99: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	54,  // 100: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	58,  // 101: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	60,  // 102: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	61,  // 103: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	61,  // 104: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	72,  // 105: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	104, // 106: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	105, // 107: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	73,  // 108: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	76,  // 109: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 110: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	75,  // 111: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	77,  // 112: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	78,  // 113: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	84,  // 114: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	86,  // 115: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	81,  // 116: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	83,  // 117: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 118: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 119: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 120: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 121: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 122: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 123: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 124: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 125: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 126: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 127: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	106, // 128: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	97,  // 129: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	97,  // 130: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 131: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	97,  // 132: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 133: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	97,  // 134: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	97,  // 135: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 136: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	39,  // 137: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,   // 138: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	41,  // 139: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	96,  // 140: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	47,  // 141: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 142: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 143: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	107, // 144: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 145: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	50,  // 146: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 147: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	58,  // 148: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 149: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 150: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	53,  // 151: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 152: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	59,  // 153: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 154: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	62,  // 155: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	62,  // 156: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	74,  // 157: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	108, // 158: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	74,  // 159: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	74,  // 160: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	95,  // 161: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 162: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 163: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 164: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	79,  // 165: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	85,  // 166: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 167: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	82,  // 168: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 169: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	118, // [118:170] is the sub-list for method output_type
-	66,  // [66:118] is the sub-list for method input_type
-	66,  // [66:66] is the sub-list for extension type_name
-	66,  // [66:66] is the sub-list for extension extendee
-	0,   // [0:66] is the sub-list for field type_name
+	98,  // 49: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	101, // 50: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	64,  // 51: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	65,  // 52: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	91,  // 53: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	102, // 54: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	68,  // 55: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	71,  // 56: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	70,  // 57: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	68,  // 58: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	96,  // 59: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	95,  // 60: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	98,  // 61: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	89,  // 62: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	90,  // 63: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	98,  // 64: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	80,  // 65: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	90,  // 66: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	80,  // 67: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	4,   // 68: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 69: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 70: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 71: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 72: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 73: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 74: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 75: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 76: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 77: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 78: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 79: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 80: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 81: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 82: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 83: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 84: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 85: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 86: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	38,  // 87: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	37,  // 88: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	40,  // 89: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	44,  // 90: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	46,  // 91: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	45,  // 92: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	103, // 93: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	104, // 94: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	48,  // 95: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	49,  // 96: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	55,  // 97: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	57,  // 98: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	56,  // 99: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	56,  // 100: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	52,  // 101: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	54,  // 102: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	58,  // 103: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	60,  // 104: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	61,  // 105: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	61,  // 106: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	72,  // 107: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	105, // 108: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	106, // 109: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	73,  // 110: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	76,  // 111: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 112: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	75,  // 113: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	77,  // 114: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	78,  // 115: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	84,  // 116: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	86,  // 117: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	81,  // 118: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	83,  // 119: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 120: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 121: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 122: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 123: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 124: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 125: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 126: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 127: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 128: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 129: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	107, // 130: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	97,  // 131: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	97,  // 132: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 133: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	97,  // 134: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 135: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	97,  // 136: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	97,  // 137: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 138: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	39,  // 139: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,   // 140: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	41,  // 141: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	96,  // 142: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	47,  // 143: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 144: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 145: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	108, // 146: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 147: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	50,  // 148: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 149: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	58,  // 150: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 151: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 152: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	53,  // 153: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 154: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	59,  // 155: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 156: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	62,  // 157: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	62,  // 158: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	74,  // 159: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	109, // 160: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	74,  // 161: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	74,  // 162: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	95,  // 163: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 164: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 165: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 166: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	79,  // 167: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	85,  // 168: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 169: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	82,  // 170: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 171: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	120, // [120:172] is the sub-list for method output_type
+	68,  // [68:120] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

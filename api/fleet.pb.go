@@ -153,6 +153,8 @@ const (
 	Cause_CAUSE_ABORTED   Cause = 5
 	// Hosts could not run the build and success was out of reach, but the evidence was not enough to blame the build.
 	Cause_CAUSE_STALLED Cause = 6
+	// The build failed on hosts, but so did the stable release.
+	Cause_CAUSE_INCIDENT Cause = 7
 )
 
 // Enum value maps for Cause.
@@ -165,6 +167,7 @@ var (
 		4: "CAUSE_OVERTAKEN",
 		5: "CAUSE_ABORTED",
 		6: "CAUSE_STALLED",
+		7: "CAUSE_INCIDENT",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -174,6 +177,7 @@ var (
 		"CAUSE_OVERTAKEN":   4,
 		"CAUSE_ABORTED":     5,
 		"CAUSE_STALLED":     6,
+		"CAUSE_INCIDENT":    7,
 	}
 )
 
@@ -463,6 +467,56 @@ func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
 // Deprecated: Use CanaryRun_Result.Descriptor instead.
 func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{26, 0}
+}
+
+type Incident_Kind int32
+
+const (
+	Incident_KIND_UNSPECIFIED Incident_Kind = 0
+	// Programs fail on hosts. The train is held.
+	Incident_KIND_PROGRAMS Incident_Kind = 1
+	Incident_KIND_BUILDS   Incident_Kind = 2
+)
+
+// Enum value maps for Incident_Kind.
+var (
+	Incident_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_PROGRAMS",
+		2: "KIND_BUILDS",
+	}
+	Incident_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_PROGRAMS":    1,
+		"KIND_BUILDS":      2,
+	}
+)
+
+func (x Incident_Kind) Enum() *Incident_Kind {
+	p := new(Incident_Kind)
+	*p = x
+	return p
+}
+
+func (x Incident_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Incident_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[8].Descriptor()
+}
+
+func (Incident_Kind) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[8]
+}
+
+func (x Incident_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Incident_Kind.Descriptor instead.
+func (Incident_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -3835,8 +3889,10 @@ type Wave struct {
 	// How many failures the hosts had reported when the bake began. A higher count means that the bake has been
 	// interrupted.
 	FailuresBefore uint32 `protobuf:"varint,6,opt,name=failures_before,json=failuresBefore,proto3" json:"failures_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How many hosts beyond its size it has been given: in place of stragglers, or to try the build on a second host.
+	ExtraHosts    uint32 `protobuf:"varint,7,opt,name=extra_hosts,json=extraHosts,proto3" json:"extra_hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Wave) Reset() {
@@ -3907,6 +3963,13 @@ func (x *Wave) GetFindings() []string {
 func (x *Wave) GetFailuresBefore() uint32 {
 	if x != nil {
 		return x.FailuresBefore
+	}
+	return 0
+}
+
+func (x *Wave) GetExtraHosts() uint32 {
+	if x != nil {
+		return x.ExtraHosts
 	}
 	return 0
 }
@@ -4024,6 +4087,95 @@ func (x *Ending) GetIgnored() []string {
 	return nil
 }
 
+// A time in which releases or commits that had passed before fail too, because something that they depend on is down.
+// Nobody is blamed for a failure during it.
+type Incident struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Incident_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=fleetwave.v1.Incident_Kind" json:"kind,omitempty"`
+	// What failed, and how.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Began  *Stamp `protobuf:"bytes,3,opt,name=began,proto3" json:"began,omitempty"`
+	// Absent while it lasts.
+	Ended *Stamp `protobuf:"bytes,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	// The regions in which programs failed, and some of the hosts or builders.
+	Regions       []string `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`
+	FailedOn      []string `protobuf:"bytes,6,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Incident) Reset() {
+	*x = Incident{}
+	mi := &file_fleet_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Incident) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Incident) ProtoMessage() {}
+
+func (x *Incident) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Incident.ProtoReflect.Descriptor instead.
+func (*Incident) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Incident) GetKind() Incident_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Incident_KIND_UNSPECIFIED
+}
+
+func (x *Incident) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Incident) GetBegan() *Stamp {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
+func (x *Incident) GetEnded() *Stamp {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *Incident) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *Incident) GetFailedOn() []string {
+	if x != nil {
+		return x.FailedOn
+	}
+	return nil
+}
+
 // The body of a webhook.
 type Notification struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4036,14 +4188,16 @@ type Notification struct {
 	Service string  `protobuf:"bytes,20,opt,name=service,proto3" json:"service,omitempty"`
 	Culprit *Commit `protobuf:"bytes,21,opt,name=culprit,proto3" json:"culprit,omitempty"`
 	// For commit.reverted: the commits that their authors must land again, oldest first. The first is the culprit.
-	LandAgain     []*Commit `protobuf:"bytes,22,rep,name=land_again,json=landAgain,proto3" json:"land_again,omitempty"`
+	LandAgain []*Commit `protobuf:"bytes,22,rep,name=land_again,json=landAgain,proto3" json:"land_again,omitempty"`
+	// For incident.began and incident.ended, which also set service.
+	Incident      *Incident `protobuf:"bytes,23,opt,name=incident,proto3" json:"incident,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4209,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4222,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{40}
+	return file_fleet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Notification) GetType() string {
@@ -4113,6 +4267,13 @@ func (x *Notification) GetLandAgain() []*Commit {
 	return nil
 }
 
+func (x *Notification) GetIncident() *Incident {
+	if x != nil {
+		return x.Incident
+	}
+	return nil
+}
+
 type MissingHost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4123,7 +4284,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4296,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4309,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{41}
+	return file_fleet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MissingHost) GetName() string {
@@ -4177,7 +4338,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4189,7 +4350,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4202,7 +4363,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{42}
+	return file_fleet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -4251,7 +4412,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4263,7 +4424,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4276,7 +4437,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{43}
+	return file_fleet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -4353,6 +4514,8 @@ type Commit struct {
 	FirstValidAttempt uint32 `protobuf:"varint,66,opt,name=first_valid_attempt,json=firstValidAttempt,proto3" json:"first_valid_attempt,omitempty"`
 	// The commits that a merge commit brought in.
 	Merged []string `protobuf:"bytes,15,rep,name=merged,proto3" json:"merged,omitempty"`
+	// The id, subject and author of the newest 50 of those.
+	MergedCommits []*Commit `protobuf:"bytes,21,rep,name=merged_commits,json=mergedCommits,proto3" json:"merged_commits,omitempty"`
 	// Set only until the commit has been built: the build that a builder most recently began to upload for it.
 	Storing string `protobuf:"bytes,16,opt,name=storing,proto3" json:"storing,omitempty"`
 	// The builders on which its build has failed, in order. After the first failure it is built again, and only the second
@@ -4373,7 +4536,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4548,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4561,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{44}
+	return file_fleet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Commit) GetId() string {
@@ -4551,6 +4714,13 @@ func (x *Commit) GetFirstValidAttempt() uint32 {
 func (x *Commit) GetMerged() []string {
 	if x != nil {
 		return x.Merged
+	}
+	return nil
+}
+
+func (x *Commit) GetMergedCommits() []*Commit {
+	if x != nil {
+		return x.MergedCommits
 	}
 	return nil
 }
@@ -4974,7 +5144,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\vstage_index\x18\xab\x01 \x01(\rR\n" +
 	"stageIndex\x12 \n" +
 	"\vapproved_by\x18\xac\x01 \x01(\tR\n" +
-	"approvedBy\"\xdc\x01\n" +
+	"approvedBy\"\xfd\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +
@@ -4982,7 +5152,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\vpromoted_by\x18\x04 \x01(\tR\n" +
 	"promotedBy\x12\x1a\n" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12'\n" +
-	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\"\xe7\x02\n" +
+	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\x12\x1f\n" +
+	"\vextra_hosts\x18\a \x01(\rR\n" +
+	"extraHosts\"\xe7\x02\n" +
 	"\x06Ending\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.fleetwave.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -4992,7 +5164,18 @@ const file_fleet_proto_rawDesc = "" +
 	"\rhealthy_count\x18\x06 \x01(\rR\fhealthyCount\x123\n" +
 	"\amissing\x18\a \x03(\v2\x19.fleetwave.v1.MissingHostR\amissing\x12\x1a\n" +
 	"\bcanaries\x18d \x03(\tR\bcanaries\x12\x19\n" +
-	"\aignored\x18\xa0\x01 \x03(\tR\aignored\"\x83\x02\n" +
+	"\aignored\x18\xa0\x01 \x03(\tR\aignored\"\xa2\x02\n" +
+	"\bIncident\x12/\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1b.fleetwave.v1.Incident.KindR\x04kind\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +
+	"\x05began\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x05began\x12)\n" +
+	"\x05ended\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\x05ended\x12\x18\n" +
+	"\aregions\x18\x05 \x03(\tR\aregions\x12\x1b\n" +
+	"\tfailed_on\x18\x06 \x03(\tR\bfailedOn\"@\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rKIND_PROGRAMS\x10\x01\x12\x0f\n" +
+	"\vKIND_BUILDS\x10\x02\"\xb7\x02\n" +
 	"\fNotification\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12/\n" +
 	"\arollout\x18\x02 \x01(\v2\x15.fleetwave.v1.RolloutR\arollout\x12/\n" +
@@ -5000,7 +5183,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\aservice\x18\x14 \x01(\tR\aservice\x12.\n" +
 	"\aculprit\x18\x15 \x01(\v2\x14.fleetwave.v1.CommitR\aculprit\x123\n" +
 	"\n" +
-	"land_again\x18\x16 \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\"9\n" +
+	"land_again\x18\x16 \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x122\n" +
+	"\bincident\x18\x17 \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\"9\n" +
 	"\vMissingHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa5\x01\n" +
@@ -5017,7 +5201,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1d\n" +
 	"\n" +
-	"refused_on\x18\x05 \x03(\tR\trefusedOn\"\xd1\a\n" +
+	"refused_on\x18\x05 \x03(\tR\trefusedOn\"\x8e\b\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -5043,7 +5227,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06revert\x18@ \x01(\v2\x14.fleetwave.v1.RevertR\x06revert\x12\x18\n" +
 	"\awithout\x18A \x03(\tR\awithout\x12.\n" +
 	"\x13first_valid_attempt\x18B \x01(\rR\x11firstValidAttempt\x12\x16\n" +
-	"\x06merged\x18\x0f \x03(\tR\x06merged\x12\x18\n" +
+	"\x06merged\x18\x0f \x03(\tR\x06merged\x12;\n" +
+	"\x0emerged_commits\x18\x15 \x03(\v2\x14.fleetwave.v1.CommitR\rmergedCommits\x12\x18\n" +
 	"\astoring\x18\x10 \x01(\tR\astoring\x12\x1b\n" +
 	"\tfailed_on\x18\x11 \x03(\tR\bfailedOn\x12#\n" +
 	"\rfirst_failure\x18\x12 \x01(\tR\ffirstFailure\x126\n" +
@@ -5067,7 +5252,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x01\x12\x17\n" +
-	"\x13OUTCOME_ROLLED_BACK\x10\x02*\x94\x01\n" +
+	"\x13OUTCOME_ROLLED_BACK\x10\x02*\xa8\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_VERDICT\x10\x01\x12\x12\n" +
@@ -5075,7 +5260,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0eCAUSE_DEADLINE\x10\x03\x12\x13\n" +
 	"\x0fCAUSE_OVERTAKEN\x10\x04\x12\x11\n" +
 	"\rCAUSE_ABORTED\x10\x05\x12\x11\n" +
-	"\rCAUSE_STALLED\x10\x06B$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\rCAUSE_STALLED\x10\x06\x12\x12\n" +
+	"\x0eCAUSE_INCIDENT\x10\aB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_fleet_proto_rawDescOnce sync.Once
@@ -5089,8 +5275,8 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -5100,161 +5286,168 @@ var file_fleet_proto_goTypes = []any{
 	(Run_Replace)(0),      // 5: fleetwave.v1.Run.Replace
 	(Run_Runtime)(0),      // 6: fleetwave.v1.Run.Runtime
 	(CanaryRun_Result)(0), // 7: fleetwave.v1.CanaryRun.Result
-	(*Signed)(nil),        // 8: fleetwave.v1.Signed
-	(*Stamp)(nil),         // 9: fleetwave.v1.Stamp
-	(*Node)(nil),          // 10: fleetwave.v1.Node
-	(*Scope)(nil),         // 11: fleetwave.v1.Scope
-	(*Session)(nil),       // 12: fleetwave.v1.Session
-	(*MemberList)(nil),    // 13: fleetwave.v1.MemberList
-	(*Keys)(nil),          // 14: fleetwave.v1.Keys
-	(*Envelope)(nil),      // 15: fleetwave.v1.Envelope
-	(*Limits)(nil),        // 16: fleetwave.v1.Limits
-	(*WanLimit)(nil),      // 17: fleetwave.v1.WanLimit
-	(*Service)(nil),       // 18: fleetwave.v1.Service
-	(*RolloutStage)(nil),  // 19: fleetwave.v1.RolloutStage
-	(*Window)(nil),        // 20: fleetwave.v1.Window
-	(*Source)(nil),        // 21: fleetwave.v1.Source
-	(*Run)(nil),           // 22: fleetwave.v1.Run
-	(*Port)(nil),          // 23: fleetwave.v1.Port
-	(*Resources)(nil),     // 24: fleetwave.v1.Resources
-	(*Override)(nil),      // 25: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 26: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 27: fleetwave.v1.Health
-	(*Selector)(nil),      // 28: fleetwave.v1.Selector
-	(*Values)(nil),        // 29: fleetwave.v1.Values
-	(*Policy)(nil),        // 30: fleetwave.v1.Policy
-	(*Amount)(nil),        // 31: fleetwave.v1.Amount
-	(*IgnoreSilent)(nil),  // 32: fleetwave.v1.IgnoreSilent
-	(*Canaries)(nil),      // 33: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 34: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 35: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 36: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 37: fleetwave.v1.Comparison
-	(*Build)(nil),         // 38: fleetwave.v1.Build
-	(*Release)(nil),       // 39: fleetwave.v1.Release
-	(*Stage)(nil),         // 40: fleetwave.v1.Stage
-	(*Goal)(nil),          // 41: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 42: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),  // 43: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),   // 44: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 45: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 46: fleetwave.v1.Wave
-	(*Ending)(nil),        // 47: fleetwave.v1.Ending
-	(*Notification)(nil),  // 48: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 49: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 50: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 51: fleetwave.v1.Revert
-	(*Commit)(nil),        // 52: fleetwave.v1.Commit
-	nil,                   // 53: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 54: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 55: fleetwave.v1.Run.EnvEntry
-	nil,                   // 56: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 57: fleetwave.v1.Run.PortsEntry
-	nil,                   // 58: fleetwave.v1.Override.EnvEntry
-	nil,                   // 59: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 60: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 61: fleetwave.v1.Goal.UnchangedSinceEntry
+	(Incident_Kind)(0),    // 8: fleetwave.v1.Incident.Kind
+	(*Signed)(nil),        // 9: fleetwave.v1.Signed
+	(*Stamp)(nil),         // 10: fleetwave.v1.Stamp
+	(*Node)(nil),          // 11: fleetwave.v1.Node
+	(*Scope)(nil),         // 12: fleetwave.v1.Scope
+	(*Session)(nil),       // 13: fleetwave.v1.Session
+	(*MemberList)(nil),    // 14: fleetwave.v1.MemberList
+	(*Keys)(nil),          // 15: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 16: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 17: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 18: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 19: fleetwave.v1.Service
+	(*RolloutStage)(nil),  // 20: fleetwave.v1.RolloutStage
+	(*Window)(nil),        // 21: fleetwave.v1.Window
+	(*Source)(nil),        // 22: fleetwave.v1.Source
+	(*Run)(nil),           // 23: fleetwave.v1.Run
+	(*Port)(nil),          // 24: fleetwave.v1.Port
+	(*Resources)(nil),     // 25: fleetwave.v1.Resources
+	(*Override)(nil),      // 26: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 27: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 28: fleetwave.v1.Health
+	(*Selector)(nil),      // 29: fleetwave.v1.Selector
+	(*Values)(nil),        // 30: fleetwave.v1.Values
+	(*Policy)(nil),        // 31: fleetwave.v1.Policy
+	(*Amount)(nil),        // 32: fleetwave.v1.Amount
+	(*IgnoreSilent)(nil),  // 33: fleetwave.v1.IgnoreSilent
+	(*Canaries)(nil),      // 34: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 35: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 36: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 37: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 38: fleetwave.v1.Comparison
+	(*Build)(nil),         // 39: fleetwave.v1.Build
+	(*Release)(nil),       // 40: fleetwave.v1.Release
+	(*Stage)(nil),         // 41: fleetwave.v1.Stage
+	(*Goal)(nil),          // 42: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 43: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),  // 44: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),   // 45: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 46: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 47: fleetwave.v1.Wave
+	(*Ending)(nil),        // 48: fleetwave.v1.Ending
+	(*Incident)(nil),      // 49: fleetwave.v1.Incident
+	(*Notification)(nil),  // 50: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 51: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 52: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 53: fleetwave.v1.Revert
+	(*Commit)(nil),        // 54: fleetwave.v1.Commit
+	nil,                   // 55: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 56: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 57: fleetwave.v1.Run.EnvEntry
+	nil,                   // 58: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 59: fleetwave.v1.Run.PortsEntry
+	nil,                   // 60: fleetwave.v1.Override.EnvEntry
+	nil,                   // 61: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 62: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 63: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	53, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	11, // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
-	12, // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
+	55, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	12, // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
+	13, // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
 	0,  // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	54, // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	10, // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	16, // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	14, // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	9,  // 9: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	15, // 10: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	17, // 11: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	21, // 12: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	22, // 13: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	28, // 14: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	30, // 15: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	19, // 16: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	28, // 17: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	20, // 18: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	56, // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	11, // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	17, // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	15, // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	10, // 9: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	16, // 10: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	18, // 11: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	22, // 12: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	23, // 13: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	29, // 14: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	31, // 15: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	20, // 16: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	29, // 17: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	21, // 18: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
 	3,  // 19: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	55, // 20: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	56, // 21: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	25, // 22: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	57, // 20: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	58, // 21: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	26, // 22: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
 	4,  // 23: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	27, // 24: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	28, // 24: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	5,  // 25: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	24, // 26: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	25, // 26: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
 	6,  // 27: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	57, // 28: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	28, // 29: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	58, // 30: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	59, // 31: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	60, // 32: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	37, // 33: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	35, // 34: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	33, // 35: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	31, // 36: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	31, // 37: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	32, // 38: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	31, // 39: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	28, // 40: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	9,  // 41: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	9,  // 42: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	9,  // 43: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	59, // 28: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	29, // 29: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	60, // 30: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	61, // 31: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	62, // 32: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	38, // 33: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	36, // 34: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	34, // 35: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	32, // 36: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	32, // 37: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	33, // 38: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	32, // 39: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	29, // 40: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	10, // 41: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	10, // 42: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	10, // 43: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
 	7,  // 44: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	9,  // 45: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	9,  // 46: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	22, // 47: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	28, // 48: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	42, // 49: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	39, // 50: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	39, // 51: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	61, // 52: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	40, // 53: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	22, // 54: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	35, // 55: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	39, // 56: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	39, // 57: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	40, // 58: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	43, // 59: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	39, // 60: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	39, // 61: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	39, // 62: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	39, // 63: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	30, // 64: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	9,  // 65: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	46, // 66: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	47, // 67: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	50, // 68: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	9,  // 69: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	9,  // 70: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	10, // 45: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	10, // 46: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	23, // 47: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	29, // 48: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	43, // 49: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	40, // 50: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	40, // 51: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	63, // 52: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	41, // 53: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	23, // 54: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	36, // 55: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	40, // 56: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	40, // 57: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	41, // 58: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	44, // 59: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	40, // 60: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	40, // 61: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	40, // 62: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	40, // 63: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	31, // 64: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	10, // 65: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	47, // 66: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	48, // 67: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	52, // 68: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	10, // 69: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	10, // 70: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
 	1,  // 71: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
 	2,  // 72: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	9,  // 73: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	9,  // 74: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	49, // 75: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	45, // 76: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	34, // 77: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	52, // 78: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	52, // 79: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	9,  // 80: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	9,  // 81: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	9,  // 82: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	9,  // 83: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	9,  // 84: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	9,  // 85: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	51, // 86: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	9,  // 87: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	34, // 88: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	0,  // 89: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	26, // 90: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	23, // 91: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	26, // 92: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	29, // 93: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	10, // 73: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	10, // 74: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	51, // 75: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	8,  // 76: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	10, // 77: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	10, // 78: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	46, // 79: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	35, // 80: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	54, // 81: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	54, // 82: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	49, // 83: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	10, // 84: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	10, // 85: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	10, // 86: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	10, // 87: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	10, // 88: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	10, // 89: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	53, // 90: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	54, // 91: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	10, // 92: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	35, // 93: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	0,  // 94: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	27, // 95: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	24, // 96: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	27, // 97: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	30, // 98: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -5268,8 +5461,8 @@ func file_fleet_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   54,
+			NumEnums:      9,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

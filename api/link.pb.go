@@ -44,31 +44,43 @@ const (
 	Fact_KIND_KEEPS_FAILING Fact_Kind = 7
 	// The subject is a rollout: its release has failed here `count` times, including those put down to the host.
 	Fact_KIND_FAILURES Fact_Kind = 8
+	// The subject is a rollout: its release has failed here, and the fallback has since been started afresh and got ready.
+	Fact_KIND_FALLBACK_STARTS Fact_Kind = 9
+	// The subject is a rollout: its release has failed here, and the fallback has since been started afresh and failed too.
+	Fact_KIND_FALLBACK_FAILS Fact_Kind = 10
+	// There is no subject. Nothing healthy runs here, because a fault of the host itself keeps every program from starting.
+	Fact_KIND_BLOCKED Fact_Kind = 11
 )
 
 // Enum value maps for Fact_Kind.
 var (
 	Fact_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_HOLDS",
-		2: "KIND_SERVES",
-		3: "KIND_HEALTHY",
-		4: "KIND_STARTED",
-		5: "KIND_FAILED",
-		6: "KIND_GAVE_UP",
-		7: "KIND_KEEPS_FAILING",
-		8: "KIND_FAILURES",
+		0:  "KIND_UNSPECIFIED",
+		1:  "KIND_HOLDS",
+		2:  "KIND_SERVES",
+		3:  "KIND_HEALTHY",
+		4:  "KIND_STARTED",
+		5:  "KIND_FAILED",
+		6:  "KIND_GAVE_UP",
+		7:  "KIND_KEEPS_FAILING",
+		8:  "KIND_FAILURES",
+		9:  "KIND_FALLBACK_STARTS",
+		10: "KIND_FALLBACK_FAILS",
+		11: "KIND_BLOCKED",
 	}
 	Fact_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED":   0,
-		"KIND_HOLDS":         1,
-		"KIND_SERVES":        2,
-		"KIND_HEALTHY":       3,
-		"KIND_STARTED":       4,
-		"KIND_FAILED":        5,
-		"KIND_GAVE_UP":       6,
-		"KIND_KEEPS_FAILING": 7,
-		"KIND_FAILURES":      8,
+		"KIND_UNSPECIFIED":     0,
+		"KIND_HOLDS":           1,
+		"KIND_SERVES":          2,
+		"KIND_HEALTHY":         3,
+		"KIND_STARTED":         4,
+		"KIND_FAILED":          5,
+		"KIND_GAVE_UP":         6,
+		"KIND_KEEPS_FAILING":   7,
+		"KIND_FAILURES":        8,
+		"KIND_FALLBACK_STARTS": 9,
+		"KIND_FALLBACK_FAILS":  10,
+		"KIND_BLOCKED":         11,
 	}
 )
 
@@ -827,7 +839,10 @@ type Challenge struct {
 	FailedIn string `protobuf:"bytes,100,opt,name=failed_in,json=failedIn,proto3" json:"failed_in,omitempty"`
 	// The hosts that are asked. If it is empty, all of the service's are.
 	Hosts []byte `protobuf:"bytes,101,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	// With failed_in: hosts are to attest that its requests have gone worse than those of their past.
+	// If set, hosts are to attest besides their health that the release has never failed on them in this canary run.
+	NoFailureIn string `protobuf:"bytes,103,opt,name=no_failure_in,json=noFailureIn,proto3" json:"no_failure_in,omitempty"`
+	// With failed_in: hosts are to attest that its requests have gone worse than those of their past. With no_failure_in: that
+	// they have not.
 	ByTraffic bool `protobuf:"varint,70,opt,name=by_traffic,json=byTraffic,proto3" json:"by_traffic,omitempty"`
 	// With failed_in: the release's latest failure must have come before its program was ready.
 	AtStart       bool `protobuf:"varint,102,opt,name=at_start,json=atStart,proto3" json:"at_start,omitempty"`
@@ -905,6 +920,13 @@ func (x *Challenge) GetHosts() []byte {
 		return x.Hosts
 	}
 	return nil
+}
+
+func (x *Challenge) GetNoFailureIn() string {
+	if x != nil {
+		return x.NoFailureIn
+	}
+	return ""
 }
 
 func (x *Challenge) GetByTraffic() bool {
@@ -1952,11 +1974,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\x95\x02\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xda\x02\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xaf\x01\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xf4\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1967,7 +1989,11 @@ const file_link_proto_rawDesc = "" +
 	"\vKIND_FAILED\x10\x05\x12\x10\n" +
 	"\fKIND_GAVE_UP\x10\x06\x12\x16\n" +
 	"\x12KIND_KEEPS_FAILING\x10\a\x12\x11\n" +
-	"\rKIND_FAILURES\x10\b\"\x8a\x01\n" +
+	"\rKIND_FAILURES\x10\b\x12\x18\n" +
+	"\x14KIND_FALLBACK_STARTS\x10\t\x12\x17\n" +
+	"\x13KIND_FALLBACK_FAILS\x10\n" +
+	"\x12\x10\n" +
+	"\fKIND_BLOCKED\x10\v\"\x8a\x01\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x128\n" +
 	"\n" +
@@ -1988,14 +2014,15 @@ const file_link_proto_rawDesc = "" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\xe8\x01\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\x8c\x02\n" +
 	"\tChallenge\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12$\n" +
 	"\x0ehealthy_for_ms\x18\x04 \x01(\x03R\fhealthyForMs\x12\x1b\n" +
 	"\tfailed_in\x18d \x01(\tR\bfailedIn\x12\x14\n" +
-	"\x05hosts\x18e \x01(\fR\x05hosts\x12\x1d\n" +
+	"\x05hosts\x18e \x01(\fR\x05hosts\x12\"\n" +
+	"\rno_failure_in\x18g \x01(\tR\vnoFailureIn\x12\x1d\n" +
 	"\n" +
 	"by_traffic\x18F \x01(\bR\tbyTraffic\x12\x19\n" +
 	"\bat_start\x18f \x01(\bR\aatStart\"/\n" +
