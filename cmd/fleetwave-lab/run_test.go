@@ -40,7 +40,12 @@ func needRoot(t *testing.T) {
 // runLab returns the result of a command, which must exit 0 exactly if that is ok.
 func runLab(t *testing.T, lab string, args ...string) *result.Result {
 	t.Helper()
-	dir := t.TempDir()
+	return runLabIn(t, t.TempDir(), lab, args...)
+}
+
+// runLabIn is runLab with the run's folder given.
+func runLabIn(t *testing.T, dir, lab string, args ...string) *result.Result {
+	t.Helper()
 	out, failed := exec.Command(lab, append(args, "--out", dir)...).CombinedOutput()
 	t.Logf("%s", out)
 	r, err := result.Read(dir)

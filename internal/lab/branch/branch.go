@@ -19,9 +19,9 @@ type Plan struct {
 	// FixedAfter is how many commits the change's fault, if it has one, stays in the source.
 	FixedAfter int
 
-	// commit first merged the plan, and number is that of the file in which its change last landed.
-	commit *Commit
-	number int
+	// commit first merged the plan, and numbers are those of the files in which its change has landed.
+	commit  *Commit
+	numbers []int
 	// amends lists the culprits with which its commit conflicts.
 	amends []*Plan
 }
@@ -74,6 +74,8 @@ type Branch struct {
 	Commits []*Commit
 
 	byID map[string]*Commit
+	// asides are the commits that Fleetwave has pushed under refs of its own.
+	asides []*Commit
 	// plans are those that have been merged, in order.
 	plans []*Plan
 	// lastNumber is the highest that any file has had.
@@ -100,7 +102,7 @@ func (b *Branch) Compose(plan *Plan) program.Tree {
 	}
 	tree, number := slices.Clone(head), b.lastNumber
 	for _, p := range b.plans {
-		if head.Find(p.number) < 0 && p.mayLandAgain(latest) {
+		if !p.isIn(head) && p.mayLandAgain(latest) {
 			number++
 			tree = append(tree, p.withoutFault(number))
 		}
@@ -116,14 +118,14 @@ func (b *Branch) Compose(plan *Plan) program.Tree {
 
 	last, faults := tree[len(tree)-1], head.Faults()
 	for _, p := range b.plans {
-		if faults.Find(p.number) >= 0 && p.isFixedBy(latest) {
-			last.Fixes = append(last.Fixes, p.number)
+		if i := p.indexIn(faults); i >= 0 && p.isFixedBy(latest) {
+			last.Fixes = append(last.Fixes, faults[i].Number)
 		}
 	}
 	for _, p := range b.conflictsOf(plan) {
-		amended := *head[head.Find(p.number)]
+		amended := *head[p.indexIn(head)]
 		amended.Amendments++
-		tree[head.Find(p.number)] = &amended
+		tree[p.indexIn(head)] = &amended
 	}
 	return tree
 }
@@ -132,7 +134,7 @@ func (b *Branch) Compose(plan *Plan) program.Tree {
 func (b *Branch) conflictsOf(plan *Plan) (culprits []*Plan) {
 	for _, p := range b.plans {
 		if plan != nil && p.Fault != nil && p.Step == plan.Step && plan.Position <= p.Position+p.Fault.Behaviour.Conflicts &&
-			b.Head().Tree.Find(p.number) >= 0 {
+			p.isIn(b.Head().Tree) {
 			culprits = append(culprits, p)
 		}
 	}
@@ -169,12 +171,12 @@ func (b *Branch) Merged(id string, began time.Duration, tree program.Tree, plan 
 	c := b.add(id, began, tree)
 	for _, p := range b.plans {
 		if i := slices.IndexFunc(tree[len(head.Tree):], p.made); i >= 0 {
-			p.number, c.Restores = tree[len(head.Tree)+i].Number, append(c.Restores, p.commit.Commit)
+			p.numbers, c.Restores = append(p.numbers, tree[len(head.Tree)+i].Number), append(c.Restores, p.commit.Commit)
 		}
 	}
 	b.lastNumber = tree[len(tree)-1].Number
 	if plan != nil {
-		plan.commit, plan.number, b.plans = c, b.lastNumber, append(b.plans, plan)
+		plan.commit, plan.numbers, b.plans = c, []int{b.lastNumber}, append(b.plans, plan)
 		c.Step, c.Position, c.Bad = plan.Step, plan.Position, plan.Fault != nil && !plan.Fault.Behaviour.Sound()
 		for _, culprit := range plan.amends {
 			c.ConflictsWith = append(c.ConflictsWith, culprit.commit.Commit)
@@ -183,6 +185,18 @@ func (b *Branch) Merged(id string, began time.Duration, tree program.Tree, plan 
 	return c
 }
 
+// indexIn returns the place of the plan's change in a tree, or -1.
+func (p *Plan) indexIn(tree program.Tree) int {
+	for _, number := range p.numbers {
+		if i := tree.Find(number); i >= 0 {
+			return i
+		}
+	}
+	return -1
+}
+
+func (p *Plan) isIn(tree program.Tree) bool { return p.indexIn(tree) >= 0 }
+
 func (p *Plan) made(c *program.Change) bool { return c.Step == p.Step && c.Position == p.Position }
 
 // Pushed adds a commit that no author made, which is to say one of Fleetwave's.
@@ -190,15 +204,42 @@ func (b *Branch) Pushed(id string, began time.Duration, tree program.Tree) *Comm
 	head := b.Head()
 	c := b.add(id, began, tree)
 	c.ByFleetwave = true
-	for _, p := range b.plans {
-		if head.Tree.Find(p.number) >= 0 && tree.Find(p.number) < 0 {
-			c.Removes = append(c.Removes, p.commit.Commit)
-		}
-	}
+	c.Removes = b.onlyIn(head.Tree, tree)
 	return c
 }
 
+// PushedAside notes a commit that Fleetwave pushed under a ref of its own. Commit finds it, but it is not on the branch.
+func (b *Branch) PushedAside(id string, tree program.Tree) (*Commit, *history.Aside) {
+	c := b.newCommit(id, 0, tree)
+	b.asides = append(b.asides, c)
+	aside := &history.Aside{Service: b.Service, Commit: id, Program: c.Program, Sound: c.Sound}
+	i := slices.IndexFunc(b.Commits, func(of *Commit) bool {
+		return !slices.ContainsFunc(tree, func(change *program.Change) bool { return of.Tree.Find(change.Number) < 0 })
+	})
+	if i >= 0 {
+		of := b.Commits[i]
+		c.Step, aside.Of, aside.Without = of.Step, of.Commit, b.onlyIn(of.Tree, tree)
+	}
+	return c, aside
+}
+
+// onlyIn lists the commits whose changes are in one tree and not in another.
+func (b *Branch) onlyIn(tree, other program.Tree) (ids []string) {
+	for _, p := range b.plans {
+		if p.isIn(tree) && !p.isIn(other) {
+			ids = append(ids, p.commit.Commit)
+		}
+	}
+	return ids
+}
+
 func (b *Branch) add(id string, began time.Duration, tree program.Tree) *Commit {
+	c := b.newCommit(id, began, tree)
+	b.Commits = append(b.Commits, c)
+	return c
+}
+
+func (b *Branch) newCommit(id string, began time.Duration, tree program.Tree) *Commit {
 	c := &Commit{Tree: tree, Recipe: tree.Recipe(), index: len(b.Commits)}
 	c.Merge = history.Merge{
 		Began: began, Service: b.Service, Step: b.Head().Step, Commit: id, Program: c.Recipe.ID(), Sound: c.Recipe.Behaviour.Sound(),
@@ -206,6 +247,6 @@ func (b *Branch) add(id string, began time.Duration, tree program.Tree) *Commit 
 	if b.byID == nil {
 		b.byID = map[string]*Commit{}
 	}
-	b.Commits, b.byID[id] = append(b.Commits, c), c
+	b.byID[id] = c
 	return c
 }

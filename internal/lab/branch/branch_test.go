@@ -63,7 +63,7 @@ func TestAFaultStaysInTheSourceUntilItIsFixed(t *testing.T) {
 func TestCommitsOnTopOfAFaultAreTimedFromTheirOwnMerge(t *testing.T) {
 	s := newStory(t, "count: 4, fixed_after: 2, bad: {2: {kind: crash_on_start}}")
 	s.mergeUpTo(4)
-	successes := []Success{{"1", 2 * time.Second}, {"4", 100 * time.Second}}
+	successes := []Success{{Commit: "1", At: 2 * time.Second}, {Commit: "4", At: 100 * time.Second}}
 	if worst := s.Figures(1, successes, func(string) bool { return false }).MergeToHealthy.Max; *worst != 97 {
 		t.Errorf("the slowest commit took %g s, want the 97 s of commit 3", *worst)
 	}
@@ -86,7 +86,8 @@ func TestARevertedCommitCountsUntilItHasLandedAgain(t *testing.T) {
 	if fix := s.Commit("7"); !fix.Sound || !slices.Equal(fix.Restores, []string{"2", "3"}) || len(s.Head().Tree) != 8 {
 		t.Errorf("the fix is %+v, and the last tree has %d changes", fix.Merge, len(s.Head().Tree))
 	}
-	figures := s.Figures(1, []Success{{"6", 10 * time.Second}, {"8", 20 * time.Second}}, func(string) bool { return false })
+	successes := []Success{{Commit: "6", At: 10 * time.Second}, {Commit: "8", At: 20 * time.Second}}
+	figures := s.Figures(1, successes, func(string) bool { return false })
 	if *figures.Each[2] != 17 || *figures.Each[3] != 6 || !slices.Equal(figures.Reverted, []int{2, 3}) {
 		t.Errorf("commit 3 took %g s and commit 4 %g s, and %v were reverted", *figures.Each[2], *figures.Each[3], figures.Reverted)
 	}
@@ -106,5 +107,21 @@ func TestAChangeThatIsRevertedAfterItsFixLandsAgainAtOnce(t *testing.T) {
 	s.revert(t, "2")
 	if again := s.Merged("again", 0, s.Compose(nil), nil); !again.Sound || !slices.Equal(again.Restores, []string{"2"}) {
 		t.Errorf("the authors pushed %+v", again.Merge)
+	}
+}
+
+func TestABuildWithoutACommitGivesItNoCredit(t *testing.T) {
+	s := newStory(t, "count: 4")
+	s.mergeUpTo(4)
+	tree, _ := s.Without(s.Commit("3"), []string{"2"})
+	c, aside := s.PushedAside("aside", tree)
+	if aside.Of != "3" || !slices.Equal(aside.Without, []string{"2"}) || s.Head().Commit != "4" {
+		t.Errorf("the commit beside the branch is %+v, and the head is %s", aside, s.Head().Commit)
+	}
+	// The second names a commit that has the change, but the hosts ran a program that lacks it.
+	for _, commit := range []string{"aside", "3"} {
+		if got := s.Unshipped(1, []Success{{Commit: commit, At: time.Minute, Program: c.Program}}); !slices.Equal(got, []int{2, 4}) {
+			t.Errorf("after a success of %s, %v are unshipped, want 2 and 4", commit, got)
+		}
 	}
 }

@@ -11,6 +11,20 @@ import (
 type Success struct {
 	Commit string
 	At     time.Duration
+	// Program, if it is known, is the one that the hosts ran. It outranks the commit, which is only what Fleetwave says.
+	Program string
+}
+
+// built returns the commit whose tree a success really shipped, or nil if the lab knows of none.
+func (b *Branch) built(s Success) *Commit {
+	if c := b.Commit(s.Commit); c == nil || s.Program == "" || s.Program == c.Program {
+		return c
+	}
+	all := slices.Concat(b.asides, b.Commits)
+	if i := slices.IndexFunc(all, func(c *Commit) bool { return c.Program == s.Program }); i >= 0 {
+		return all[i]
+	}
+	return nil
 }
 
 // An arrival is how one of a step's commits has fared.
@@ -41,7 +55,7 @@ func (b *Branch) arrivals(step int, successes []Success) (all []arrival) {
 		}
 	}
 	for _, s := range slices.Backward(successes) {
-		if c := b.Commit(s.Commit); c != nil {
+		if c := b.built(s); c != nil {
 			forChangesOf(c, func(a *arrival) { a.at = s.At })
 		}
 	}
@@ -73,21 +87,29 @@ func (b *Branch) Unshipped(step int, successes []Success) (positions []int) {
 	return positions
 }
 
+// Positions lists those of a step's commits that meet a condition. The list is never nil.
+func (b *Branch) Positions(step int, meets func(id string) bool) []int {
+	positions := []int{}
+	for _, p := range b.plans {
+		if p.Step == step && meets(p.commit.Commit) {
+			positions = append(positions, p.Position)
+		}
+	}
+	return positions
+}
+
 // Figures measures a step's commits. The successes are in order of time.
 func (b *Branch) Figures(step int, successes []Success, isCulprit func(id string) bool) *result.Commits {
-	out := &result.Commits{Culprits: []int{}, Reverted: []int{}}
 	var removed []string
 	for _, c := range b.Commits {
 		removed = append(removed, c.Removes...)
 	}
+	out := &result.Commits{
+		Culprits: b.Positions(step, isCulprit), Barred: []int{},
+		Reverted: b.Positions(step, func(id string) bool { return slices.Contains(removed, id) }),
+	}
 	var times []time.Duration
 	for _, a := range b.arrivals(step, successes) {
-		if isCulprit(a.commit.Commit) {
-			out.Culprits = append(out.Culprits, a.Position)
-		}
-		if slices.Contains(removed, a.commit.Commit) {
-			out.Reverted = append(out.Reverted, a.Position)
-		}
 		if a.at == 0 {
 			out.Each = append(out.Each, nil)
 			if !a.canShip && a.Fault == nil {

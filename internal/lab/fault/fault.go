@@ -46,7 +46,7 @@ type Active struct {
 
 // Draw picks the nodes that a fault is to hit now, preferring those that are under no fault yet.
 func (in *Injector) Draw(ctx context.Context, spec scenario.Fault, rng *rand.Rand) ([]scenario.Node, error) {
-	if spec.Do == scenario.Partition || spec.Do == scenario.Join {
+	if spec.Do == scenario.Partition || spec.Do == scenario.Join || spec.Do == scenario.Outage {
 		return nil, nil
 	}
 	now := scenario.Situation{Struck: in.Affected}
@@ -112,6 +112,8 @@ func (in *Injector) apply(a *Active) error {
 	switch a.Spec.Do {
 	case scenario.Partition:
 		return a.addUndo(in.bed.Network.Partition(a.Spec.Sides, a.Spec.OneWay))
+	case scenario.Outage:
+		return a.addUndo(in.bed.BeginOutage(a.ID, a.Spec, a.Began))
 	case scenario.Join:
 		joined, err := in.bed.Join(a.Spec.Region, a.Spec.Count)
 		for _, n := range joined {
@@ -191,6 +193,8 @@ func (a *Active) where() string {
 	switch {
 	case a.Spec.Do == scenario.Partition:
 		return fmt.Sprint(a.Spec.Sides)
+	case a.Spec.Do == scenario.Outage:
+		return strings.TrimSuffix(a.Spec.Of+" in "+a.Spec.Target.Region, " in ")
 	case len(a.Nodes) > shown:
 		return fmt.Sprintf("%s and %d more", strings.Join(a.Nodes[:shown], ","), len(a.Nodes)-shown)
 	}

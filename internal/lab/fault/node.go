@@ -27,6 +27,12 @@ func (in *Injector) injectOn(a *Active, n *testbed.Node) error {
 	if spec.Target.Role == scenario.Supervisor {
 		return injectOnSupervisors(a, n)
 	}
+	if spec.Target.Role == scenario.Program {
+		if n.KillPrograms() == 0 {
+			a.note("%s had no program to kill", n.Name)
+		}
+		return nil
+	}
 	scope := machine.Scope(spec.Target.Role == scenario.Agent)
 	switch spec.Do {
 	case scenario.Kill:

@@ -22,6 +22,7 @@ type Event struct {
 	Step        *Step          `json:"step,omitempty"`
 	Program     *Program       `json:"program,omitempty"`
 	Merge       *Merge         `json:"merge,omitempty"`
+	Aside       *Aside         `json:"aside,omitempty"`
 	Commit      *Commit        `json:"commit,omitempty"`
 	Settings    *Settings      `json:"settings,omitempty"`
 	Call        *Call          `json:"call,omitempty"`
@@ -103,6 +104,18 @@ type Merge struct {
 	// Drops, in a force push, lists the commits that it took off the branch. They need not ship. If their changes land
 	// again, that is in a commit that Restores them.
 	Drops []string `json:"drops,omitempty"`
+}
+
+// An Aside is a commit that Fleetwave pushed under a ref of its own, and not to the branch. It is recorded soon after the push.
+type Aside struct {
+	Service string `json:"service"`
+	Commit  string `json:"commit"`
+	Program string `json:"program"`
+	Sound   bool   `json:"sound"`
+	// Its tree is that of the branch's commit Of, less the changes of the commits in Without. Of is empty if no commit of the
+	// branch has all its changes.
+	Of      string   `json:"of,omitempty"`
+	Without []string `json:"without,omitempty"`
 }
 
 // Settings records a change of a service's settings, or a new version of its secret, just before it is ordered. The Call that
@@ -278,7 +291,7 @@ type Process struct {
 	// Settings and Secret are the marks of those that it was started with, if the lab has changed them.
 	Settings string `json:"settings,omitempty"`
 	Secret   string `json:"secret,omitempty"`
-	// Outage, in a Crashed or an Unhealthy, is the kind of outage that was the cause. The program's own behaviour was not.
+	// Outage, in a Crashed, is the kind of outage that was the cause. A program logs nothing about an outage that it outlives.
 	Outage string `json:"outage,omitempty"`
 	// Made is set when an unsound program starts. The lab may not know it otherwise: Fleetwave also builds trees that were
 	// never on the branch.

@@ -69,8 +69,8 @@ func TestAHeldSupervisorStaysFrozenWhenItsMachineIsThawed(t *testing.T) {
 	must(t, err)
 	defer m.Close()
 	must(t, m.Start())
-	eventually(t, "a supervisor", func() bool { return len(m.supervisors()) == 1 })
-	supervisor, main := m.supervisors()[0], m.PIDs(Main)[0]
+	eventually(t, "a supervisor", func() bool { return len(m.running(supervisorCommand)) == 1 })
+	supervisor, main := m.running(supervisorCommand)[0], m.PIDs(Main)[0]
 	frozen := func(pid int) bool { s, _ := readStat(pid); return s.state == "T" }
 
 	_, release := m.HoldSupervisors()

@@ -10,9 +10,14 @@ import (
 )
 
 // isSupervisor reports whether a process is a supervisor, which runs one service's programs on a host.
-func isSupervisor(pid int) bool {
+func isSupervisor(pid int) bool { return runsCommand(pid, supervisorCommand) }
+
+var supervisorCommand = []string{"fleetwave", "supervisor", "serve"}
+
+// runsCommand reports whether a process's command line begins with some words.
+func runsCommand(pid int, words []string) bool {
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-	return strings.HasPrefix(string(text), "fleetwave\x00supervisor\x00serve\x00")
+	return strings.HasPrefix(string(text), strings.Join(words, "\x00")+"\x00")
 }
 
 // KillOwnSupervisor sends SIGKILL to the nearest supervisor among the ancestors of this process.
@@ -27,14 +32,17 @@ func KillOwnSupervisor() error {
 	return errors.New("there is no supervisor to kill")
 }
 
-func (m *Machine) supervisors() []int {
-	return slices.DeleteFunc(m.PIDs(Everything), func(pid int) bool { return !isSupervisor(pid) })
+func (m *Machine) running(words []string) []int {
+	return slices.DeleteFunc(m.PIDs(Everything), func(pid int) bool { return !runsCommand(pid, words) })
 }
 
 // KillSupervisors sends SIGKILL to the machine's supervisors, and returns how many there were.
-func (m *Machine) KillSupervisors() int {
+func (m *Machine) KillSupervisors() int { return m.KillCommand(supervisorCommand...) }
+
+// KillCommand sends SIGKILL to the processes whose command line begins with some words, and returns how many there were.
+func (m *Machine) KillCommand(words ...string) int {
 	m.Usage()
-	pids := m.supervisors()
+	pids := m.running(words)
 	for _, pid := range pids {
 		syscall.Kill(pid, syscall.SIGKILL)
 	}
@@ -44,7 +52,7 @@ func (m *Machine) KillSupervisors() int {
 // HoldSupervisors freezes the machine's supervisors, and returns how many there were. Thaw passes over them until
 // release has been called. A supervisor that is started later, in the place of one of them, is not held.
 func (m *Machine) HoldSupervisors() (count int, release func()) {
-	pids := m.supervisors()
+	pids := m.running(supervisorCommand)
 	var lives []processID
 	for _, pid := range pids {
 		if s, ok := readStat(pid); ok {

@@ -29,12 +29,17 @@ type commits struct {
 	*step
 	plans []*branch.Plan
 	built *buildMeter
+	bars  *barMeter
 	// known holds the commits as ListCommits last returned them, by ID.
 	known map[string]*api.Commit
 }
 
 func newCommits(st *step) *commits {
-	return &commits{step: st, plans: st.service.Plans(st.number), built: &buildMeter{step: st, builds: map[string]readyBuild{}}}
+	return &commits{
+		step: st, plans: st.service.Plans(st.number),
+		built: &buildMeter{step: st, builds: map[string]readyBuild{}},
+		bars:  &barMeter{step: st, barred: map[string]bool{}, buildsOf: map[string][]string{}},
+	}
 }
 
 func (c *commits) act(ctx context.Context) {
@@ -44,6 +49,7 @@ func (c *commits) act(ctx context.Context) {
 	defer stop()
 	meters.Go(func() { c.built.readCounters(metering) })
 	meters.Go(func() { c.built.readBuilds(metering) })
+	meters.Go(func() { c.bars.keepReading(metering) })
 
 	for i, at := range c.Scenario.MergeTimes(c.number) {
 		if !wait.Sleep(ctx, c.began()+at-clock.Boot()) {
@@ -63,8 +69,14 @@ func (c *commits) finish(ctx context.Context) {
 	if len(c.unshipped()) > 0 {
 		c.await(ctx)
 	}
-	if err := testbed.Retry(ctx, c.patience(), "the list of commits", func() error { return c.list(ctx) }); err != nil {
+	err := testbed.Retry(ctx, c.patience(), "the lists of commits and bars", func() error {
+		return errors.Join(c.list(ctx), c.bars.readBars(ctx, c.API))
+	})
+	if err != nil {
 		c.Violation("step %d: %v", c.number, err)
+	}
+	for _, commit := range c.known {
+		c.bars.addCommit(commit)
 	}
 }
 
@@ -119,7 +131,7 @@ func (c *commits) list(ctx context.Context) error {
 func (c *commits) successes() (all []branch.Success) {
 	for _, r := range c.service.Rollouts(c.began()) {
 		if testbed.Outcome(r.Rollout) == scenario.Succeeded {
-			all = append(all, branch.Success{Commit: r.Release.GetCommit(), At: r.EndSeen})
+			all = append(all, branch.Success{Commit: r.Release.GetCommit(), At: r.EndSeen, Program: c.service.ProgramOf(r.Release.GetBuild())})
 		}
 	}
 	return all
@@ -168,6 +180,7 @@ func (c *commits) measure(record *result.Record, out *result.Step) {
 	out.Floor = result.Of(float64(c.Scenario.CommitsFloor(c.spec.Commits)))
 	if err := c.service.ReadBranch(func(b *branch.Branch) {
 		out.Commits = b.Figures(c.number, successes, func(id string) bool { return c.known[id].GetCulpritBecause() != "" })
+		out.Barred = b.Positions(c.number, c.bars.wasBarred)
 	}); err != nil {
 		c.Violation("%v", err)
 	}

@@ -1,6 +1,7 @@
 package program
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,7 +33,18 @@ const (
 	EnvLog = "LAB_PROCESS_LOG"
 	// EnvCheck is "whole" to have every byte of the payload checked at each start, and not a sample.
 	EnvCheck = "LAB_CHECK"
+	// EnvOutages is the folder of Outages. A build command needs it too, and EnvRegion, which Fleetwave sets for programs.
+	EnvOutages = "LAB_OUTAGES"
+	EnvRegion  = "FLEETWAVE_REGION"
+	// EnvStart, if set, is the service's start_s.
+	EnvStart = "LAB_START_S"
+	// EnvSettings and EnvSecret, if set, hold the marks of the service's settings and secret.
+	EnvSettings = "LAB_SETTINGS"
+	EnvSecret   = "LAB_SECRET"
 )
+
+// BadMark begins the mark of settings, or of a secret, with which no program can start.
+const BadMark = "bad-"
 
 // The server's paths. Any other answers with the headers below.
 const (
@@ -69,10 +81,16 @@ func Serve(dir string, killSupervisor func() error) error {
 	signal.Notify(term, syscall.SIGTERM)
 	s := load(dir, started)
 
+	if err := s.checkSurroundings(); err != nil {
+		s.log(clock.Boot(), history.Crashed, err)
+		return err
+	}
 	b := s.Behaviour
-	if !Applies(b, s.Hosts, s.self.Host, os.Getenv("FLEETWAVE_REGION")) {
+	if !Applies(b, s.Hosts, s.self.Host, os.Getenv(EnvRegion)) {
 		b = scenario.Behaviour{Kind: scenario.Healthy}
 	}
+	usualStart, _ := strconv.ParseFloat(os.Getenv(EnvStart), 64)
+	b.Start = cmp.Or(b.Start, scenario.Seconds(usualStart))
 	switch {
 	case b.Kind == scenario.WritesToBuild:
 		s.writeToBuild(dir)
@@ -86,6 +104,21 @@ func Serve(dir string, killSupervisor func() error) error {
 		return errors.Join(err, killSupervisor())
 	}
 	return err
+}
+
+// checkSurroundings returns why no build can start here and now, or nil.
+func (s *server) checkSurroundings() error {
+	switch {
+	case s.isChild:
+	case strings.HasPrefix(s.self.Settings, BadMark):
+		return errors.New("the settings are wrong")
+	case strings.HasPrefix(s.self.Secret, BadMark):
+		return errors.New("the secret is wrong")
+	case isDown(scenario.OfStart):
+		s.self.Outage = scenario.OfStart
+		return errors.New("the database cannot be reached")
+	}
+	return nil
 }
 
 // behave gets ready, fails and stops as the behaviour says.
@@ -136,6 +169,9 @@ func load(dir string, started time.Duration) *server {
 		Build:   os.Getenv("FLEETWAVE_BUILD"),
 		PID:     ownPID(),
 		Forked:  forked(),
+
+		Settings: os.Getenv(EnvSettings),
+		Secret:   os.Getenv(EnvSecret),
 	}}
 	text, err := os.ReadFile(filepath.Join(dir, cardFile))
 	if err == nil {
@@ -247,7 +283,11 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			s.log(clock.Boot(), history.BadPayload, err)
 		}
 	}
-	if s.sick.Load() {
+	needs := scenario.OfRequests
+	if r.URL.Path == HealthPath {
+		needs = scenario.OfHealth
+	}
+	if s.sick.Load() || isDown(needs) {
 		w.WriteHeader(http.StatusInternalServerError)
 	}
 	fmt.Fprintln(w, s.ID)

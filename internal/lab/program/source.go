@@ -109,9 +109,10 @@ func (t Tree) Recipe() Recipe {
 	return Recipe{Payload: payload, Behaviour: shown.Behaviour, Hosts: shown.Hosts}
 }
 
-// Build is a service's build command: it makes the program of a checkout in dir.
+// Build is a service's build command: it makes the program of a checkout in dir. It fails if there is an outage of builds as it
+// begins or as it ends.
 func Build(checkout, dir, cache string) error {
-	began := time.Now()
+	began, wasDown := time.Now(), isDown(scenario.OfBuilds)
 	tree, err := ReadTree(os.DirFS(checkout))
 	if err != nil {
 		return err
@@ -127,6 +128,9 @@ func Build(checkout, dir, cache string) error {
 		_, err = recipe.Make(dir, cache)
 	}
 	time.Sleep(tree[len(tree)-1].Takes.Duration() - time.Since(began))
+	if wasDown || isDown(scenario.OfBuilds) {
+		return errors.New("the package mirror cannot be reached")
+	}
 	if err != nil {
 		return err
 	}

@@ -135,6 +135,8 @@ type Commits struct {
 	Culprits   []int `json:"culprits"`
 	// Reverted has the positions of the culprits that Fleetwave reverted, and of the commits that went with them.
 	Reverted []int `json:"reverted"`
+	// Barred has those of the commits of which any build was barred, whether or not the fault was their own.
+	Barred []int `json:"barred"`
 	// NeverSound has those of the commits that could not ship, because the step ended before the fault under them was fixed.
 	NeverSound []int `json:"never_sound,omitempty"`
 	// SwitchesPerHost and HostsOnBadBuilds leave out the canaries.

@@ -27,8 +27,8 @@ func (r *Result) Summary() string {
 			m := c.MergeToHealthy
 			line("    merge_to_healthy_s p50=%s p99=%s max=%s rollouts=%d culprits=%v",
 				show(m.P50), show(m.P99), show(m.Max), c.Rollouts, c.Culprits)
-			line("    reverted=%v switches_per_host=%s hosts_on_bad_builds=%d built_to_ready_s=%s builder_copies=%s",
-				c.Reverted, show(c.SwitchesPerHost), c.HostsOnBadBuilds, show(c.BuiltToReady), show(c.BuilderCopies))
+			line("    reverted=%v barred=%v switches_per_host=%s hosts_on_bad_builds=%d built_to_ready_s=%s builder_copies=%s",
+				c.Reverted, c.Barred, show(c.SwitchesPerHost), c.HostsOnBadBuilds, show(c.BuiltToReady), show(c.BuilderCopies))
 			if len(c.NeverSound) > 0 {
 				line("    not counted, since the fault under them was never fixed: %v", c.NeverSound)
 			}

@@ -29,7 +29,9 @@ const (
 	pushAttempts = 10
 )
 
-func (s *Service) repository() string { return s.bed.Scratch(s.Name + ".git") }
+// repository is where the authors push. Fleetwave reaches it through a link at repositoryAddress, which an outage removes.
+func (s *Service) repository() string        { return s.bed.Scratch(s.Name + "-origin.git") }
+func (s *Service) repositoryAddress() string { return s.bed.Scratch(s.Name + ".git") }
 
 func (s *Service) git(input string, args ...string) (string, error) {
 	cmd := exec.Command("git", append([]string{"--git-dir", s.repository()}, args...)...)
@@ -48,7 +50,7 @@ func (s *Service) git(input string, args ...string) (string, error) {
 func (s *Service) createRepository(first program.Recipe) error {
 	_, err1 := s.git("", "init", "--quiet", "--bare", "--initial-branch", branchName)
 	_, err2 := s.git("", "config", "receive.autoGC", "false")
-	if err := errors.Join(err1, err2); err != nil {
+	if err := errors.Join(err1, err2, s.followPushes()); err != nil {
 		return err
 	}
 	plan := &branch.Plan{Change: program.Change{Position: 1, Start: &first.Payload, Conduct: program.Conduct{Behaviour: first.Behaviour}}}
@@ -68,7 +70,7 @@ func (s *Service) followBranch() {
 		if moved && err == nil {
 			_, err = s.push(nil)
 		}
-		s.branchErr = err
+		s.branchErr = errors.Join(s.branchErr, err)
 		s.merging.Unlock()
 		if err != nil {
 			return

@@ -289,6 +289,13 @@ func (n *Node) KillSupervisors() (count int) {
 	return n.machine.KillSupervisors()
 }
 
+// KillPrograms kills the programs that the host is running, and returns how many processes it found.
+func (n *Node) KillPrograms() (count int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.machine.KillCommand(n.bed.lab, serveCommand)
+}
+
 // Frozen calls f while nothing on the node runs, and no fault starts or ends there.
 func (n *Node) Frozen(f func() error) error {
 	var err error

@@ -163,15 +163,23 @@ func (b *Bed) followProcessLog() error {
 					continue
 				}
 				processTracker.observe(e.Process)
-				if e.Process.What == history.Terminated {
-					s := b.Service(e.Process.Service)
-					s.mu.Lock()
-					s.signalled[e.Process.Host] = e.At
-					s.mu.Unlock()
+				if s := b.Service(e.Process.Service); s != nil {
+					s.observeProcess(e.Process, e.At)
 				}
 			}
 			processTracker.poll(b.Recorder.Record)
 		}
 	})
 	return nil
+}
+
+func (s *Service) observeProcess(p *history.Process, at time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch p.What {
+	case history.Terminated:
+		s.signalled[p.Host] = at
+	case history.Ready:
+		s.ranAs[p.Build] = p.Program
+	}
 }

@@ -44,6 +44,7 @@ type Service struct {
 	payload program.Payload
 	// programs has what the lab made, by the build's hash if it was shipped and by the commit's if it was merged.
 	programs  map[string]program.Recipe
+	ranAs     map[string]string         // the ID of the program that hosts started, by build
 	probes    map[string]*history.Probe // the last answer or failure, by host
 	signalled map[string]time.Duration  // when a program last got SIGTERM, by host
 	rollouts  map[string]*Rollout
@@ -63,7 +64,7 @@ func newService(b *Bed, index int) *Service {
 	return &Service{
 		following: following, stopFollowing: stopFollowing, Service: spec, bed: b, port: b.Network.Port(firstServicePort + index),
 		branch: branch.Branch{Service: spec.Name}, payload: payload,
-		programs: map[string]program.Recipe{}, probes: map[string]*history.Probe{},
+		programs: map[string]program.Recipe{}, ranAs: map[string]string{}, probes: map[string]*history.Probe{},
 		rollouts: map[string]*Rollout{}, holdings: map[string][]Holding{}, signalled: map[string]time.Duration{},
 	}
 }
@@ -100,6 +101,13 @@ func (s *Service) remember(buildOrCommit string, r program.Recipe) {
 	s.programs[buildOrCommit] = r
 }
 
+// ProgramOf returns the ID of the program that hosts have started as a build, or "" if none has logged that.
+func (s *Service) ProgramOf(build string) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ranAs[build]
+}
+
 // HasSource reports whether the service has a repository.
 func (s *Service) HasSource() bool { return s.bed.Scenario.HasSource(s.Service) }
 
@@ -113,6 +121,12 @@ func (s *Service) InContainer() bool {
 func (s *Service) Spec() *api.Service {
 	b := s.bed
 	env := map[string]string{program.EnvLab: b.lab, program.EnvLog: b.processLog(), "GOMAXPROCS": "1"}
+	if b.Multihost == nil {
+		env[program.EnvOutages] = string(b.outages())
+	}
+	if s.Start > 0 {
+		env[program.EnvStart] = fmt.Sprint(s.Start)
+	}
 	if b.driving() {
 		env[program.EnvLab] = labWrapper
 		delete(env, program.EnvLog)
@@ -143,13 +157,14 @@ func (s *Service) Spec() *api.Service {
 	}
 	if s.InContainer() {
 		spec.Run.Runtime, spec.Run.User, spec.Run.Command = api.Run_RUNTIME_CONTAINER, "", nil
-		spec.Run.Mounts = []string{b.lab, b.processLog(), b.procLink()}
+		spec.Run.Mounts = []string{b.lab, b.processLog(), b.procLink(), string(b.outages())}
 		env[program.EnvProc] = b.procLink()
 	}
 	if s.HasSource() {
+		outside := fmt.Sprintf("%s=%s %s=%s", program.EnvOutages, quote(string(b.outages())), program.EnvRegion, b.buildersRegion())
 		spec.Source = &api.Source{
-			Repository: s.repository(), Branch: branchName, Output: "out",
-			BuildCommand:  strings.Join([]string{quote(b.lab), buildCommand, ".", "out", quote(b.Scratch("cache"))}, " "),
+			Repository: s.repositoryAddress(), Branch: branchName, Output: "out",
+			BuildCommand:  strings.Join([]string{outside, quote(b.lab), buildCommand, ".", "out", quote(b.Scratch("cache"))}, " "),
 			VerifyCommand: strings.Join([]string{quote(b.lab), verifyCommand, "out"}, " "),
 		}
 		program.SetOnCulprit(spec.Source, s.Service)
@@ -161,7 +176,8 @@ func millis(s scenario.Seconds) int64 { return s.Duration().Milliseconds() }
 
 func quote(word string) string { return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'" }
 
-func (s *Service) longestStart() (longest scenario.Seconds) {
+func (s *Service) longestStart() scenario.Seconds {
+	longest := s.Start
 	for _, step := range s.bed.Scenario.Steps {
 		if _, service, _ := step.Head(); service == s.Name {
 			for _, b := range step.Behaviours() {

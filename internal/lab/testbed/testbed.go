@@ -83,6 +83,8 @@ type Bed struct {
 
 	probeRequests atomic.Int64
 	joining       sync.Mutex
+	// connecting is held while the links to the repositories are made or removed.
+	connecting sync.Mutex
 
 	mu       sync.Mutex
 	nodes    []*Node
@@ -155,7 +157,7 @@ func (b *Bed) prepare(context.Context) (err error) {
 		b.Log.Warn("links are not limited or delayed, so no time counts as a result", "because", b.Sandbox.UnshapedBecause)
 	}
 	logs := filepath.Join(b.Out, "logs")
-	if err := os.MkdirAll(logs, 0o755); err != nil {
+	if err := errors.Join(os.MkdirAll(logs, 0o755), os.MkdirAll(string(b.outages()), 0o755)); err != nil {
 		return err
 	}
 	if b.Recorder, err = history.Create(b.Out); err != nil {
@@ -263,6 +265,9 @@ func (b *Bed) startServices(ctx context.Context) error {
 	for i := range b.Scenario.Services {
 		s := newService(b, i)
 		b.services[s.Name], all = s, append(all, s)
+	}
+	if err := b.connectRepositories(); err != nil {
+		return err
 	}
 	for _, host := range b.Nodes(scenario.Host) {
 		b.startProbes(host)

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
+
+// This tests the lab's faults, and not what Fleetwave makes of them.
+func TestOutagesAndKilledProgramsHaveTheirEffects(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	runLabIn(t, dir, buildLab(t), "run", "testdata/outages.yaml", "--unshaped")
+	events, err := history.Read(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var refusing, crashing []string
+	var gitBack, firstSeen time.Duration
+	var merged string
+	var buildFailed bool
+	for _, e := range events {
+		switch {
+		case e.Probe != nil && e.Probe.Program != "" && e.Probe.Error != "":
+			refusing = append(refusing, e.Probe.Host)
+		case e.Process != nil && e.Process.Outage == scenario.OfStart:
+			crashing = append(crashing, e.Process.Host)
+		case e.Fault != nil && e.Fault.Undone && e.Fault.Spec.Of == scenario.OfGit:
+			gitBack = e.Fault.Began
+		case e.Merge != nil && e.Merge.Step == 2 && e.Merge.Position == 1:
+			merged = e.Merge.Commit
+		case e.Commit != nil:
+			buildFailed = buildFailed || strings.Contains(string(e.Commit.Shown), "the package mirror cannot be reached")
+			if firstSeen == 0 && merged != "" && strings.Contains(string(e.Commit.Shown), merged) {
+				firstSeen = e.At
+			}
+		}
+	}
+	if len(refusing) == 0 || slices.ContainsFunc(refusing, func(host string) bool { return !strings.HasPrefix(host, "us-east") }) {
+		t.Errorf("programs failed requests on %v, want some in us-east and none elsewhere", refusing)
+	}
+	// Only the canaries' programs were killed, and so only they had to start during the outage in eu-west.
+	if got := slices.Compact(crashing); !slices.Equal(got, []string{"eu-west-r0-search-c0"}) {
+		t.Errorf("programs could not start on %v, want only the canary in eu-west", got)
+	}
+	if firstSeen < gitBack {
+		t.Errorf("the first commit was seen at %v, but git was down until %v", firstSeen, gitBack)
+	}
+	if !buildFailed {
+		t.Error("no build failed for the outage of builds")
+	}
+}
