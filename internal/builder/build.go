@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
@@ -28,15 +31,28 @@ const (
 	maxBackoff = 30 * time.Second
 	// idleGap is the pause after a request for a commit that returned none.
 	idleGap = 200 * time.Millisecond
+
+	// controlLogBytes is how much of the end of a control's output goes into the build log.
+	controlLogBytes = 256 << 10
 )
 
 var errClaimLost = errors.New("the claim has passed to another builder, or the commit is no longer needed")
 
-// A commitError is a failure that the commit may have caused. It is reported to the controllers, who blame the commit
-// if a second attempt fails too. Any other error is this builder's fault: it is not reported, and the claim expires.
+// A commitError is a failure that the commit may have caused. It is reported to the controllers, who judge the
+// commit. Any other error is this builder's fault: it is not reported, and the claim expires.
 type commitError struct{ error }
 
 func badCommit(format string, args ...any) error { return commitError{fmt.Errorf(format, args...)} }
+
+// commitFailure sorts an error into one of two results: the failure of a commit, or an error of this builder's own.
+func commitFailure(err error) (failure string, own error) {
+	if _, blamed := errors.AsType[commitError](err); blamed {
+		return strings.ToValidUTF8(err.Error(), ""), nil
+	}
+	return "", err
+}
+
+func attemptNumber(job *api.ClaimCommitResponse) uint32 { return job.Commit.Rebuilds + 1 }
 
 // work is one job: it builds one commit after another.
 func (b *builder) work(ctx context.Context) {
@@ -94,8 +110,12 @@ func (b *builder) runClaim(ctx context.Context, job *api.ClaimCommitResponse) (*
 	})
 
 	log := b.stores.openLog(service.Name, commit)
+	result := &api.FinishCommitRequest{Service: service.Name, Commit: commit, Attempt: attemptNumber(job), Control: job.Control}
+	for _, change := range job.LeaveOut {
+		result.Without = append(result.Without, change.Commit)
+	}
 	began := time.Now()
-	build, err := b.build(building, job, log)
+	err := b.build(building, job, result, log)
 	if building.Err() != nil && err != nil {
 		err = context.Cause(building)
 	}
@@ -105,21 +125,15 @@ func (b *builder) runClaim(ctx context.Context, job *api.ClaimCommitResponse) (*
 	}
 	background.Go(func() { log.Close() }) // Closing may wait for a store, which must not delay the result.
 
-	result := &api.FinishCommitRequest{
-		Service: service.Name, Commit: commit, Build: build, TookMs: time.Since(began).Milliseconds(),
-		Attempt: job.Commit.Rebuilds + 1,
-	}
-	if _, blamed := errors.AsType[commitError](err); blamed {
-		// If this builder was frozen, the build timed out through no fault of the commit. The claim is then lost, so
-		// check.
-		if b.hasLost(ctx, claim) {
-			return nil, errClaimLost
-		}
-		result.Failure = strings.ToValidUTF8(err.Error(), "")
-	} else if errors.Is(err, errConflict) {
+	result.TookMs = time.Since(began).Milliseconds()
+	if errors.Is(err, errConflict) {
 		result.Conflicts = true
-	} else if err != nil {
+	} else if result.Failure, err = commitFailure(err); err != nil {
 		return nil, err
+	}
+	// If this builder was frozen, a build timed out through no fault of its commit. The claim is then lost, so check.
+	if (result.Failure != "" || result.ControlFailure != "") && b.hasLost(ctx, claim) {
+		return nil, errClaimLost
 	}
 	_, err = call(ctx, b.controllers.FinishCommit, result)
 	return result, err
@@ -132,23 +146,49 @@ func (b *builder) hasLost(ctx context.Context, claim *api.ExtendClaimRequest) bo
 	return answer.GetLost()
 }
 
-// build takes a commit from the repository to a store, and returns the name of the result.
-func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, log io.Writer) (string, error) {
-	service, commit := job.Service, job.Commit.Id
+// build takes a commit from the repository to a store. It fills in the result, apart from a failure of that commit, which it
+// returns.
+func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, result *api.FinishCommitRequest, log io.Writer) error {
+	service := job.Service
 	space, release := b.workspace(service.Name)
 	defer release()
 	account, err := b.account(space)
 	if err != nil {
-		return "", err
+		return err
 	}
+	revisions, err := revisionsToBuild(ctx, space.mirror, job)
+	if err != nil {
+		return err
+	}
+	var pushing errgroup.Group
+	defer pushing.Wait()
+	if len(job.LeaveOut) > 0 {
+		for _, id := range result.Without {
+			fmt.Fprintf(log, "fleetwave: building without commit %s, which is or may be bad\n", fleet.Short(id))
+		}
+		fmt.Fprintf(log, "fleetwave: the commit that is built instead is %s\n", revisions[0])
+		pushing.Go(func() error { return b.pushOwnCommits(ctx, space.mirror, service.Source, revisions...) })
+	}
+
 	tree, free := space.takeCheckout(account)
 	if job.CleanCheckout {
 		tree.markNotReusable()
 	}
-	output, err := attempt{space, tree, service, commit, job.LeaveOut, log}.makeOutput(ctx)
+	claimed := attempt{space, tree, service, revisions[0], log}
+	var output *artifact.Source
+	if job.Control == "" {
+		output, err = claimed.makeOutput(ctx)
+	} else {
+		output, result.ControlFailure, err = claimed.makeOutputBeside(ctx, revisions[1])
+	}
+	if pushErr := pushing.Wait(); pushErr != nil {
+		fmt.Fprintf(log, "fleetwave: this build cannot ship, because its commit was not pushed: %v\n", pushErr)
+	} else if len(job.LeaveOut) > 0 {
+		result.BuiltFrom = revisions[0]
+	}
 	if err != nil {
 		free()
-		return "", err
+		return err
 	}
 
 	bases, releaseBases := space.outputs.bases()
@@ -161,10 +201,10 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, log i
 
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	awaitReady, err := b.stores.publish(ctx, service.Name, commit, output, bases)
+	awaitReady, err := b.stores.publish(ctx, job, output, bases)
 	if err != nil {
 		free()
-		return "", err
+		return err
 	}
 	// Until a second region has the build, this builder has its only spare copy, so the files stay reserved. The job
 	// does not wait for that, and only the latest build is reserved, so a store that stays down neither stops builds nor
@@ -176,7 +216,23 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, log i
 			b.log.Warn("a build did not reach two regions", "build", fleet.Short(output.Manifest.ID()), "err", err)
 		}
 	})
-	return output.Manifest.ID(), nil
+	result.Build = output.Manifest.ID()
+	return nil
+}
+
+// revisionsToBuild returns what to check out for a claim's commit, and then for its control if it has one.
+func revisionsToBuild(ctx context.Context, m *mirror, job *api.ClaimCommitResponse) (revisions []string, err error) {
+	for _, commit := range []string{job.Commit.Id, job.Control} {
+		if commit == "" {
+			continue
+		}
+		revision, err := m.without(ctx, job.Service.Source, commit, job.LeaveOut)
+		if err != nil {
+			return nil, err
+		}
+		revisions = append(revisions, revision)
+	}
+	return revisions, nil
 }
 
 // An attempt is one try at building one commit, in a checkout that it has to itself.
@@ -184,26 +240,45 @@ type attempt struct {
 	space   *workspace
 	tree    checkout
 	service *api.Service
-	commit  string
-	// leaveOut has the reverted changes that the commit is built without.
-	leaveOut []*api.Change
-	log      io.Writer
+	commit  string // It is in the mirror. If changes are left out, it is the commit that was made without them.
+	log     io.Writer
+}
+
+// makeOutputBeside is makeOutput for a round of a trial. It builds a control at the same time, so that whatever is wrong
+// outside the two commits is wrong for both. If this builder fails at either, it stops the other.
+func (a attempt) makeOutputBeside(ctx context.Context, commit string) (output *artifact.Source, controlFailure string, err error) {
+	tree, free := a.space.takeCheckout(a.tree.account)
+	defer free()
+	controlLog := &tail.Buffer{MaxBytes: controlLogBytes}
+	control := attempt{a.space, tree, a.service, commit, controlLog}
+	a.tree.markNotReusable()
+	control.tree.markNotReusable()
+
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error {
+		output, err = a.makeOutput(ctx)
+		_, own := commitFailure(err)
+		return own
+	})
+	both.Go(func() (own error) {
+		_, err := control.makeOutput(ctx)
+		controlFailure, own = commitFailure(err)
+		return own
+	})
+	own := both.Wait()
+	fmt.Fprintf(a.log, "\nfleetwave: for comparison, commit %s was built at the same time, and printed:\n%s\n", fleet.Short(commit), controlLog)
+	if own != nil {
+		return nil, "", own
+	}
+	headline, _, _ := strings.Cut(cmp.Or(controlFailure, "it succeeded"), "\n")
+	fmt.Fprintf(a.log, "fleetwave: the result of commit %s: %s\n", fleet.Short(commit), headline)
+	return output, controlFailure, err
 }
 
 // makeOutput checks the commit out, builds it, and hashes and verifies the result.
 func (a attempt) makeOutput(ctx context.Context) (*artifact.Source, error) {
 	src := a.service.GetSource()
-	if err := a.space.mirror.obtain(ctx, src, a.commit); err != nil {
-		return nil, err
-	}
-	revision, err := a.space.mirror.without(ctx, a.commit, a.leaveOut)
-	if err != nil {
-		return nil, err
-	}
-	for _, change := range a.leaveOut {
-		fmt.Fprintf(a.log, "fleetwave: building without commit %s, which has been reverted\n", fleet.Short(change.Commit))
-	}
-	err = a.tree.prepare(ctx, revision, src.Output)
+	err := a.tree.prepare(ctx, a.commit, src.Output)
 	if ctx.Err() == nil {
 		a.space.mirror.recordOutcome(err)
 	}

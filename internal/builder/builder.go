@@ -66,7 +66,7 @@ type controllers interface {
 type stores interface {
 	// publish returns once one store has the build. Until awaitReady returns, the build's files may be needed again.
 	// Bases are the earlier builds that are still on this disk, newest first.
-	publish(ctx context.Context, service, commit string, build *artifact.Source, bases []*artifact.Source) (
+	publish(ctx context.Context, job *api.ClaimCommitResponse, build *artifact.Source, bases []*artifact.Source) (
 		awaitReady func(context.Context) error, err error)
 	openLog(service, commit string) io.WriteCloser
 }
@@ -177,19 +177,19 @@ type fleetStores struct {
 // still being stored.
 type commitRegistry struct {
 	*client.Client
-	commit string
+	job *api.ClaimCommitResponse
 }
 
 func (o commitRegistry) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
-	req.Commit = o.commit
+	req.Commit, req.Attempt = o.job.Commit.Id, attemptNumber(o.job)
 	return o.Client.RegisterBuild(ctx, req)
 }
 
 func (f fleetStores) publish(
-	ctx context.Context, service, commit string, build *artifact.Source, bases []*artifact.Source,
+	ctx context.Context, job *api.ClaimCommitResponse, build *artifact.Source, bases []*artifact.Source,
 ) (func(context.Context) error, error) {
-	f.awaitTurn(ctx, service, commit)
-	p, err := publish.Register(ctx, commitRegistry{f.client, commit}, f.id, service, build, bases...)
+	f.awaitTurn(ctx, job.Service.Name, job.Commit.Id)
+	p, err := publish.Register(ctx, commitRegistry{f.client, job}, f.id, job.Service.Name, build, bases...)
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,9 @@ type world struct {
 	largest int // batch
 	claimed map[string]bool
 	lost    bool
+	// mustWait is the answer to ExtendClaim, whose latest request is extended.
+	mustWait bool
+	extended *api.ExtendClaimRequest
 	// onExtend, if set, runs at the next ExtendClaim, which for a revert is just before its push.
 	onExtend func()
 	reverts  []*api.FinishRevertRequest
@@ -160,14 +163,15 @@ func (w *world) ClaimCommit(context.Context, *api.ClaimCommitRequest) (*api.Clai
 	return &api.ClaimCommitResponse{}, nil
 }
 
-func (w *world) ExtendClaim(context.Context, *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error) {
+func (w *world) ExtendClaim(_ context.Context, req *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.onExtend != nil {
 		w.onExtend()
 		w.onExtend = nil
 	}
-	return &api.ExtendClaimResponse{Lost: w.lost}, nil
+	w.extended = req
+	return &api.ExtendClaimResponse{Lost: w.lost, Wait: w.mustWait}, nil
 }
 
 func (w *world) FinishCommit(_ context.Context, req *api.FinishCommitRequest) (*api.Done, error) {
@@ -188,7 +192,7 @@ func (w *world) FinishRevert(_ context.Context, req *api.FinishRevertRequest) (*
 	return &api.Done{}, nil
 }
 
-func (w *world) publish(_ context.Context, _, _ string, build *artifact.Source, bases []*artifact.Source) (func(context.Context) error, error) {
+func (w *world) publish(_ context.Context, _ *api.ClaimCommitResponse, build *artifact.Source, bases []*artifact.Source) (func(context.Context) error, error) {
 	data := make([]byte, build.Manifest.Size())
 	_, err := build.ReadAt(data, 0)
 	w.mu.Lock()

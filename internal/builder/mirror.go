@@ -47,20 +47,26 @@ func (m *mirror) git(ctx context.Context, args ...string) (string, error) {
 
 // remoteTip asks the remote where the branch is, which costs it far less than a fetch.
 func remoteTip(ctx context.Context, dir string, src *api.Source) (string, error) {
+	ref := "refs/heads/" + src.Branch
+	refs, err := remoteRefs(ctx, dir, src, "--heads", ref)
+	if err == nil && refs[ref] == "" {
+		err = fmt.Errorf("the repository has no branch %q: push it, or correct source.branch", src.Branch)
+	}
+	return refs[ref], err
+}
+
+// remoteRefs returns the ids of the remote's refs whose names end with a pattern. Kind is an option of ls-remote.
+func remoteRefs(ctx context.Context, dir string, src *api.Source, kind, pattern string) (map[string]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	ref := "refs/heads/" + src.Branch
 	address, login := hideLogin(src.Repository)
-	out, err := self().with(login...).git(ctx, dir, "ls-remote", "--heads", "--", address, ref)
-	if err != nil {
-		return "", err
-	}
+	out, err := self().with(login...).git(ctx, dir, "ls-remote", kind, "--", address, pattern)
+	refs := map[string]string{}
 	for line := range strings.Lines(out) {
-		if id, name, _ := strings.Cut(strings.TrimSpace(line), "\t"); name == ref {
-			return id, nil
-		}
+		id, name, _ := strings.Cut(strings.TrimSpace(line), "\t")
+		refs[name] = id
 	}
-	return "", fmt.Errorf("the repository has no branch %q: push it, or correct source.branch", src.Branch)
+	return refs, err
 }
 
 // fetch brings the branch up to date, and returns its tip as of some moment after the call began.

@@ -96,7 +96,10 @@ func (a account) git(ctx context.Context, dir string, args ...string) (string, e
 	// If one of our repositories is damaged, the ceiling keeps git from using a repository that encloses the data
 	// folder instead.
 	a = a.with("GIT_TERMINAL_PROMPT=0", "GIT_CEILING_DIRECTORIES="+filepath.Dir(dir))
-	command := []string{"git", "-c", "gc.autoDetach=false", "-c", "maintenance.autoDetach=false", "-c", "core.fsmonitor=false"}
+	command := []string{
+		"git", "-c", "gc.autoDetach=false", "-c", "maintenance.autoDetach=false", "-c", "core.fsmonitor=false",
+		"-c", "i18n.commitEncoding=UTF-8",
+	}
 	if err := a.run(ctx, dir, &stdout, &stderr, append(command, args...)...); err != nil {
 		return "", fmt.Errorf("git %s: %w: %s", args[0], err, &stderr)
 	}

@@ -25,7 +25,10 @@ const (
 	retryPause  = time.Second
 )
 
-var errBranchMoved = errors.New("somebody else pushed first")
+var (
+	errBranchMoved = errors.New("somebody else pushed first")
+	errMustWait    = errors.New("a commit that may be the fix has yet to be tried")
+)
 
 // revertLine is the line with which git says what a commit reverts. For a merge, git goes on after a comma.
 var revertLine = regexp.MustCompile(`(?m)^This reverts commit ([0-9a-f]{40,64})\b`)
@@ -57,6 +60,11 @@ func (b *builder) runRevert(ctx context.Context, job *api.RevertJob) error {
 	var err error
 	for failed := 0; failed < revertTries; {
 		revert, err = b.tryRevert(ctx, space.mirror, job)
+		if errors.Is(err, errMustWait) {
+			// The controllers hand the job out again, and it then starts from the branch as it is by then.
+			wait.Sleep(ctx, retryPause)
+			return nil
+		}
 		if err == nil || errors.Is(err, errClaimLost) || ctx.Err() != nil {
 			break
 		}
@@ -114,10 +122,14 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 	}
 
 	// A fix may have passed since the job was handed out. If the controllers do not answer, nothing is pushed.
-	answer, err := call(ctx, b.controllers.ExtendClaim,
-		&api.ExtendClaimRequest{Service: job.Service.Name, Commit: job.Culprit.Commit, Revert: true})
-	if err != nil || answer.Lost {
+	claim := &api.ExtendClaimRequest{Service: job.Service.Name, Commit: job.Culprit.Commit, Revert: true}
+	for _, c := range conflicting {
+		claim.Conflicting = append(claim.Conflicting, c.Id)
+	}
+	if answer, err := call(ctx, b.controllers.ExtendClaim, claim); err != nil || answer.Lost {
 		return "", errors.Join(errClaimLost, err)
+	} else if answer.Wait {
+		return "", errMustWait
 	}
 	if err = m.push(ctx, address, login, src.Branch, tip, revert); err == nil {
 		return revert, nil
@@ -171,7 +183,7 @@ func (m *mirror) revertMessage(ctx context.Context, job *api.RevertJob, conflict
 	for _, c := range all {
 		fmt.Fprintf(&text, "This reverts commit %s.\n", c.Id)
 	}
-	fmt.Fprintf(&text, "\nFleetwave found that %s is bad for the service %s:\n  %s\nThe failure was proved by %s.\n",
+	fmt.Fprintf(&text, "\nFleetwave found that %s is bad for the service %s. The evidence:\n\n  %s\n\nThe failure was seen on %s.\n",
 		fleet.Short(all[0].Id), job.Service.Name, fleet.Line(job.Because, maxSummaryBytes), strings.Join(job.ProvedBy, ", "))
 	if len(conflicting) > 0 {
 		text.WriteString("The other commits are not at fault, but it cannot be reverted without them.\n")

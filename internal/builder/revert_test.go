@@ -259,3 +259,22 @@ func TestARevertIsPushedWithACredentialThatNoBuildCanRead(t *testing.T) {
 		t.Errorf("a build saw:\n%s", got)
 	}
 }
+
+func TestARevertWaitsWhileAConflictingCommitMayBeTheFix(t *testing.T) {
+	w := newRevertWorld(t)
+	culprit := w.change("b.txt", "bad")
+	conflicts := w.change("b.txt", "perhaps fixed")
+	w.mustWait = true
+	if err := w.builder(Config{}).runRevert(t.Context(), w.job(culprit)); err != nil || w.reverts != nil {
+		t.Errorf("the error is %v, and the controllers were told %v", err, w.reverts)
+	}
+	if !slices.Equal(w.extended.Conflicting, []string{conflicts}) {
+		t.Errorf("the controllers were asked %v", w.extended)
+	}
+	w.expectBranch("sound perhaps fixed")
+
+	w.mustWait = false
+	w.change("c.txt", "newer")
+	w.revert(culprit)
+	w.expectBranch("sound newer", culprit, conflicts)
+}

@@ -18,6 +18,11 @@ import (
 // culpritTrailer marks the message of a revert that Fleetwave made.
 const culpritTrailer = "Fleetwave-Culprit"
 
+var fleetwaveAsAuthor = []string{
+	"GIT_AUTHOR_NAME=Fleetwave", "GIT_AUTHOR_EMAIL=fleetwave@localhost",
+	"GIT_COMMITTER_NAME=Fleetwave", "GIT_COMMITTER_EMAIL=fleetwave@localhost",
+}
+
 var errConflict = errors.New("the changes conflict")
 
 // undoCulprit returns the tree of the tip without a culprit, and the later commits that have to go with it. It is given the
@@ -55,19 +60,31 @@ func (m *mirror) undoCulprit(
 	return tree, conflicting, nil
 }
 
-// without returns a commit, on no branch, that is like the given one but lacks some earlier changes.
-func (m *mirror) without(ctx context.Context, commit string, changes []*api.Change) (string, error) {
-	if len(changes) == 0 {
-		return commit, nil
+// without returns a commit, on no branch, that is like the given one but lacks some changes. Every builder makes the same
+// commit, whenever it does so. The given commit may be one of those changes, or come before some of them.
+func (m *mirror) without(ctx context.Context, src *api.Source, commit string, changes []*api.Change) (string, error) {
+	if err := m.obtain(ctx, src, commit); err != nil || len(changes) == 0 {
+		return commit, err
 	}
-	tree := commit
+	tree, list := commit, ""
 	for _, change := range slices.Backward(changes) {
-		var err error
-		if tree, err = m.applyChange(ctx, tree, change.Commit, change.Before); err != nil {
+		list = "  " + change.Commit + "\n" + list
+		contained, err := m.contains(ctx, commit, change.Commit)
+		if contained {
+			tree, err = m.applyChange(ctx, tree, change.Commit, change.Before)
+		}
+		if err != nil {
 			return "", err
 		}
 	}
-	return m.commitTree(ctx, tree, commit, "Leave out the commits that have been reverted since")
+	seconds, err := m.git(ctx, "log", "-1", "--no-show-signature", "--format=%ct", commit, "--")
+	if err != nil {
+		return "", err
+	}
+	date := "@" + seconds + " +0000"
+	message := fmt.Sprintf("Build %s without commits that are or may be bad\n\nThese are left out:\n%s", fleet.Short(commit), list)
+	account := m.account().with(fleetwaveAsAuthor...).with("GIT_AUTHOR_DATE="+date, "GIT_COMMITTER_DATE="+date)
+	return account.git(ctx, m.dir, "commit-tree", "-p", commit, "-m", message, tree+"^{tree}")
 }
 
 // applyChange makes in a tree the change that leads from one commit to another, and returns the new tree.
@@ -93,9 +110,6 @@ func (m *mirror) applyChange(ctx context.Context, tree, from, to string) (string
 // commitTree makes a commit of a tree, or of another commit's tree. The builder's environment may name another author.
 func (m *mirror) commitTree(ctx context.Context, tree, parent, message string) (string, error) {
 	account := m.account()
-	account.env = slices.Concat([]string{
-		"GIT_AUTHOR_NAME=Fleetwave", "GIT_AUTHOR_EMAIL=fleetwave@localhost",
-		"GIT_COMMITTER_NAME=Fleetwave", "GIT_COMMITTER_EMAIL=fleetwave@localhost",
-	}, account.env)
+	account.env = slices.Concat(fleetwaveAsAuthor, account.env)
 	return account.git(ctx, m.dir, "commit-tree", "-p", parent, "-m", message, tree+"^{tree}")
 }

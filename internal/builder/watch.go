@@ -53,6 +53,7 @@ func (b *builder) updateWatchers(ctx context.Context, listed map[string]*api.Get
 		w.head.Store(s.Head)
 		b.watchers[name] = w
 		watching.Go(func() { b.watch(ctx, w) })
+		watching.Go(func() { b.keepRemovingOldRefs(ctx, name, w.source) })
 	}
 }
 

@@ -1,0 +1,158 @@
+package builder
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// claim has a builder build a commit, beside a control if there is one, and without some earlier commits.
+func (w revertWorld) claim(b *builder, commit, control string, without ...string) (*api.FinishCommitRequest, error) {
+	job := &api.ClaimCommitResponse{Service: w.service, Commit: &api.Commit{Id: commit}, Control: control}
+	for _, id := range without {
+		job.LeaveOut = append(job.LeaveOut, w.job(id).Culprit)
+	}
+	defer func() { b.workspaces["web"].setBackgroundTask(nil) }()
+	return b.runClaim(w.t.Context(), job)
+}
+
+func (w revertWorld) mustClaim(b *builder, commit, control string, without ...string) *api.FinishCommitRequest {
+	w.t.Helper()
+	result, err := w.claim(b, commit, control, without...)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return result
+}
+
+func TestASuspectAndItsControlAreBuiltTogetherInCleanCheckouts(t *testing.T) {
+	w := newRevertWorld(t)
+	b := w.builder(Config{})
+	w.mustClaim(b, w.change("build", "touch cache; echo warm > out"), "")
+
+	// Each build waits until the other has begun.
+	w.service.Source.BuildTimeoutMs = time.Minute.Milliseconds()
+	const script = `test ! -e cache || exit 9; touch cache ~/../%[1]s; until [ -e ~/../%[2]s ]; do sleep 0.02; done; echo says %[1]s; `
+	meeting := t.TempDir()
+	build := func(name, other, end string) string {
+		return w.change("build", strings.ReplaceAll(fmt.Sprintf(script, name, other), "~/..", meeting)+end)
+	}
+	control := build("control", "suspect", "echo control > out")
+	result := w.mustClaim(b, build("suspect", "control", "echo suspect > out"), control)
+	if w.builds[result.Build] != "suspect" || result.Control != control || result.ControlFailure != "" || len(w.builds) != 2 {
+		t.Errorf("the result is %v, and the builds are %v", result, w.builds)
+	}
+	if log := w.logs.String(); !strings.Contains(log, "says control") || !strings.Contains(log, "says suspect") {
+		t.Errorf("the log is:\n%s", log)
+	}
+}
+
+func TestATrialReportsBothOutcomesOrNeither(t *testing.T) {
+	w := newRevertWorld(t)
+	b := w.builder(Config{})
+	passes, fails := w.change("build", "echo fine > out"), w.change("build", "echo broken; false")
+	failsToo, killed := w.change("build", "exit 2"), w.change("build", "kill -s KILL $$")
+	for _, c := range []struct{ suspect, control, failure, controlFailure string }{
+		{fails, passes, "broken", ""},
+		{passes, fails, "", "broken"},
+		{failsToo, fails, "exit status 2", "broken"},
+	} {
+		result := w.mustClaim(b, c.suspect, c.control)
+		says := func(got, want string) bool { return strings.Contains(got, want) && (got == "") == (want == "") }
+		if !says(result.Failure, c.failure) || !says(result.ControlFailure, c.controlFailure) || result.Control != c.control ||
+			(result.Build == "") == (c.failure == "") {
+			t.Errorf("for %v the result is %v", c, result)
+		}
+	}
+
+	clear(w.finished)
+	clear(w.builds)
+	if _, err := w.claim(b, passes, killed); err == nil {
+		t.Error("a control that was killed counted")
+	}
+	unfetched := w.change("build", "echo new > out")
+	w.service.Source.Repository = "/nowhere"
+	if _, err := w.claim(b, fails, unfetched); err == nil {
+		t.Error("a control that could not be fetched counted")
+	}
+	if len(w.finished)+len(w.builds) > 0 {
+		t.Errorf("reported %v, and published %v", w.finished, w.builds)
+	}
+}
+
+func TestAControlIsBuiltWithoutTheSameCommits(t *testing.T) {
+	w := newRevertWorld(t)
+	first := w.change("build", `echo saw $FLEETWAVE_COMMIT $(cat *.txt) .; cat *.txt > out`)
+	bad, worse := w.change("b.txt", "bad"), w.change("b.txt", "worse")
+	suspect := w.change("c.txt", "later")
+	for _, control := range []string{worse, first} { // one that is left out itself, and one from before those that are
+		w.logs.Reset()
+		result := w.mustClaim(w.builder(Config{}), suspect, control, bad, worse)
+		log := w.logs.String()
+		if !slices.Equal(result.Without, []string{bad, worse}) || result.Control != control || result.Conflicts ||
+			!strings.Contains(log, " sound later .") || !strings.Contains(log, " sound .") || strings.Contains(log, "saw "+control) {
+			t.Errorf("the result is %v, and the log:\n%s", result, log)
+		}
+	}
+}
+
+func TestABuildWithoutACommitIsOfACommitThatCanBeFetched(t *testing.T) {
+	w := newRevertWorld(t)
+	w.change("build", "echo $FLEETWAVE_COMMIT $(git rev-parse HEAD) > out")
+	culprit := w.change("b.txt", "bad")
+	later := w.change("c.txt", "later")
+	refs := func() string { return w.git("ls-remote", "origin", "refs/fleetwave/*") }
+
+	unpushed := w.mustClaim(w.builder(Config{}), later, "", culprit)
+	id, head, _ := strings.Cut(w.builds[unpushed.Build], " ")
+	if id == later || id != head || unpushed.BuiltFrom != "" || refs() != "" {
+		t.Fatalf("without on_culprit: revert, %s was built as %s at %s: %v, with the refs %q", later, id, head, unpushed, refs())
+	}
+
+	time.Sleep(time.Second) // Git's clock counts seconds.
+	w.service.Source.OnCulprit = api.Source_ON_CULPRIT_REVERT
+	hook := filepath.Join(w.origin, "hooks", "pre-receive")
+	os.WriteFile(hook, []byte("#!/bin/sh\nexit 1"), 0o755)
+	if refused := w.mustClaim(w.builder(Config{}), later, "", culprit); refused.Build != unpushed.Build || refused.BuiltFrom != "" {
+		t.Errorf("after a refused push, another builder reported %v, which holds %q", refused, w.builds[refused.Build])
+	}
+
+	os.Remove(hook)
+	for range 2 {
+		if pushed := w.mustClaim(w.builder(Config{}), later, "", culprit); pushed.BuiltFrom != id || !strings.HasPrefix(refs(), id) {
+			t.Fatalf("the result is %v, and the refs are %q", pushed, refs())
+		}
+	}
+	w.git("fetch", "origin", id)
+	if got := w.git("diff", "--name-status", later, id); got != "D\tb.txt" {
+		t.Errorf("the commit that was built differs by %q", got)
+	}
+	if plain := w.mustClaim(w.builder(Config{}), later, ""); plain.BuiltFrom != "" || w.builds[plain.Build] != later+" "+later {
+		t.Errorf("a build that leaves nothing out gave %v", plain)
+	}
+}
+
+func TestOnlyOldRefsOfFleetwavesOwnAreRemoved(t *testing.T) {
+	w := newRevertWorld(t)
+	daysAgo := func(n int) string { return time.Now().AddDate(0, 0, -n).Format(time.DateOnly) }
+	old := "refs/fleetwave/" + daysAgo(32) + "/a"
+	kept := []string{"refs/fleetwave/" + daysAgo(28) + "/a", "refs/fleetwave/notes", "refs/heads/main", "refs/heads/" + old}
+	for _, ref := range append(kept, old) {
+		w.git("push", "origin", "HEAD:"+ref)
+	}
+	b := w.builder(Config{})
+	space, release := b.workspace("web")
+	defer release()
+	if err := b.removeOldRefs(t.Context(), space.mirror, w.service.Source); err != nil {
+		t.Fatal(err)
+	}
+	if got := strings.Fields(w.git("-C", w.origin, "for-each-ref", "--format=%(refname)")); !slices.Equal(got, kept) {
+		t.Errorf("the refs are %v, want %v", got, kept)
+	}
+}
